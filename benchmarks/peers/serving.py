@@ -51,14 +51,18 @@ START_TIMEOUT_SECONDS = 60
 def launch_expunge(launch: Launch, profile: Profile, table: pa.Table) -> Iterator[dict[str, Server]]:
     with TemporaryCluster(launch.directory, profile.format_config(), metadata="etcd") as cluster:
         description = cluster.read_description()
-        import_tables(Endpoints(description.gateway_urls, description.token), [table], profile.timeout_seconds)
+        endpoints = Endpoints(description.gateway_urls, description.token)
+        import_tables(endpoints, [table], profile.timeout_seconds)
+        # With an older token, a predictor that is still loading models answers from an earlier version.
+        with endpoints.create_client() as client:
+            settled_version = client.get_status().version
         (pid,) = [entry.pid for entry in description.processes if (entry.role, entry.node) == ("predictor", "node-0")]
         for thread in psutil.Process(pid).threads():
             os.sched_setaffinity(thread.id, [launch.cpu])
         url = f"{description.predictor_urls[0]}/v1/predict"
         headers = {"Authorization": f"Bearer {description.predict_token}"}
         yield {
-            "expunge": Server(url, headers | {"Expunge-Min-Version": "0"}),
+            "expunge": Server(url, headers | {"Expunge-Min-Version": str(settled_version)}),
             "expunge_without_token": Server(url, headers),
         }
 
