@@ -147,7 +147,53 @@ others are from 8 CPUs of a machine at a load average of 30 to 70, in one altern
 | Expunge, no token | 35, 35, 35 | 10.8, 14.9, 10.5 |
 
 nginx was as much slower than on the 8-CPU machines as Expunge was. `experiments/tokenless_predictions.py` on the idle machine,
-one run: p99 1.0 ms with the token and 3.8 ms without; under live ingest 3.2 and 16.5 ms.
+one run: p99 1.0 ms with the token and 3.8 ms without; under live ingest 3.2 and 16.5 ms. A second run had 4.1 and 16.0 ms
+without the token.
+
+### 1,024 shards against 16
+
+The same `src/` on the idle 32-CPU machine, in this order. Each run is `peers/serving.py --systems nginx expunge --messages 1
+--connection-counts 128`; thousands of requests a second. The performance page uses each run's median.
+
+| Shards | nginx | Expunge | No token |
+|---|---|---|---|
+| 16 | 67, 68, 74 | 53.4, 54.2, 53.7 | 38, 31, 42 |
+| 1,024 | 79, 78, 67 | 52.7, 57.9, 47.4 | 37, 35, 36 |
+| 16 | 77, 81, 78 | 59.7, 64.8, 63.3 | 45, 39, 45 |
+| 1,024 | 80, 81, 79 | 64.6, 63.3, 63.1 | 48, 42, 38 |
+| 16 | 58, 81, 78 | 50.4, 62.1, 57.1 | 45, 45, 46 |
+| 1,024 | 83, 80, 73 | 64.1, 62.1, 61.6 | 48, 46, 43 |
+| 16 | 72, 76, 78 | 50.8, 58.8, 59.4 | 42, 44, 48 |
+| 1,024 | 81, 79, 83 | 61.7, 63.8, 63.3 | 42, 46, 45 |
+
+The shard count makes no difference here. On 8 CPUs the larger cluster's other processes probably competed with wrk.
+
+### Scores that differed from the model's
+
+In an earlier series, one of two runs with 1,024 shards stopped because Expunge's scores differed from independent training.
+That could have been a broken P5. The benchmark sent the token 0 just after `is_settled`, so the other guess was a predictor
+that was still loading models. A small reproduction (60,000 records, `slice_days = 400`) showed no difference in 15 tries.
+
+`experiments/settled_scores.py` uses the benchmark's own configuration, and asks all three predictors at once with the token 0,
+with the settled version, and with no token:
+
+| Runs | Token 0 | Settled version, or no token |
+|---|---|---|
+| 11 without interference | In two runs one predictor was 3 and 10 versions behind, with 1,008 and 991 voters | All 66 replies equal, bit for bit |
+| 4 with `--slow-store` | In each, node-0 was 6 to 9 versions behind, with 1,008 voters | All 24 replies equal, bit for bit |
+
+Every differing reply named its older version, which I7 allows for that token. The other requests to those predictors waited
+0.5 to 0.8 s. So the benchmark was wrong: it now sends the settled version, with the same comparison. The SDK already takes its
+token from the status; the reference did not tell HTTP clients to, and now does.
+
+These imports take 46 to 60 s for 300,000 records, which 16 shards train in a few seconds. They write up to 37,000 segments and
+as many checkpoints, of about eight records each. That was not profiled.
+
+## Retraining by the peers, at 8d56211
+
+`peers/retraining.py` at medium on 16 CPUs of the idle machine, one run: the kernels 0.56 s, Vowpal Wabbit 6.1 s (6.0 s from
+its cache), scikit-learn 29.0 s. The uniform wave's 2.03 to 2.18 s is 0.34 to 0.36 of Vowpal Wabbit's time, 0.07 to 0.075 of
+scikit-learn's, and 3.6 to 3.9 times the kernels'.
 
 ## Other runs on idle 8-CPU machines (e879530 and 73c044f)
 

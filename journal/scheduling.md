@@ -125,6 +125,10 @@ The prediction p99 during these waves was 36 to 730 ms, and the generator's own 
 processes share 8 cores. One start failed, because an outgoing connection had taken a gateway's port during the restart
 that enables the pace. Temporary clusters now use lower ports.
 
+Two were repeated at 8d56211, on 16 CPUs each, and passed every check. New accounts under `hash`, without lone erasures,
+took 177.3 s, with 832 voters at the lowest, 98% recall and a prediction p99 of 5.2 ms. Adjacent accounts under `id_block` took
+315.0 s, with 1,012 voters and a p99 of 2.1 ms.
+
 Earlier runs shared a 32-core machine with other work, at 2,000 predictions a second. They agree: 320 s (adjacent,
 `id_block`), 178 and 433 s (new, `hash`), and 841 s to acknowledge the uniform wave. Compressed five times, the uniform
 wave took 912 s, 1.13 times the work for each slot, with 12.5% of the shards voting: compression does not speed up the
@@ -142,6 +146,8 @@ All shared one machine with other work.
 | Uniform in real time, first run | 70 to 280 | All acknowledged after about 850 s, 191 voters at the lowest, rounds of 263 s. Another program filled the disk at 2,100 s, before the run's checks. The same ended an ordinary day. |
 | New accounts, second run | 140 to 250 | 470 s. A timeout of 2 s in the overloaded import had dropped about 500 checkpoints, and 15 shards replayed far more than one slice. The timeout is now 10 s. 1,674 predictions got a 503 within 4 s. |
 | Uniform in real time, second run | 60 to 210 | The wave took 90 s to arrive, so the third round missed the deadline: 124 voters, 871 s, recall 96%. 1,902 predictions got a 503 in two periods of 2 s. |
+| New accounts at 8d56211, on the same CPUs as fault campaigns | About 70 | 313.5 s, and 2.8 million predictions timed out. Some shard replayed far more than one slice, probably after checkpoints had timed out; the cause is not established. |
+| Adjacent accounts, beside it | About 70 | 317.3 s, and 2.6 million predictions timed out. A uniform wave beside them was stopped. |
 
 The 503s look like one predictor at a time losing its registration. The logs of those runs were not kept, so the cause is
 not established. The later runs had none.
