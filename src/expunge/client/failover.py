@@ -8,7 +8,7 @@ from collections.abc import Callable, Coroutine
 from typing import Any, Generic, NamedTuple, TypeVar
 
 from expunge.client.endpoints import Endpoint, EndpointPool
-from expunge.errors import ExpungeError, OverloadedError, UnavailableError
+from expunge.errors import ExpungeError, InvalidInputError, OverloadedError, UnavailableError
 
 MIN_BACKOFF_SECONDS = 0.02
 MAX_BACKOFF_SECONDS = 1.0
@@ -23,6 +23,10 @@ class RetryableError(Exception):
         super().__init__(message)
         self.reply_error = reply_error
         self.retry_after_seconds = retry_after_seconds
+
+
+class CertificateError(RetryableError):
+    """The server's certificate failed verification, so the request was not sent."""
 
 
 class RetryPolicy(NamedTuple):
@@ -50,6 +54,7 @@ class FailoverCall(Generic[Result]):
         # In the order of their start.
         self._attempts: dict[asyncio.Task[Result], Endpoint] = {}
         self._retry_times: dict[Endpoint, float] = {}
+        self._unverified_endpoints: set[Endpoint] = set()
         self._failure_count = 0
         self._failure: RetryableError | None = None
 
@@ -104,6 +109,11 @@ class FailoverCall(Generic[Result]):
             endpoint.mark_suspect(time.monotonic())
 
     def _record_failure(self, endpoint: Endpoint, failure: RetryableError) -> None:
+        if isinstance(failure, CertificateError):
+            # One invalid certificate is a fault of its server. If all are invalid, a retry cannot succeed.
+            self._unverified_endpoints.add(endpoint)
+            if self._unverified_endpoints.issuperset(self._pool.endpoints):
+                raise InvalidInputError(str(failure)) from failure
         now = time.monotonic()
         endpoint.mark_suspect(now)
         round_index = min(self._failure_count // len(self._pool.endpoints), 16)

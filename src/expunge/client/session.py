@@ -13,7 +13,7 @@ import aiohttp
 import msgspec
 
 from expunge.api import ErrorBody
-from expunge.client.failover import RetryableError
+from expunge.client.failover import CertificateError, RetryableError
 from expunge.errors import ExpungeError, InvalidInputError, NoCleanModelError, OverloadedError, create_error
 
 JSON_HEADERS = {"Content-Type": "application/json"}
@@ -101,7 +101,7 @@ class HttpSession:
                 return b""
         except aiohttp.ClientConnectorCertificateError as error:
             message = f"{base_url}: {error.certificate_error}; set ca_file or EXPUNGE_CA_FILE to the cluster's CA"
-            raise InvalidInputError(message) from error
+            raise CertificateError(message) from error
         except (aiohttp.ClientError, TimeoutError) as error:
             raise RetryableError(f"{base_url}: {str(error) or type(error).__name__}") from error
 
