@@ -1,15 +1,17 @@
 import asyncio
+import sqlite3
 import subprocess
 import sys
 import textwrap
 import threading
 from concurrent.futures import CancelledError
+from contextlib import closing
 
 import pytest
 
 from expunge import AsyncClient, Client
 from expunge.errors import InvalidInputError
-from tests.support.fake_cluster import TOKEN, FakeCluster
+from tests.support.fake_cluster import TOKEN, FakeCluster, create_reply
 
 SERVER_COUNT = 2
 
@@ -34,6 +36,22 @@ async def test_threads_share_one_client(cluster: FakeCluster) -> None:
 
     with Client(",".join(cluster.get_gateway_urls()), token=TOKEN) as client:
         await asyncio.gather(*(asyncio.to_thread(use_client, client) for _ in range(4)))
+
+
+async def test_user_ids_are_iterated_on_the_calling_thread(cluster: FakeCluster) -> None:
+    def count_matches(client: Client) -> list[int]:
+        # SQLite refuses a cursor on any thread but the one that created it.
+        with closing(sqlite3.connect(":memory:")) as database:
+            preview = client.preview_erasure(row[0] for row in database.execute("SELECT 'u1'"))
+            results = client.get_erasure_results("e1", (row[0] for row in database.execute("SELECT 'u1'")))
+        return preview.matched_records + results.matched_records
+
+    gateway = cluster.gateways[0]
+    body = {"matched_records": [7], "is_already_erased": [False], "total_matched_records": 7}
+    gateway.replies = [create_reply(body), create_reply(body)]
+    with Client(gateway.url, TOKEN) as client:
+        assert await asyncio.to_thread(count_matches, client) == [7, 7]
+    assert [request.decode_body() for request in gateway.requests if request.body] == [{"user_ids": ["u1"]}] * 2
 
 
 async def test_close_cancels_running_calls_and_refuses_new_ones(cluster: FakeCluster) -> None:

@@ -198,7 +198,10 @@ class AsyncClient:
 
     async def preview_erasure(self, user_ids: Iterable[Id]) -> UserMatches:
         """Count the records that an erasure of up to 100,000 `user_ids` would remove. It erases nothing."""
-        body, part_count = encode_user_ids(user_ids), min(self._gateways.gateway_count, MAX_PREVIEW_PARTS)
+        return await self._preview_encoded(encode_user_ids(user_ids))
+
+    async def _preview_encoded(self, body: bytes) -> UserMatches:
+        part_count = min(self._gateways.gateway_count, MAX_PREVIEW_PARTS)
         # Each gateway reads a part of the shards.
         paths = [f"/v1/erasure-previews?part_index={index}&part_count={part_count}" for index in range(part_count)]
         calls = [
@@ -217,7 +220,10 @@ class AsyncClient:
 
     async def get_erasure_results(self, erasure_id: str, user_ids: Iterable[Id]) -> UserMatches:
         """Count the records that a retrained erasure removed of each of `user_ids`, all of which it must name."""
-        request = HttpRequest("POST", f"/v1/erasures/{quote(erasure_id, safe='')}/results", encode_user_ids(user_ids))
+        return await self._get_results_encoded(erasure_id, encode_user_ids(user_ids))
+
+    async def _get_results_encoded(self, erasure_id: str, body: bytes) -> UserMatches:
+        request = HttpRequest("POST", f"/v1/erasures/{quote(erasure_id, safe='')}/results", body)
         return decode_reply(await self._gateways.call_long_running(request), UserMatches)
 
     async def get_receipt(

@@ -18,10 +18,18 @@ from expunge.client.async_client import (
     ErasureView,
     sum_ingest_results,
 )
-from expunge.client.bodies import Id, Record, encode_erasure_body, encode_prediction_body, encode_record_chunks
+from expunge.client.bodies import (
+    Id,
+    Record,
+    encode_erasure_body,
+    encode_prediction_body,
+    encode_record_chunks,
+    encode_user_ids,
+)
 from expunge.client.endpoints import parse_urls
 from expunge.errors import InvalidInputError
 from expunge.formats import ErasureState
+from expunge.privacy.bodies import UserMatches
 
 Parameters = ParamSpec("Parameters")
 Result = TypeVar("Result")
@@ -175,9 +183,15 @@ class Client:
         """Return the current state of an erasure. With `wait`, first wait up to 10 s for that state."""
         return Erasure(self, self._get_erasure(erasure_id, wait=wait))
 
+    def preview_erasure(self, user_ids: Iterable[Id]) -> UserMatches:
+        """Count the records that an erasure of up to 100,000 `user_ids` would remove. It erases nothing."""
+        return self._preview_encoded(encode_user_ids(user_ids))
+
+    def get_erasure_results(self, erasure_id: str, user_ids: Iterable[Id]) -> UserMatches:
+        """Count the records that a retrained erasure removed of each of `user_ids`, all of which it must name."""
+        return self._get_results_encoded(erasure_id, encode_user_ids(user_ids))
+
     ingest_arrow = create_blocking_method(AsyncClient.ingest_arrow)
-    preview_erasure = create_blocking_method(AsyncClient.preview_erasure)
-    get_erasure_results = create_blocking_method(AsyncClient.get_erasure_results)
     get_receipt = create_blocking_method(AsyncClient.get_receipt)
     get_receipt_key = create_blocking_method(AsyncClient.get_receipt_key)
     get_erasure_report = create_blocking_method(AsyncClient.get_erasure_report)
@@ -193,6 +207,8 @@ class Client:
     _predict_encoded = create_blocking_method(AsyncClient._predict_encoded)
     _ingest_chunk = create_blocking_method(AsyncClient._ingest_chunk)
     _erase_encoded = create_blocking_method(AsyncClient._erase_encoded)
+    _preview_encoded = create_blocking_method(AsyncClient._preview_encoded)
+    _get_results_encoded = create_blocking_method(AsyncClient._get_results_encoded)
     _get_erasure = create_blocking_method(AsyncClient.get_erasure)
     _wait_for_erasure = create_blocking_method(wait_for_erasure)
 
