@@ -89,6 +89,23 @@ async def test_unclosed_client_works_across_a_fork_and_exits_silently(cluster: F
     assert (result.stdout, result.stderr) == ("43\n43 set()\n", "")
 
 
+async def test_version_of_an_erasure_does_not_replace_the_first_sync_after_a_fork(cluster: FakeCluster) -> None:
+    script = """
+        import os, sys
+        from expunge import Client
+        client = Client(sys.argv[1], sys.argv[2], predictor_urls=sys.argv[3])
+        client.erase(["u1"])
+        if os.fork() == 0:
+            client.get_erasure("e1", wait="queued")  # Starts the thread of the child. The reply has no version.
+            print(client.min_version, client.predict(["a"]).version)
+            sys.exit()
+        os.wait()
+    """
+    result = await run_script(script, cluster.gateways[0].url, TOKEN, cluster.predictors[0].url)
+    assert (result.stdout, result.stderr) == ("43 43\n", "")
+    assert [request.headers.get("Expunge-Min-Version") for request in cluster.list_requests("/v1/predict")] == [None]
+
+
 async def test_importing_the_package_does_not_load_the_sdk() -> None:
     result = await run_script("import sys, expunge; print('aiohttp' in sys.modules)")
     assert result.stdout == "False\n"

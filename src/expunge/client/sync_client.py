@@ -138,10 +138,10 @@ class Client:
             timeout_seconds=timeout_seconds,
         )
         self._lock = threading.Lock()
-        self._start_thread(min_version)
+        self._start_thread(self._create_client(min_version=min_version))
 
-    def _start_thread(self, min_version: int | None) -> None:
-        thread = ClientThread(self._create_client(min_version=min_version))
+    def _start_thread(self, client: AsyncClient) -> None:
+        thread = ClientThread(client)
         self._stop_thread = weakref.finalize(self, thread.stop)
         self._thread = thread
 
@@ -151,7 +151,9 @@ class Client:
                 if not self._stop_thread.alive:
                     raise InvalidInputError("the client is closed")
                 if self._thread.process_id != os.getpid():
-                    self._start_thread(self.min_version)
+                    client = self._create_client()
+                    client._version_order = self._thread.client._version_order.copy_token()
+                    self._start_thread(client)
         return self._thread
 
     @property

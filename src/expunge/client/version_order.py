@@ -26,6 +26,12 @@ class VersionOrder:
         self._reservations: dict[object, int] = {}
         self._reservations_changed = asyncio.Event()
 
+    def copy_token(self) -> "VersionOrder":
+        """Return an order for another event loop, which sends the token only if this one does."""
+        order = VersionOrder(self.min_version)
+        order._sends_token = self._sends_token
+        return order
+
     def observe_version(self, version: int) -> None:
         self.min_version = max(self.min_version or 0, version)
 
