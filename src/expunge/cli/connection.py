@@ -33,12 +33,11 @@ class ConnectionOptions:
 DEFAULT_CONNECTION = ConnectionOptions()
 
 
-def open_client(options: ConnectionOptions | None) -> Client:
+def open_client(options: ConnectionOptions) -> Client:
     """Return a client for the cluster that `options` or the environment names.
 
     The client starts without a version token, so its first prediction is not older than that of an earlier command.
     """
-    options = options or DEFAULT_CONNECTION
     gateway_urls = os.environ.get("EXPUNGE_GATEWAY_URLS")
     if options.data_directory is None and gateway_urls:
         token = os.environ.get("EXPUNGE_TOKEN")
