@@ -248,6 +248,7 @@ def write_dates(tmp_path: Path, *spellings: str) -> Path:
         ("01-Feb-24 13:05", {}),
         ("Thu, 01 Feb 2024 13:05:00 GMT", {}),
         ("Thu Feb 01 14:05:00 +0100 2024", {}),
+        ("Thu Feb 1 14:05:00 2024 +0100", {}),
         ("1706792700", {}),
         ("1706792700000", {}),
         ("1/2/2024 13:05", {"date_order": "day-first"}),
@@ -269,11 +270,15 @@ def test_date_spellings_give_the_same_instant(tmp_path: Path, spelling: str, opt
         ("01-02-24", "--date-order"),
         ("2024-02-30", "--date-format"),
         ("2024-02-01 13:05 EST", "--date-format"),
+        ("Feb 1, 2024 1:05 PM UTC", "--date-format"),
+        ("Thu, 01 Feb 2024 01:05:00 PM +0100", "--date-format"),
+        ("Thu, 01 Feb 2024 14:05:00 CET +0100", "--date-format"),
+        ("202402011305", "--date-format"),
         ("45323", "--date-format"),
         ("secret", "--date-format"),
     ],
 )
-def test_doubtful_dates_are_refused_with_the_flag(tmp_path: Path, spelling: str, expected: str) -> None:
+def test_ambiguous_and_invalid_dates_are_refused_with_the_flag(tmp_path: Path, spelling: str, expected: str) -> None:
     message = read_error(write_dates(tmp_path, "2024-01-01", spelling))
     assert "line 3, field created_at" in message
     assert expected in message

@@ -20,7 +20,7 @@ _ISO_TYPES = {
     _ISO_PATTERN % ("", "?"): pa.timestamp("us"),
 }
 _NULL_SPELLINGS = {"", "null", "none", "nan", "nat", "na", "n/a", "\\n"}
-# Digits before the point -> microseconds per unit. Each covers at least the years 2001 to 2286.
+# Digits before the point -> microseconds per unit. Each unit covers at least the years 2001 to 2286.
 _UNIX_TIME_UNITS = {9: "1e6", 10: "1e6", 12: "1e3", 13: "1e3", 16: "1", 19: "1e-3"}
 _TIME_SUFFIX = re.compile(
     r"(?:,? (?:AT )?|T)(?P<hour>\d\d?)(?P<rest>:\d\d(?::\d\d(?:[.,]\d+)?)?) ?(?P<half>[AP]M)? ?"
@@ -65,7 +65,8 @@ def _parse_date(text: str, mapping: RecordMapping) -> datetime:
     if mapping.date_format is not None:
         return datetime.strptime(text, mapping.date_format)
     if (number := re.fullmatch(r"(\d+)(\.\d+)?", text)) and (len(text) != 8 or number[2]):
-        if len(number[1]) not in _UNIX_TIME_UNITS:
+        # 202402011305 is a date and a time without separators. As Unix milliseconds it would lie in 1976.
+        if len(number[1]) not in _UNIX_TIME_UNITS or re.fullmatch(r"20\d{10}", text):
             raise ValueError("not a Unix time")
         return _EPOCH + timedelta(microseconds=int(Decimal(text) * Decimal(_UNIX_TIME_UNITS[len(number[1])])))
     text = " ".join(text.upper().split())
@@ -73,6 +74,9 @@ def _parse_date(text: str, mapping: RecordMapping) -> datetime:
         return datetime.fromisoformat(text)
     # RFC 2822, and the dates of Twitter's API.
     if re.fullmatch(r"[A-Z]{3},? .* (GMT|UTC|[+-]\d{4})( \d{4})?", text):
+        # This parser takes the word after the time for the zone, so it would ignore both "PM" and the offset.
+        if not re.search(r"\d[:.]\d\d( \d{4})? (GMT|UTC|[+-]\d{4})( \d{4})?$", text):
+            raise ValueError("a word lies between the time and the zone")
         return parsedate_to_datetime(text)
     time = _TIME_SUFFIX.search(text)
     if time is None:
