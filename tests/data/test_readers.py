@@ -130,6 +130,26 @@ def test_csv_errors_name_the_location_and_no_data(tmp_path: Path, content: str |
     assert expected in read_error(write_file(tmp_path / "bad.csv", content))
 
 
+@pytest.mark.parametrize(
+    "content",
+    [
+        HEADER + "a,b,1\nc,d,1\nTotal,,2\n",
+        "text,label,user_id\nb,1,a\nd,0,c\nGrand Total,1,\n",
+        "record_id,user_id,text,label\n1,a,b,0\n2,c,d,0\nTOTAL:,,,0\n",
+    ],
+)
+def test_invalid_total_row_is_named_as_the_cause(tmp_path: Path, content: str) -> None:
+    message = read_error(write_file(tmp_path / "sheet.csv", content))
+    assert "line 4" in message
+    assert message.endswith("the row looks like a spreadsheet's total; delete it")
+
+
+def test_user_named_total_is_read_like_any_other(tmp_path: Path) -> None:
+    path = write_file(tmp_path / "valid.csv", HEADER + "Total,b,1\nTotal,,1\n")
+    assert read_rows(path) == [("Total", "b", 1), ("Total", "", 1)]
+    assert "is not 0 or 1" in read_error(write_file(tmp_path / "invalid.csv", HEADER + "Total,secret,2\n"))
+
+
 def test_unquoted_tsv_keeps_its_quotes(tmp_path: Path) -> None:
     path = write_file(tmp_path / "raw.tsv", 'user_id\ttext\tlabel\na\t"Hi" he said\t1\n')
     assert "--no-quoting" in read_error(path)

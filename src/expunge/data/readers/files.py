@@ -1,10 +1,12 @@
 """Reads a record file of any format as blocks of validated records."""
 
 import json
+import re
 from collections.abc import Iterator
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 import pyarrow as pa
@@ -23,6 +25,8 @@ from expunge.data.readers.values import LabelConverter, convert_features
 from expunge.data.record_mapping import RecordMapping
 from expunge.data.records import InvalidRecordError, find_invalid_rows, get_record_schema, validate_records
 from expunge.errors import InvalidInputError
+
+_TOTAL_PATTERN = re.compile(r"\W*(?:grand |sub)?total\W*", re.IGNORECASE)
 
 
 def read_records(path: Path, ensemble: EnsembleConfig, mapping: RecordMapping | None = None) -> Iterator[pa.Table]:
@@ -72,23 +76,28 @@ def _read_block(
     except InvalidRecordError as error:
         raise InvalidInputError(f"row {block.positions[0]}, field {error.field}: {error.reason}") from None
     rejected_rows = [
-        RejectedRow(int(block.positions[index]), *error, content)
-        for (index, error), content in zip(errors.items(), _format_rows(block, list(errors)), strict=True)
+        _create_rejected_row(int(block.positions[index]), *error, cells)
+        for (index, error), cells in zip(errors.items(), _get_source_cells(block, list(errors)), strict=True)
     ]
     records = validate_records(table.take(np.delete(np.arange(len(table)), list(errors))), ensemble)
     return RecordBlock(records, sorted(block.malformed_rows + rejected_rows), position_unit)
 
 
-def _format_rows(block: ParsedBlock, row_indexes: list[int]) -> list[str]:
-    """Return the source cells of each row as a JSON object. Features are left out."""
+def _create_rejected_row(position: int, field: str, reason: str, cells: dict[str, Any]) -> RejectedRow:
+    # Only a row that is already invalid is tested: "Total,,1" is also a valid record of a user with that id.
+    if _TOTAL_PATTERN.fullmatch("".join(str(cells.get(name) or "") for name in ("user_id", "record_id", "text"))):
+        reason = "the row looks like a spreadsheet's total; delete it"
+    return RejectedRow(position, field, reason, json.dumps(cells, ensure_ascii=False, default=str))
+
+
+def _get_source_cells(block: ParsedBlock, row_indexes: list[int]) -> list[dict[str, Any]]:
+    """Return record field -> source cell for each row. Features are left out."""
     table = pa.table({field: arrays[0] for field, arrays in block.columns.items() if field != "features"})
     # Python cannot represent every date that validation refuses.
     schema = pa.schema(
         field.with_type(pa.string()) if pa.types.is_temporal(field.type) else field for field in table.schema
     )
-    return [
-        json.dumps(row, ensure_ascii=False, default=str) for row in table.take(row_indexes).cast(schema).to_pylist()
-    ]
+    return list(table.take(row_indexes).cast(schema).to_pylist())
 
 
 def _convert_columns(
