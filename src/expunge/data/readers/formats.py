@@ -23,8 +23,13 @@ def get_compression(path: Path) -> str | None:
     return _COMPRESSIONS.get(path.suffix.lower())
 
 
+def get_format_suffix(path: Path) -> str:
+    """Return the lowercase extension, ignoring that of a compression: ".csv" for "a.CSV.gz"."""
+    return Path(path.stem if get_compression(path) else path).suffix.lower()
+
+
 def get_file_format(path: Path) -> FileFormat:
-    suffix = Path(path.stem if get_compression(path) else path).suffix.lower()
+    suffix = get_format_suffix(path)
     if suffix not in _FORMATS:
         raise InvalidInputError(
             "the extension is not .parquet, .csv, .tsv or .jsonl; rename the file, or give --format"

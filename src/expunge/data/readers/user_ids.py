@@ -15,7 +15,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from expunge.data.readers.columns import match_selector
-from expunge.data.readers.formats import get_compression
+from expunge.data.readers.formats import get_format_suffix
 from expunge.data.readers.text_files import ENCODING_ADVICE, open_text_file
 from expunge.data.user_id_mapping import UserIdMapping
 from expunge.errors import InvalidInputError
@@ -72,7 +72,7 @@ def read_user_ids(path: Path, mapping: UserIdMapping) -> UserIdFile:
     """Return the ids of `path`, or of standard input for "-", in file order."""
     try:
         text = _read_text(path, mapping.encoding)
-        suffix = Path(path.stem if get_compression(path) else path).suffix.lower()
+        suffix = get_format_suffix(path)
         is_table = suffix in _TABLE_SUFFIXES or mapping.user_id_column is not None or mapping.delimiter is not None
         file = _read_table(text, mapping, is_table) or _read_lines(text, mapping)
         if not file.entries:
