@@ -37,6 +37,9 @@ class Profile:
     )
     extra_config: str = define_option("", "a TOML file with further tables, such as [cluster.s3]")
     log_directory: str = define_option("", "copy the temporary cluster's logs here at the end")
+    allow_existing_records: bool = define_option(
+        False, "use the cluster in EXPUNGE_GATEWAY_URLS even if it has records; their users may be erased permanently"
+    )
 
     shapes: tuple[str, ...] = define_option(
         ("new", "adjacent", "uniform"), "wave shapes", nargs="+", type=str, choices=["new", "adjacent", "uniform"]

@@ -11,17 +11,29 @@ import pytest
 
 from benchmarks.harness.profiles import PROFILES
 from expunge.cluster.temporary import TemporaryCluster
+from tests.support.waiting import WAIT_SECONDS
 
 pytestmark = pytest.mark.skipif(sys.platform != "linux", reason="the benchmarks use epoll and CPU affinity")
 BENCHMARK_DIRECTORY = Path(__file__).parents[2] / "benchmarks"
 
 
-def run_benchmark(script: str, *arguments: str, variables: dict[str, str] | None = None) -> tuple[int, dict[str, Any]]:
+def run_script(
+    script: str, *arguments: str, variables: dict[str, str] | None = None
+) -> subprocess.CompletedProcess[str]:
     environment = {name: value for name, value in os.environ.items() if not name.startswith("EXPUNGE_")}
     command = [sys.executable, BENCHMARK_DIRECTORY / script, "--profile", "tiny", "--json", *arguments]
-    process = subprocess.run(command, capture_output=True, text=True, env=environment | (variables or {}))
+    return subprocess.run(command, capture_output=True, text=True, env=environment | (variables or {}))
+
+
+def run_benchmark(script: str, *arguments: str, variables: dict[str, str] | None = None) -> tuple[int, dict[str, Any]]:
+    process = run_script(script, *arguments, variables=variables)
     assert process.stdout, process.stderr
     return process.returncode, json.loads(process.stdout)
+
+
+def get_cluster_variables(cluster: TemporaryCluster) -> dict[str, str]:
+    description = cluster.read_description()
+    return {"EXPUNGE_GATEWAY_URLS": ",".join(description.gateway_urls), "EXPUNGE_TOKEN": description.token}
 
 
 def test_every_wave_shape_recovers_without_a_violation(tmp_path: Path) -> None:
@@ -37,14 +49,21 @@ def test_every_wave_shape_recovers_without_a_violation(tmp_path: Path) -> None:
         assert timelines[shape]["retrained_requests"][-1] == PROFILES["tiny"].bulk_requests
 
 
+def test_attached_cluster_with_records_is_left_unchanged(tmp_path: Path) -> None:
+    with TemporaryCluster(tmp_path, PROFILES["tiny"].format_config()) as cluster, cluster.create_client() as client:
+        client.ingest([{"user_id": user_id, "text": "a real message", "label": 1} for user_id in range(1, 1001)])
+        process = run_script("wave_recovery.py", "--shapes", "uniform", variables=get_cluster_variables(cluster))
+        status = client.wait_until_settled(WAIT_SECONDS)
+    assert (status.record_count, status.erasure_sequence) == (1000, 0)
+    assert process.returncode == 1 and "is not empty" in process.stderr, process.stderr
+
+
 def test_attached_cluster_with_a_foreign_record_fails_the_checks(tmp_path: Path) -> None:
     with TemporaryCluster(tmp_path, PROFILES["tiny"].format_config()) as cluster, cluster.create_client() as client:
         client.ingest([{"user_id": "foreign", "text": "not part of the benchmark", "label": 1}])
-        description = cluster.read_description()
-        variables = {"EXPUNGE_GATEWAY_URLS": ",".join(description.gateway_urls), "EXPUNGE_TOKEN": description.token}
-        exit_status, result = run_benchmark(
-            "wave_recovery.py", "--shapes", "uniform", "--single-rate", "400", variables=variables
-        )
+        variables = get_cluster_variables(cluster)
+        arguments = ["--allow-existing-records", "--shapes", "uniform", "--single-rate", "400"]
+        exit_status, result = run_benchmark("wave_recovery.py", *arguments, variables=variables)
         assert exit_status == 1
         assert sorted(violation[:11] for violation in result["violations"]) == ["uniform: P5", "uniform: P7"]
         assert result["waves"]["uniform"]["single_requests"]["count"] == PROFILES["tiny"].wave_size
