@@ -1,7 +1,8 @@
 """Erase and ingest without pause, and report whether disk use, memory, open files and the metadata store level off.
 
 Each step ingests one new user and erases the oldest one, so the number of records is constant. The exit status is 1 if
-anything but the ledger is more than a quarter larger in the last third of the run than in the middle third.
+anything but the ledger, the logs and etcd's directory is more than a quarter larger in the last third of the run than
+in the middle third.
 """
 
 import argparse

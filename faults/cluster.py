@@ -1,4 +1,4 @@
-"""The cluster under test: one `expunge node` for each node, on managed etcd, or on SQLite if there is one."""
+"""The cluster under test: one `expunge node` for each node, on managed etcd, or on SQLite for a single node."""
 
 import asyncio
 import contextlib
