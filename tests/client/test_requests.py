@@ -123,6 +123,13 @@ async def test_ingest_chunks_a_generator(cluster: FakeCluster, client: AsyncClie
     assert (result.accepted, result.batch_number) == (20_001, 3)
 
 
+@pytest.mark.parametrize("unit", ["s", "us", "ns"])
+def test_numpy_dates_of_each_unit_are_encoded_alike(unit: str) -> None:
+    record = {"user_id": "u", "text": "a", "label": 0, "created_at": np.datetime64("2026-01-02T03:04:05", unit)}
+    (chunk,) = encode_record_chunks([record])
+    assert b'"created_at":"2026-01-02T03:04:05"' in chunk.body
+
+
 def test_chunks_of_long_texts_are_bounded_by_size() -> None:
     chunks = list(encode_record_chunks({"user_id": "u", "text": "a" * 65_536, "label": 0} for _ in range(300)))
     assert [chunk.first_index for chunk in chunks] == [0, 128, 256]

@@ -26,6 +26,9 @@ def convert_value(value: object) -> object:
     """Convert a NumPy or pandas value to a type that JSON supports."""
     if isinstance(value, datetime):
         return value.isoformat()
+    if hasattr(value, "astype") and type(value).__name__ == "datetime64":
+        # `tolist` returns an integer for nanoseconds, and a date without a time for days.
+        return value.astype("datetime64[us]").tolist()
     if hasattr(value, "tolist"):
         return value.tolist()
     raise TypeError(f"type {type(value).__name__} is not supported")
