@@ -69,7 +69,14 @@ bodies were encoded before the hand-over. The time did not change (26.6 s, 26.5 
 - `13/02/2024` needs `--date-order` just as `01/02/2024` does. Otherwise one file would be read under two rules.
 - Ids are not trimmed, and `7.0` is not `7`. Only a column made up entirely of such ids is refused, since one of them among
   others is a legal opaque string.
-- An error lists a file's columns only if one of them is a usual column name. The first row of a headerless file is user data.
+- An error lists the columns of a Parquet file, and the keys of JSON Lines if one is a usual column name. For delimited text it
+  only suggests usual names. It used to list a row that had one such name, so `secret,message,1` in a headerless file showed a user id.
+- A line above the header with the header's field count and a valid label is refused. Sorting a file moves its header down, and up
+  to 49 records were skipped as a title. Matching the field count alone would refuse `Exported by,Support,2024-01-01`.
+- `202402011305` and `2024020113` were read as Unix times in 1976 and 2034. The standard library ignored "PM" and the offset
+  in `Feb 1, 2024 1:05 PM +0100`, and read `2024-02-01+01:00` as 01:00. All need `--date-format` now. Reading them correctly
+  would have turned a second import of the same file into different records.
+- A total row is named as the cause only if it is invalid anyway. `Total,,1` has the bytes of a valid record.
 
 ## Resaved samples
 

@@ -170,7 +170,9 @@ def describe_result(result: ImportResult, rejects_file: Path | None) -> str:
     if result.rejected:
         lines.append(f"Left out {result.rejected:,} invalid rows, listed in {rejects_file}.")
     if result.empty_text_count:
-        lines.append(f"Note: {result.empty_text_count:,} records have an empty text.")
+        lines.append(
+            f"Note: {result.empty_text_count:,} records have an empty text, as a spreadsheet's total row would."
+        )
     if result.undated:
         lines.append(
             f"Note: {result.undated:,} records have no created_at. They join the earliest slices, so adding or erasing "

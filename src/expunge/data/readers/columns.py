@@ -31,10 +31,21 @@ class ColumnFinder:
             if selector is not None:
                 self._selectors[field] = selector.split(",") if field == "features" else [selector]
 
-    def find_columns(self, names: Sequence[str], *, is_partial: bool = False) -> dict[str, list[int]]:
-        """Return record field -> indexes into `names`. Unless `is_partial`, a missing required column is an error."""
+    def find_columns(
+        self, names: Sequence[str], *, is_partial: bool = False, may_be_record: bool = False
+    ) -> dict[str, list[int]]:
+        """Return record field -> indexes into `names`. Unless `is_partial`, a missing required column is an error.
+
+        With `may_be_record`, `names` may be a user's id and text, so the error does not list them.
+        """
         if not is_partial and (missing_fields := self.find_missing_fields(names)):
-            raise InvalidInputError(_describe_missing_fields(names, missing_fields, self._has_positions))
+            message = _describe_missing_fields(names, missing_fields, self._has_positions)
+            if may_be_record:
+                message += " If the file has no header, add --no-header."
+            # The keys of a JSON object may be user ids.
+            elif self._has_positions or count_known_names(names):
+                message += f" The columns are: {_format_names(names, self._has_positions)}"
+            raise InvalidInputError(message)
         columns = {}
         for field in self._fields:
             matches = self._match_field(names, field)
@@ -98,10 +109,11 @@ def _describe_missing_fields(names: Sequence[str], missing_fields: list[str], ha
     message = f"no column for {', '.join(missing_fields)}. Give {' '.join(flags)} ({selector_kinds})."
     if "label" in missing_fields:
         message += " For labels other than 0 and 1, add --positive-labels A,B --negative-labels C."
-    # In a file without a header, `names` are a user's id and text, which no error may show.
-    if not count_known_names(names):
-        return f"{message} If the file has no header, add --no-header." if has_positions else message
+    return message
+
+
+def _format_names(names: Sequence[str], has_positions: bool) -> str:
     listed_names = [name or "(unnamed)" for name in names[:_MAX_LISTED_COLUMNS]]
     if has_positions:
         listed_names = [f"{position} {name}" for position, name in enumerate(listed_names, 1)]
-    return f"{message} The columns are: {', '.join(listed_names)}{', ...' * (len(names) > _MAX_LISTED_COLUMNS)}"
+    return ", ".join(listed_names) + ", ..." * (len(names) > _MAX_LISTED_COLUMNS)

@@ -65,11 +65,12 @@ def _parse_date(text: str, mapping: RecordMapping) -> datetime:
     if mapping.date_format is not None:
         return datetime.strptime(text, mapping.date_format)
     if (number := re.fullmatch(r"(\d+)(\.\d+)?", text)) and (len(text) != 8 or number[2]):
-        # 202402011305 is a date and a time without separators. As Unix milliseconds it would lie in 1976.
-        if len(number[1]) not in _UNIX_TIME_UNITS or re.fullmatch(r"20\d{10}", text):
+        if len(number[1]) not in _UNIX_TIME_UNITS or _is_compact_date(text):
             raise ValueError("not a Unix time")
         return _EPOCH + timedelta(microseconds=int(Decimal(text) * Decimal(_UNIX_TIME_UNITS[len(number[1])])))
     text = " ".join(text.upper().split())
+    if re.match(r"\d{4}-?\d\d-?\d\d[+-]", text):
+        raise ValueError("fromisoformat would read the offset of a date as its time")
     with suppress(ValueError):
         return datetime.fromisoformat(text)
     # RFC 2822, and the dates of Twitter's API.
@@ -86,6 +87,13 @@ def _parse_date(text: str, mapping: RecordMapping) -> datetime:
         hour = hour % 12 + 12 * (time["half"] == "PM")
     day = _parse_day(text[: time.start()], mapping.date_order).date()
     return datetime.fromisoformat(f"{day}T{hour:02}{time['rest']}{time['offset'] or ''}")
+
+
+def _is_compact_date(text: str) -> bool:
+    """Recognize 202402011305 and 2024020113, which as Unix times would lie in 1976 and in the future."""
+    if re.fullmatch(r"20\d{8}", text):
+        return int(text) > datetime.now(UTC).timestamp()
+    return re.fullmatch(r"20\d{10}", text) is not None
 
 
 @lru_cache(maxsize=4096)

@@ -2,12 +2,13 @@
 
 import codecs
 import csv
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
+from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
 from itertools import islice
 from pathlib import Path
-from typing import NamedTuple
+from typing import TYPE_CHECKING, NamedTuple
 
 import numpy as np
 import pyarrow as pa
@@ -19,8 +20,12 @@ from expunge.data.readers.blocks import BLOCK_BYTES, BlockParser, ParsedBlock, R
 from expunge.data.readers.columns import ColumnFinder, count_known_names
 from expunge.data.readers.delimited_rows import END_OFFSET, FIELD_COUNT, NEXT_LINE_INDEX, scan_rows
 from expunge.data.readers.text_files import ENCODING_ADVICE, MAX_ROW_BYTES, open_text_file
+from expunge.data.readers.values import LabelConverter
 from expunge.data.record_mapping import RecordMapping
 from expunge.errors import InvalidInputError
+
+if TYPE_CHECKING:
+    from _csv import Reader
 
 _DELIMITERS = ",\t;|"
 _HEADER_SEARCH_BYTES = 1024**2
@@ -49,7 +54,8 @@ def split_delimited_file(path: Path, finder: ColumnFinder, mapping: RecordMappin
         data = stream.read(_HEADER_SEARCH_BYTES).removeprefix(codecs.BOM_UTF8)
         lines = data.splitlines(keepends=True)
         header = _find_header(lines, finder, mapping)
-        layout = _Layout(header, finder.find_columns(header.names), mapping)
+        layout = _Layout(header, finder.find_columns(header.names, may_be_record=True), mapping)
+        _check_title(lines[: header.line_count], layout)
         data = data[sum(map(len, lines[: header.line_count])) :]
         line_number = header.line_count + 1
         is_first_block, is_last_block = True, False
@@ -76,13 +82,11 @@ def _find_header(lines: list[bytes], finder: ColumnFinder, mapping: RecordMappin
     delimiters = _DELIMITERS if mapping.delimiter is None else mapping.delimiter.replace(r"\t", "\t")
     if mapping.delimiter is not None and (len(delimiters.encode()) != 1 or delimiters in '"\r\n'):
         raise InvalidInputError("--delimiter must be one ASCII character other than a quote or a line break")
-    quoting = csv.QUOTE_NONE if mapping.no_quoting else csv.QUOTE_MINIMAL
     candidates = []
     for line_index in range(min(len(lines), _MAX_TITLE_LINES)):
         line_candidates = []
         for delimiter in delimiters:
-            text_lines = (line.decode() for line in islice(lines, line_index, None))
-            reader = csv.reader(text_lines, delimiter=delimiter, quoting=quoting)  # type: ignore[arg-type]
+            reader = _create_reader(islice(lines, line_index, None), delimiter, mapping)
             try:
                 names = next(reader)
             except UnicodeDecodeError:
@@ -104,6 +108,25 @@ def _find_header(lines: list[bytes], finder: ColumnFinder, mapping: RecordMappin
     if not candidates:
         raise InvalidInputError("the file is empty")
     return max(candidates, key=lambda header: count_known_names(header.names))
+
+
+def _create_reader(lines: Iterable[bytes], delimiter: str, mapping: RecordMapping) -> "Reader":
+    text_lines = (line.decode() for line in lines)
+    return csv.reader(
+        text_lines, delimiter=delimiter, quoting=csv.QUOTE_NONE if mapping.no_quoting else csv.QUOTE_MINIMAL
+    )
+
+
+def _check_title(lines: list[bytes], layout: _Layout) -> None:
+    """Refuse a record among `lines`, which end with the header and are skipped. A sorted file may have some."""
+    labels, (label_index,) = LabelConverter(layout.mapping), layout.columns["label"]
+    for line_index in range(len(lines) - 1):
+        with suppress(csv.Error):
+            cells = next(_create_reader(lines[line_index:], layout.header.delimiter, layout.mapping))
+            if len(cells) == len(layout.header.names) and labels.is_valid_label(cells[label_index]):
+                raise InvalidInputError(
+                    f"line {line_index + 1} is a record, but the header is at line {len(lines)}; put it first"
+                )
 
 
 def _parse_block(

@@ -35,6 +35,9 @@ class LabelConverter:
             else "is in neither --positive-labels nor --negative-labels"
         )
 
+    def is_valid_label(self, spelling: str) -> bool:
+        return _normalize_label(spelling) in self._labels
+
     def convert_labels(self, column: pa.Array) -> tuple[pa.Array, dict[int, str]]:
         """Return the labels, and the reason for each row index that has an invalid label."""
         encoded = column.dictionary_encode(null_encoding="encode")
