@@ -13,6 +13,8 @@ from typing import Annotated, Literal
 
 from cyclopts import App, Parameter
 
+from benchmarks.harness.clusters import check_cluster_is_empty
+from expunge import Client
 from expunge.cluster.credentials import read_secrets
 from expunge.cluster.deployment import load_cluster_config
 from faults.campaign import Campaign, CampaignOptions
@@ -22,7 +24,7 @@ from faults.history import Fault, History, read_history
 from faults.injection import FAULT_KINDS
 from faults.namespaces import enter_private_namespaces
 from faults.scenarios import SCENARIOS
-from faults.workload import Workload
+from faults.workload import RECOVERY_TIMEOUT_SECONDS, Workload
 
 HISTORY_FILE_NAME = "history.msgpack"
 _MAX_PRINTED_VIOLATIONS = 8
@@ -134,7 +136,11 @@ def record_history(*, config: Path, output: Path, seed: int = 0, seconds: float 
     The faults come from outside, and must be lifted before the end. `config` is the file of `expunge node`.
     """
     cluster_config, history = load_cluster_config(config), History()
-    token = read_secrets(Path(cluster_config.cluster.secrets_file)).token
+    cluster = cluster_config.cluster
+    token = read_secrets(Path(cluster.secrets_file)).token
+    gateway_urls = [cluster.get_url(node, "gateway") for node in cluster.nodes]
+    with Client(gateway_urls, token=token, timeout_seconds=RECOVERY_TIMEOUT_SECONDS) as client:
+        check_cluster_is_empty(client)
 
     async def run_workload() -> None:
         stop = asyncio.Event()

@@ -20,6 +20,7 @@ import numpy as np
 import uvloop
 from cyclopts import App
 
+from benchmarks.harness.clusters import check_cluster_is_empty
 from benchmarks.harness.load import LoadGenerator, LoadOptions, create_predict_bodies, summarize_seconds
 from expunge import AsyncClient, Client
 from expunge.cli.bulk_ingest import send_tables
@@ -113,6 +114,7 @@ def record_load(
         [cluster.get_url(node, role) for node in cluster.nodes] for role in ("gateway", "predictor")
     )
     with Client(gateway_urls, token=secrets.token, timeout_seconds=180) as client:
+        check_cluster_is_empty(client)
         list(send_tables(client, SyntheticData().iterate_chunks()))
         client.wait_until_settled()
     texts = SyntheticData().generate_held_out(10_000)["text"].to_pylist()

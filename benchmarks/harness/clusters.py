@@ -44,14 +44,13 @@ def read_attached_endpoints() -> Endpoints | None:
     return Endpoints(urls.split(","), os.environ["EXPUNGE_TOKEN"]) if urls else None
 
 
-def check_cluster_is_empty(endpoints: Endpoints) -> None:
+def check_cluster_is_empty(client: Client) -> None:
     """Exit if the cluster has records, trained or not. Synthetic user ids are small integers, as real ones may be."""
-    with endpoints.create_client() as client:
-        status = client.get_status()
+    status = client.get_status()
     if status.record_count or not status.is_settled:
         raise SystemExit(
-            f"the cluster in EXPUNGE_GATEWAY_URLS is not empty ({status.record_count=}, {status.is_settled=}), and the "
-            "benchmark would erase its users. Unset the variable to use a temporary cluster."
+            f"the cluster is not empty ({status.record_count=}, {status.is_settled=}), and this run would erase its "
+            "users. Check EXPUNGE_GATEWAY_URLS or --config."
         )
 
 
@@ -77,7 +76,8 @@ def open_loaded_cluster(profile: Profile, tables: Iterable[pa.Table]) -> Iterato
     """Import `tables` into the attached cluster, or else into a temporary one."""
     if endpoints := read_attached_endpoints():
         if not profile.allow_existing_records:
-            check_cluster_is_empty(endpoints)
+            with endpoints.create_client() as client:
+                check_cluster_is_empty(client)
         yield endpoints, import_tables(endpoints, tables, profile.timeout_seconds)
         return
     cpus = sorted(os.sched_getaffinity(0))

@@ -9,7 +9,7 @@ from typing import Any
 
 import pytest
 
-from benchmarks.harness.clusters import Endpoints, check_cluster_is_empty
+from benchmarks.harness.clusters import check_cluster_is_empty
 from benchmarks.harness.profiles import PROFILES
 from expunge.cluster.temporary import TemporaryCluster
 from tests.support.waiting import WAIT_SECONDS
@@ -52,8 +52,7 @@ def test_every_wave_shape_recovers_without_a_violation(tmp_path: Path) -> None:
 
 def test_attached_cluster_with_records_is_left_unchanged(tmp_path: Path) -> None:
     with TemporaryCluster(tmp_path, PROFILES["tiny"].format_config()) as cluster, cluster.create_client() as client:
-        description = cluster.read_description()
-        check_cluster_is_empty(Endpoints(description.gateway_urls, description.token))
+        check_cluster_is_empty(client)
         client.ingest([{"user_id": user_id, "text": "a real message", "label": 1} for user_id in range(1, 1001)])
         process = run_script("wave_recovery.py", "--shapes", "uniform", variables=get_cluster_variables(cluster))
         status = client.wait_until_settled(WAIT_SECONDS)
