@@ -9,10 +9,12 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from expunge.errors import InvalidInputError, ObjectUnavailableError
+from expunge.errors import InvalidInputError, ObjectUnavailableError, UnavailableError
 from expunge.formats import ObjectReference
+from expunge.storage.object_protocol import UploadObject, WriteObject
 from expunge.storage.objects import compute_digest
 from tests.support.store_cluster import StoreCluster, put_shard, run_store_cluster
+from tests.support.waiting import WAIT_SECONDS
 
 
 @pytest.fixture(params=["replicated-1", "replicated-2", "replicated-3", "replicated-5", "s3-3"])
@@ -58,6 +60,22 @@ async def test_wrong_reference_fails_and_harms_no_copy(cluster: StoreCluster) ->
         for read in (objects.get, objects.map):
             with pytest.raises(ObjectUnavailableError):
                 await read(wrong)
+    assert bytes(await objects.get(reference)) == b"records"
+
+
+async def test_bytes_that_changed_in_transit_are_not_confirmed(cluster: StoreCluster) -> None:
+    node, reference = cluster.nodes[0], ObjectReference("batches/1-batch", 7, compute_digest(b"records"))
+    request = (UploadObject if cluster.s3 else WriteObject)(reference, memoryview(b"rec0rds"))
+    with pytest.raises(UnavailableError, match="do not match its digest"):
+        await cluster.pool.call(node.host, node.get_port("store"), request, WAIT_SECONDS)
+
+
+async def test_referenced_object_is_not_replaced_with_other_bytes(cluster: StoreCluster) -> None:
+    objects = cluster.open_objects()
+    reference = await objects.put("batches/1-batch", b"records")
+    await cluster.sweep(last_attempt_id=1, batches=[reference])
+    with pytest.raises(UnavailableError, match="another digest"):
+        await objects.put(reference.key, b"other")
     assert bytes(await objects.get(reference)) == b"records"
 
 

@@ -13,7 +13,7 @@ class WriteObject(BulkRequest[None], frozen=True):
 
 
 class UploadObject(BulkRequest[None], frozen=True):
-    """Put an object into the S3 bucket. Raises AttemptClosedError."""
+    """Verify `data` and put it into the S3 bucket. Raises AttemptClosedError."""
 
     reference: ObjectReference
     data: memoryview

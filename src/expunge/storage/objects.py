@@ -7,6 +7,7 @@ from typing import Protocol, TypeAlias
 from blake3 import blake3
 
 from expunge.config import NodeConfig
+from expunge.errors import UnavailableError
 from expunge.formats import ObjectReference
 
 Buffer: TypeAlias = bytes | bytearray | memoryview | mmap.mmap
@@ -15,6 +16,12 @@ Buffer: TypeAlias = bytes | bytearray | memoryview | mmap.mmap
 def compute_digest(data: Buffer) -> bytes:
     """Return the BLAKE3 digest of `data`. Releases the GIL."""
     return blake3(memoryview(data).cast("B")).digest()
+
+
+def check_digest(reference: ObjectReference, data: Buffer) -> None:
+    """Raise UnavailableError if `data`, which was received for a write, is not the object that `reference` names."""
+    if compute_digest(data) != reference.digest:
+        raise UnavailableError(f"the bytes of {reference.key} do not match its digest")
 
 
 class ObjectStore(Protocol):

@@ -11,12 +11,13 @@ import time
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable
 
-from expunge.errors import AttemptClosedError, NotFoundError, UnavailableError
+from expunge.errors import NotFoundError, UnavailableError
 from expunge.services.store.readiness import Readiness
 from expunge.services.store.references import References, get_group
 from expunge.storage.bucket import Bucket
 from expunge.storage.object_files import KEY_PATTERN
 from expunge.storage.object_protocol import UploadObject
+from expunge.storage.objects import check_digest
 
 LISTING_INTERVAL_SECONDS = 300
 
@@ -35,10 +36,10 @@ class BucketDirectory:
 
     async def upload_object(self, request: UploadObject) -> None:
         await self._is_swept.wait()
+        await asyncio.to_thread(check_digest, request.reference, request.data)
         key = request.reference.key
         # No await lies between this check and the registration of the upload, for which a later sweep waits.
-        if not self._references.is_known_live(key):
-            raise AttemptClosedError(f"{key} is unreferenced, and its attempt is closed")
+        self._references.check_write(request.reference)
         self._add_key(key)
         upload = asyncio.create_task(self._bucket.write(key, request.data))
         self._uploads[upload] = key

@@ -15,7 +15,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import TypeVar
 
-from expunge.errors import AttemptClosedError, DiskFullError, InvalidInputError, UnavailableError
+from expunge.errors import DiskFullError, InvalidInputError
 from expunge.formats import BATCH_GROUP, ObjectReference
 from expunge.services.store.references import References, get_group
 from expunge.storage.durability import (
@@ -30,7 +30,7 @@ from expunge.storage.durability import (
 )
 from expunge.storage.object_files import KEY_PATTERN, CorruptCopyError, get_object_path, read_file_range
 from expunge.storage.object_protocol import ObjectRange, get_whole_range
-from expunge.storage.objects import compute_digest
+from expunge.storage.objects import check_digest
 
 logger = logging.getLogger(__name__)
 
@@ -117,9 +117,7 @@ class ObjectDirectory:
         while key in self._operations:
             await asyncio.wait([self._operations[key]])
         # No await lies between this check and the registration of the operation, for which a later sweep waits.
-        self._check_key_is_live(key)
-        if (known := self._references.get_reference(key)) is not None and known.digest != reference.digest:
-            raise InvalidInputError(f"{key} is already referenced with another digest")
+        self._references.check_write(reference)
         self.check_free_space(reference)
         self._set_size(key, INVALID_SIZE)
         self._pending_write_bytes += reference.size
@@ -143,7 +141,7 @@ class ObjectDirectory:
             await asyncio.wait(operations)
         # As in `write`, no await lies between this check and the registration of the operation.
         for key in keys:
-            self._check_key_is_live(key)
+            self._references.check_key_is_live(key)
         self.check_free_space(ObjectReference(keys[0], 0, b"", node="local"))
         for key in keys:
             self._set_size(key, 0)
@@ -193,10 +191,6 @@ class ObjectDirectory:
         except OSError as error:
             raise create_disk_error(error) from error
 
-    def _check_key_is_live(self, key: str) -> None:
-        if not self._references.is_known_live(key):
-            raise AttemptClosedError(f"{key} is unreferenced, and its attempt is closed")
-
     def _set_size(self, key: str, size: int) -> None:
         group = get_group(key)
         self.sizes[group][key] = size
@@ -204,8 +198,8 @@ class ObjectDirectory:
 
     def _write_file(self, path: str, reference: ObjectReference, data: bytes | memoryview, should_sync: bool) -> None:
         # A recomputable object comes from this node and is verified when it is read, so it is not hashed again here.
-        if not reference.node and compute_digest(data) != reference.digest:
-            raise UnavailableError(f"the bytes of {reference.key} do not match its digest")
+        if not reference.node:
+            check_digest(reference, data)
         group = get_group(reference.key)
         if group not in self._created_groups:
             create_directory(Path(path).parent)

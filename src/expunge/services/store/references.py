@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 
 import msgspec
 
-from expunge.errors import ObjectUnavailableError
+from expunge.errors import AttemptClosedError, InvalidInputError, ObjectUnavailableError
 from expunge.formats import FORMAT_VERSION, ObjectReference, ShardManifest, parse_object_key
 from expunge.protocol import SweepView
 from expunge.storage.objects import ObjectStore
@@ -85,6 +85,16 @@ class References:
     def is_known_live(self, key: str) -> bool:
         """Return whether `key` is certainly not garbage. False is conclusive once the group's manifests are read."""
         return self.get_reference(key) is not None or self.is_attempt_open(key)
+
+    def check_key_is_live(self, key: str) -> None:
+        if not self.is_known_live(key):
+            raise AttemptClosedError(f"{key} is unreferenced, and its attempt is closed")
+
+    def check_write(self, reference: ObjectReference) -> None:
+        """Raise unless the key of `reference` is live, and is unreferenced or referenced with the same digest."""
+        self.check_key_is_live(reference.key)
+        if (known := self.get_reference(reference.key)) is not None and known.digest != reference.digest:
+            raise InvalidInputError(f"{reference.key} is already referenced with another digest")
 
 
 def _collect_roots(view: SweepView) -> dict[str, GroupRoots]:
