@@ -40,7 +40,8 @@ def check_cluster_config(cluster: ClusterConfig) -> None:
     if exposed_hosts and not cluster.allow_plaintext:
         raise InvalidInputError(
             f"traffic to {exposed_hosts[0]} would carry tokens and records without TLS: set [cluster.tls] "
-            "(see `expunge init-certificates`) and use https etcd_endpoints, or set [cluster] allow_plaintext = true"
+            "(see `expunge init-certificates`) and use https for etcd_endpoints and the [cluster.s3] endpoint, "
+            "or set [cluster] allow_plaintext = true"
         )
     if cluster.etcd_endpoints and cluster.metadata != "etcd":
         raise InvalidInputError('[cluster] etcd_endpoints needs metadata = "etcd"')
