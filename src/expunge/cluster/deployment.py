@@ -11,7 +11,7 @@ import msgspec
 from msgspec.structs import asdict, replace
 
 from expunge.cluster.credentials import generate_secrets, read_secrets, write_secrets
-from expunge.cluster.files import write_private_file
+from expunge.cluster.files import read_versioned_json, write_private_file
 from expunge.cluster.validation import check_cluster_config
 from expunge.config import (
     DEFAULT_BASE_PORT,
@@ -101,10 +101,7 @@ def read_stored_cluster(data_directory: Path) -> StoredCluster | None:
     if not path.exists():
         return None
     try:
-        fields = msgspec.json.decode(path.read_bytes(), type=dict[str, object])
-        if (format_version := fields.get("format_version")) != FORMAT_VERSION:
-            raise InvalidInputError(f"{path} has {format_version=}, and this release reads {FORMAT_VERSION}")
-        return msgspec.convert(fields, StoredCluster)
+        return read_versioned_json(path, StoredCluster)
     except (OSError, msgspec.DecodeError) as error:
         raise InvalidInputError(f"{path}: {error}") from error
 

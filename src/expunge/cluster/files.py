@@ -6,12 +6,18 @@ import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
+from typing import TypeVar
+
+import msgspec
 
 from expunge.errors import InvalidInputError
+from expunge.formats import FORMAT_VERSION
 from expunge.storage.durability import replace_file
 
 # The processes of a supervisor that was just killed may hold the lock and the ports for a moment.
 RELEASE_TIMEOUT_SECONDS = 2.0
+
+Contents = TypeVar("Contents")
 
 
 def open_private(path: str, flags: int) -> int:
@@ -30,6 +36,14 @@ def write_private_file(path: Path, data: bytes, is_durable: bool = True) -> None
     """Replace `path` atomically."""
     create_private_directory(path.parent)
     replace_file(str(path), data, should_sync=is_durable)
+
+
+def read_versioned_json(path: Path, contents_type: type[Contents]) -> Contents:
+    """Decode `path`. Another `format_version` raises InvalidInputError before the other fields are validated."""
+    fields = msgspec.json.decode(path.read_bytes(), type=dict[str, object])
+    if (format_version := fields.get("format_version")) != FORMAT_VERSION:
+        raise InvalidInputError(f"{path} has {format_version=}, and this release reads {FORMAT_VERSION}")
+    return msgspec.convert(fields, contents_type)
 
 
 @contextmanager

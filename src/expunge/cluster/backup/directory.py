@@ -9,7 +9,7 @@ from typing import BinaryIO, TypeVar
 import msgspec
 
 from expunge.client.sync_client import Client
-from expunge.cluster.files import create_private_directory, open_private, write_private_file
+from expunge.cluster.files import create_private_directory, open_private, read_versioned_json, write_private_file
 from expunge.config import TrainingSpecification
 from expunge.data.parallel import map_in_threads
 from expunge.errors import InvalidInputError, OverloadedError, UnavailableError
@@ -139,9 +139,6 @@ def _read_summary(directory: Path) -> BackupSummary:
     if not path.is_file():
         raise InvalidInputError(f"{directory} is not a complete backup: it has no {SUMMARY_FILE_NAME}")
     try:
-        fields = msgspec.json.decode(path.read_bytes(), type=dict[str, object])
-        if (format_version := fields.get("format_version")) != FORMAT_VERSION:
-            raise InvalidInputError(f"{path} has {format_version=}, and this release reads {FORMAT_VERSION}")
-        return msgspec.convert(fields, BackupSummary)
+        return read_versioned_json(path, BackupSummary)
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
         raise InvalidInputError(f"the backup is damaged: {path}: {error}") from error
