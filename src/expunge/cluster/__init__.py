@@ -1,1 +1,1 @@
-"""The launcher, the supervisor and managed etcd."""
+"""The supervisor, managed etcd, backup and restore."""

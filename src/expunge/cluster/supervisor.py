@@ -110,7 +110,7 @@ class Supervisor:
         return ManagedEtcd(settings, group.id, self._pid_changed.set)
 
     async def _wait_until_listening(self) -> None:
-        # One machine of several waits as long as it takes for its peers, without which its etcd member cannot start.
+        # One machine of several waits without a timeout for its peers, without which its etcd member cannot start.
         is_whole_cluster = self._deployment.node_name is None
         deadline = time.monotonic() + START_TIMEOUT_SECONDS + len(self._processes)
         for process in self._processes:

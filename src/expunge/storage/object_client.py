@@ -67,7 +67,9 @@ class ObjectClient(ABC):
     async def put(self, key: str, data: Buffer, *, is_durable: bool = True) -> ObjectReference:
         get_object_path(self._directory, key)  # Validates the key.
         view = memoryview(data).cast("B")
-        reference = ObjectReference(key, len(view), await self._hash(view), "" if is_durable else self._node.name)
+        reference = ObjectReference(
+            key, len(view), await self._compute_digest(view), "" if is_durable else self._node.name
+        )
         request = WriteObject(reference, view)
         if is_durable:
             await self._write_durable(request)
@@ -135,7 +137,7 @@ class ObjectClient(ABC):
             finally:
                 if time.monotonic() - call_time >= hedge_seconds:
                     self._slow_until[node.name] = time.monotonic() + _AVOIDANCE_SECONDS
-            if await self._hash(data) != object_range.digest:
+            if await self._compute_digest(data) != object_range.digest:
                 raise UnavailableError(f"the bytes from {node.name} changed in transit")
             return data
 
@@ -170,7 +172,7 @@ class ObjectClient(ABC):
     def _rank_nodes(self, key: str) -> list[NodeConfig]:
         return [self._nodes[name] for name in rank_nodes(get_placement_group(key), self._nodes)]
 
-    async def _hash(self, data: memoryview) -> bytes:
+    async def _compute_digest(self, data: memoryview) -> bytes:
         if len(data) < _INLINE_HASH_BYTES:
             return compute_digest(data)
         return await self._run_in_thread(compute_digest, data)

@@ -1,4 +1,4 @@
-"""The layout of `<node_directory>/objects/`, and verified reads. Only the store process writes there."""
+"""The layout of `<node_directory>/objects/`, and verified reads. Only the store process creates and deletes files."""
 
 import mmap
 import os

@@ -47,6 +47,6 @@ class S3ObjectStore(ObjectClient):
             raise ObjectLostError(f"{object_range.key} is not in the bucket") from None
         except UnavailableError as error:
             raise ObjectUnavailableError(f"{object_range.key}: {error}") from error
-        if await self._hash(data) != object_range.digest:
+        if await self._compute_digest(data) != object_range.digest:
             raise ObjectLostError(f"{object_range.key} in the bucket does not match its digest")
         return data

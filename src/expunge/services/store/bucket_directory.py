@@ -50,7 +50,7 @@ class BucketDirectory:
             raise UnavailableError(f"the bucket does not exist: {error}") from error
 
     async def update_listing(self) -> None:
-        """List the bucket if that is due. Raises UnavailableError, in which case no sweep is complete."""
+        """List the bucket if that is due. After UnavailableError or NotFoundError, no sweep is complete."""
         node_names = {node.name for node in self._references.view.nodes}
         if node_names != self._listed_node_names or time.monotonic() > self._listing_time + LISTING_INTERVAL_SECONDS:
             for key in filter(KEY_PATTERN.fullmatch, await self._bucket.list_keys()):

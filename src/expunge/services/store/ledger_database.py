@@ -151,9 +151,10 @@ class LedgerDatabase:
         for item in items:
             self._last_row_id += 1
             values += (self._last_row_id, item.key, item.rank, item.checksum, item.value)
+        with_clause = _create_with_clause(len(items), "row_id", "key", "rank", "checksum", "value")
         # Of two items with one key, the winner is inserted last and replaces the other.
         self._connection.execute(
-            f"INSERT OR REPLACE INTO items {_name_rows(len(items), 'row_id', 'key', 'rank', 'checksum', 'value')}"
+            f"INSERT OR REPLACE INTO items {with_clause}"
             f" SELECT * FROM given WHERE {_WINS_OVER_STORED_ITEM} ORDER BY rank, checksum",
             values,
         )
@@ -191,7 +192,7 @@ class LedgerDatabase:
         """Return the keys of the `headers` that would win over this database's items."""
         if not headers:
             return []
-        query = _name_rows(len(headers), "key", "rank", "checksum")
+        query = _create_with_clause(len(headers), "key", "rank", "checksum")
         query += f" SELECT key FROM given WHERE {_WINS_OVER_STORED_ITEM}"
         values = [value for header in headers for value in (header.key, header.rank, header.checksum)]
         return [key for (key,) in self._connection.execute(query, values)]
@@ -208,7 +209,7 @@ class LedgerDatabase:
         return self._connection.execute(query, parameters).fetchall()[0][0]
 
 
-def _name_rows(row_count: int, *columns: str) -> str:
+def _create_with_clause(row_count: int, *columns: str) -> str:
     """Return a WITH clause that binds `row_count` rows of parameters to the table `given`."""
     row = f"({','.join('?' * len(columns))})"
     return f"WITH given({','.join(columns)}) AS (VALUES {','.join([row] * row_count)})"

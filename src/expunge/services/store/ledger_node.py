@@ -36,7 +36,7 @@ Result = TypeVar("Result")
 _PEER_TIMEOUT_SECONDS = 5
 _MERGE_INTERVAL_SECONDS = 0.5
 _CATCH_UP_INTERVAL_SECONDS = 0.05
-# Even a trusted disk waits this long for every peer before it settles for one.
+# Even a trusted disk waits this long for every peer before it accepts one.
 _CATCH_UP_GRACE_SECONDS = 0.5
 _CATCH_UP_WARNING_SECONDS = 10
 
