@@ -39,7 +39,7 @@ from tests.support.waiting import WAIT_SECONDS, wait_until
 
 TEXTS = ["word1 word2 word3"]
 RECORDS = create_records() + [create_canary(f"u{index}") for index in range(6)]
-OBJECTS = "node-*/objects/*/*"
+OBJECT_PATTERN = "node-*/objects/*/*"
 
 
 def start_with_backup(start_cluster, backup_directory, **options):
@@ -47,11 +47,11 @@ def start_with_backup(start_cluster, backup_directory, **options):
     with cluster.create_client() as client:
         client.ingest(RECORDS)
         client.wait_until_settled(WAIT_SECONDS)
-    back_up(cluster, backup_directory)
+    run_backup(cluster, backup_directory)
     return cluster
 
 
-def back_up(cluster, directory):
+def run_backup(cluster, directory):
     return get_json_output("backup", "--data-directory", cluster.data_directory, "--output", directory)
 
 
@@ -77,7 +77,7 @@ def test_purged_erasure_stays_purged_and_untouched_shards_serve_at_once(start_cl
     with cluster.create_client() as client:
         tainted_objects = {
             data
-            for path, data in read_files(cluster.data_directory, OBJECTS).items()
+            for path, data in read_files(cluster.data_directory, OBJECT_PATTERN).items()
             if path.parent.name == f"shard-{shard_index}" and ("checkpoint" in path.name or "model" in path.name)
         }
         erasure = client.erase(["u0"], wait="purged")
@@ -89,7 +89,9 @@ def test_purged_erasure_stays_purged_and_untouched_shards_serve_at_once(start_cl
     assert (result["voting_shards"], result["dropped_shards"], result["removed_record_count"]) == (3, 1, 7)
     assert find_canary(backup, "u0") and find_canary(cluster.data_directory, "u1")
     assert find_canary(cluster.data_directory, "u0") == []
-    assert tainted_objects and not tainted_objects.intersection(read_files(cluster.data_directory, OBJECTS).values())
+    assert tainted_objects and not tainted_objects.intersection(
+        read_files(cluster.data_directory, OBJECT_PATTERN).values()
+    )
 
     # With this model, no shard could be trained within the test.
     cluster.config_text = create_config(min_slice_seconds=600)
@@ -109,7 +111,7 @@ def test_purged_erasure_stays_purged_and_untouched_shards_serve_at_once(start_cl
         client.erase([user_id], wait="purged")
         assert client.get_status().shards[get_shard_index(user_id)].last_trained_slice_count == 2
         check_cluster(client, RECORDS, ["u0", user_id])
-    paths = list(cluster.data_directory.glob(OBJECTS))
+    paths = list(cluster.data_directory.glob(OBJECT_PATTERN))
     assert paths and all(int(path.name.lstrip(".").partition("-")[0]) >> EPOCH_SHIFT == 1 for path in paths)
 
 
@@ -126,7 +128,7 @@ def test_unfinished_erasures_complete_after_a_restore(start_cluster, metadata, d
     with cluster.create_client() as client:
         acknowledged = client.erase(["u0"])
         client.ingest(records[-1:])
-        back_up(cluster, tmp_path / "backup")
+        run_backup(cluster, tmp_path / "backup")
         queued = client.erase(wave_ids, wait="queued")
         assert (acknowledged.state, queued.state) == ("acknowledged", "queued")
     assert find_canary(tmp_path / "backup", "u0") == []
@@ -136,7 +138,7 @@ def test_unfinished_erasures_complete_after_a_restore(start_cluster, metadata, d
     if damage != "none":
         for index, directory in enumerate(directories):
             replace_directory(directory, tmp_path / f"metadata-{index}" if damage == "rollback" else None)
-        old_objects = read_files(cluster.data_directory, OBJECTS)
+        old_objects = read_files(cluster.data_directory, OBJECT_PATTERN)
         cluster.start()
         description = cluster.read_description()
         wait_until(
@@ -151,7 +153,7 @@ def test_unfinished_erasures_complete_after_a_restore(start_cluster, metadata, d
             with pytest.raises(UnavailableError):
                 client.predict(TEXTS, timeout_seconds=3)
         cluster.stop()
-        assert read_files(cluster.data_directory, OBJECTS) == old_objects
+        assert read_files(cluster.data_directory, OBJECT_PATTERN) == old_objects
 
     version = run_restore(cluster, tmp_path / "backup")["version"]
     cluster.start()
@@ -172,7 +174,7 @@ def test_backups_restore_twice_and_in_any_order(start_cluster, tmp_path):
     newer_records, erased_ids, versions = [*RECORDS, create_canary("newer")], [], []
     with cluster.create_client() as client:
         client.ingest(newer_records)
-        back_up(cluster, tmp_path / "newer")
+        run_backup(cluster, tmp_path / "newer")
     for index, (name, records) in enumerate([("newer", newer_records), ("older", RECORDS), ("newer", newer_records)]):
         erased_ids.append(f"u{index}")
         with cluster.create_client() as client:
@@ -236,7 +238,7 @@ def test_refused_restore_changes_nothing(start_cluster, tmp_path):
         "not an empty" in run_expunge("backup", "--data-directory", cluster.data_directory, "--output", backup).stderr
     )
     cluster.stop()
-    old_objects = read_files(cluster.data_directory, OBJECTS)
+    old_objects = read_files(cluster.data_directory, OBJECT_PATTERN)
 
     shard = (backup / "shard-0001.archive").read_bytes()
     summary = (backup / "backup.json").read_bytes()
@@ -275,7 +277,7 @@ def test_refused_restore_changes_nothing(start_cluster, tmp_path):
     for index, directory in enumerate(ledger_directories):
         replace_directory(directory, tmp_path / f"ledger-{index}")
 
-    assert read_files(cluster.data_directory, OBJECTS) == old_objects
+    assert read_files(cluster.data_directory, OBJECT_PATTERN) == old_objects
     cluster.start()
     with cluster.create_client() as client:
         assert client.predict(TEXTS, timeout_seconds=WAIT_SECONDS).version == version
@@ -300,7 +302,7 @@ def test_lost_ledger_is_refused_unless_the_one_in_the_backup_is_accepted(start_c
     cluster = start_with_backup(start_cluster, tmp_path / "first-backup")
     with cluster.create_client() as client:
         erasure = client.erase(["u0"], wait="purged")
-    back_up(cluster, tmp_path / "backup")
+    run_backup(cluster, tmp_path / "backup")
     cluster.stop()
     for directory in [*cluster.data_directory.glob("node-*"), cluster.data_directory / "metadata"]:
         shutil.rmtree(directory)

@@ -20,7 +20,7 @@ def bucket(garage):
     return Bucket(garage.config, generate_secrets())
 
 
-async def test_delete_passes_over_keys_that_never_existed(bucket):
+async def test_delete_ignores_keys_that_never_existed(bucket):
     """The sweep deletes the key of every upload that started. One request holds 1,000 keys."""
     for key in ("first", "last", "kept"):
         await bucket.write(key, DATA)

@@ -109,9 +109,8 @@ async def test_compaction_discards_only_history_before_the_previous_call(cluster
         await cluster.read_status(0)
     member = cluster.connect_to_member(0)
     async with member.channel:
-        assert (await member.kv.Range(rpc.RangeRequest(key=b"/expunge/key", revision=revisions[0]))).kvs[
-            0
-        ].value == b"2"
+        reply = await member.kv.Range(rpc.RangeRequest(key=b"/expunge/key", revision=revisions[0]))
+        assert reply.kvs[0].value == b"2"
         with pytest.raises(rpc.AioRpcError, match="compacted"):
             await member.kv.Range(rpc.RangeRequest(key=b"/expunge/key", revision=revisions[0] - 1))
     for _ in range(3):

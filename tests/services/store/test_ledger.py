@@ -11,7 +11,7 @@ from expunge.storage.ledger import Ledger
 from expunge.storage.ledger_protocol import MAX_PAGE_ITEMS, create_item
 from tests.support.store_cluster import StoreCluster, run_store_cluster
 
-EMPTY = LedgerHead()
+EMPTY_HEAD = LedgerHead()
 
 
 def create_entry(parent: LedgerHead, tombstones: bytes = b"", commit_number: int = 1) -> LedgerEntry:
@@ -26,14 +26,14 @@ async def append_entries(ledger: Ledger, head: LedgerHead, count: int, tombstone
 
 
 async def read_sequences(ledger: Ledger, head: LedgerHead) -> list[int]:
-    return [entry.sequence for entry in await ledger.read_entries(EMPTY, head)]
+    return [entry.sequence for entry in await ledger.read_entries(EMPTY_HEAD, head)]
 
 
 async def wait_for_entries(ledger: Ledger, head: LedgerHead) -> list[LedgerEntry]:
     async with asyncio.timeout(30):
         while True:
             with contextlib.suppress(UnavailableError):
-                return await ledger.read_entries(EMPTY, head)
+                return await ledger.read_entries(EMPTY_HEAD, head)
             await asyncio.sleep(0.05)
 
 
@@ -50,34 +50,34 @@ async def test_scan_yields_every_item_once_across_pages(cluster: StoreCluster) -
 async def test_entries_and_mark_survive_a_restart(tmp_path: Path, node_count: int) -> None:
     async with run_store_cluster(tmp_path, node_count) as cluster:
         ledger = cluster.open_ledger()
-        assert (await ledger.read_mark(), await ledger.read_entries(EMPTY, EMPTY)) == ((0, EMPTY), [])
-        head = await append_entries(ledger, EMPTY, 3)
+        assert (await ledger.read_mark(), await ledger.read_entries(EMPTY_HEAD, EMPTY_HEAD)) == ((0, EMPTY_HEAD), [])
+        head = await append_entries(ledger, EMPTY_HEAD, 3)
         await ledger.write_mark(7, head)
-        await ledger.write_mark(6, EMPTY)
+        await ledger.write_mark(6, EMPTY_HEAD)
         await cluster.stop_nodes(*range(node_count))
         await cluster.start_nodes(*range(node_count))
         assert (await ledger.read_mark(), await read_sequences(ledger, head)) == ((7, head), [1, 2, 3])
 
 
 async def test_read_follows_the_hash_chain_across_pages_and_past_orphans(cluster: StoreCluster) -> None:
-    ledger, heads, expected = cluster.open_ledger(), [EMPTY], []
+    ledger, heads, expected = cluster.open_ledger(), [EMPTY_HEAD], []
     for _ in range(6):
         orphan = await ledger.append_entry(create_entry(heads[-1], bytes(2_000_000), commit_number=1))
         expected.append(create_entry(heads[-1], bytes(2_000_000), commit_number=2))
         heads.append(await ledger.append_entry(expected[-1]))
-    assert await ledger.read_entries(EMPTY, heads[6]) == expected
+    assert await ledger.read_entries(EMPTY_HEAD, heads[6]) == expected
     assert await ledger.read_entries(heads[2], heads[4]) == expected[2:4]
     assert await ledger.read_entries(heads[4], heads[2]) == []
     with pytest.raises(InvariantError, match="diverged"):
         await ledger.read_entries(orphan, await append_entries(ledger, heads[6], 1))
     with pytest.raises(UnavailableError):
-        await ledger.read_entries(EMPTY, LedgerHead(3, bytes(32)))
+        await ledger.read_entries(EMPTY_HEAD, LedgerHead(3, bytes(32)))
 
 
 async def test_one_frozen_node_is_tolerated_and_a_minority_confirms_nothing(cluster: StoreCluster) -> None:
     ledger = cluster.open_ledger()
     await cluster.freeze_node(1)
-    head = await append_entries(ledger, EMPTY, 2)
+    head = await append_entries(ledger, EMPTY_HEAD, 2)
     assert await read_sequences(ledger, head) == [1, 2]
     await cluster.stop_nodes(2)
     with pytest.raises(UnavailableError):
@@ -87,7 +87,7 @@ async def test_one_frozen_node_is_tolerated_and_a_minority_confirms_nothing(clus
 
 
 async def test_empty_disk_answers_only_after_merging_both_peers(cluster: StoreCluster) -> None:
-    head = await append_entries(cluster.open_ledger(0, 1, 2), EMPTY, 3, bytes(3_000_000))
+    head = await append_entries(cluster.open_ledger(0, 1, 2), EMPTY_HEAD, 3, bytes(3_000_000))
     await cluster.stop_nodes(2)
     await cluster.open_ledger().write_mark(5, head)  # Only nodes 0 and 1 have this.
     await cluster.wipe_nodes(0)
@@ -104,7 +104,7 @@ async def test_old_disk_does_not_believe_a_peer_that_is_as_old(cluster: StoreClu
     await cluster.stop_nodes(0, 2)
     shutil.copytree(cluster.get_directory(0), tmp_path / "old")
     await cluster.start_nodes(0)
-    head = await append_entries(cluster.open_ledger(), EMPTY, 1)
+    head = await append_entries(cluster.open_ledger(), EMPTY_HEAD, 1)
     await cluster.open_ledger().write_mark(5, head)  # Only nodes 0 and 1 have this.
     await cluster.wipe_nodes(0)
     await cluster.stop_nodes(1)
@@ -118,7 +118,7 @@ async def test_old_disk_does_not_believe_a_peer_that_is_as_old(cluster: StoreClu
 
 
 async def test_trusted_disks_restart_without_the_third_node(cluster: StoreCluster) -> None:
-    head = await append_entries(cluster.open_ledger(), EMPTY, 1)
+    head = await append_entries(cluster.open_ledger(), EMPTY_HEAD, 1)
     await cluster.stop_nodes(0, 1, 2)
     cluster.start_id, cluster.trusts_disk = "second", True
     await cluster.start_nodes(0, 1)
@@ -132,7 +132,7 @@ async def test_old_disk_catches_up_and_its_peers_see_its_reused_rows(cluster: St
             await wait_for_entries(cluster.open_ledger(other_index), head)
         return head
 
-    head = await append_through_node(0, EMPTY, 1)
+    head = await append_through_node(0, EMPTY_HEAD, 1)
     await cluster.stop_nodes(0)
     shutil.copytree(cluster.get_directory(0), tmp_path / "old")
     await cluster.start_nodes(0)
@@ -150,7 +150,7 @@ async def test_old_disk_catches_up_and_its_peers_see_its_reused_rows(cluster: St
 
 @pytest.mark.parametrize("damage", ["value", "header", "truncation"])
 async def test_corrupt_database_is_rebuilt_from_peers(cluster: StoreCluster, damage: str) -> None:
-    head = await append_entries(cluster.open_ledger(), EMPTY, 5, b"TOMBSTONE" * 100)
+    head = await append_entries(cluster.open_ledger(), EMPTY_HEAD, 5, b"TOMBSTONE" * 100)
     expected = await wait_for_entries(cluster.open_ledger(0), head)
     await cluster.stop_nodes(0)
     path = cluster.get_directory(0) / "ledger" / "ledger.sqlite"
@@ -200,7 +200,7 @@ async def test_newest_version_histories_are_kept(tmp_path: Path) -> None:
 
 
 async def test_node_confirms_no_write_to_a_deleted_database(cluster: StoreCluster) -> None:
-    head, ledger = await append_entries(cluster.open_ledger(), EMPTY, 1), cluster.open_ledger(0)
+    head, ledger = await append_entries(cluster.open_ledger(), EMPTY_HEAD, 1), cluster.open_ledger(0)
     await wait_for_entries(ledger, head)
     (cluster.get_directory(0) / "ledger" / "ledger.sqlite").unlink()
     with pytest.raises(UnavailableError):

@@ -85,7 +85,7 @@ async def test_corrupt_copy_is_bypassed_and_replaced(
     await wait_until_async(lambda: cluster.get_path(0, KEY).read_bytes() == DATA)
 
 
-async def test_scrub_finds_damage_that_nobody_reads(tmp_path: Path) -> None:
+async def test_scrub_repairs_copies_that_are_never_read(tmp_path: Path) -> None:
     async with run_store_cluster(tmp_path, 3, dataclasses.replace(FAST_OPTIONS, scrub_pause_seconds=0.01)) as cluster:
         await commit_segment(cluster)
         await wait_for_holders(cluster, [0, 1, 2])
@@ -95,7 +95,7 @@ async def test_scrub_finds_damage_that_nobody_reads(tmp_path: Path) -> None:
         await wait_until_async(lambda: cluster.get_path(0, KEY).read_bytes() == DATA)
 
 
-async def test_object_is_lost_only_when_every_member_says_so(cluster: StoreCluster) -> None:
+async def test_object_is_lost_only_when_every_member_reports_no_valid_copy(cluster: StoreCluster) -> None:
     await commit_segment(cluster)
     await wait_for_holders(cluster, [0, 1, 2])
     await cluster.stop_nodes(0, 1, 2)

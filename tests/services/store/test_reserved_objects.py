@@ -1,9 +1,7 @@
 """Files that the store reserves and another process of its node fills."""
 
 import asyncio
-from collections.abc import AsyncIterator
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import pytest
 
@@ -12,16 +10,10 @@ from expunge.formats import ByteRange
 from expunge.services.object_access import LocalObjectAccess
 from expunge.storage.local_objects import LocalObjects
 from expunge.storage.objects import compute_digest
-from tests.support.store_cluster import StoreCluster, put_shard, run_store_cluster
+from tests.support.store_cluster import StoreCluster, put_shard
 from tests.support.waiting import wait_until_async
 
 KEYS = [f"shard-0/1-checkpoint-{index}" for index in range(3)]
-
-
-@pytest.fixture
-async def cluster(tmp_path: Path) -> AsyncIterator[StoreCluster]:
-    async with run_store_cluster(tmp_path) as cluster:
-        yield cluster
 
 
 def open_local_objects(cluster: StoreCluster) -> LocalObjects:
