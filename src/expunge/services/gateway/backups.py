@@ -16,7 +16,7 @@ from expunge.models.base import Model
 from expunge.models.registry import load_model
 from expunge.protocol import GetErasureDetails, GetErasures
 from expunge.services.gateway.context import GatewayContext
-from expunge.services.gateway.http import Endpoint
+from expunge.services.gateway.http import Endpoint, describe_exception
 from expunge.services.gateway.shards import ShardService
 from expunge.services.identity import create_identity
 from expunge.services.object_access import BlockingObjectAccess
@@ -71,8 +71,8 @@ class BackupRoutes:
                 contents = await producer(writer, objects)
             except ExpungeError as error:
                 contents = error
-            except Exception:
-                logger.exception("a backup failed")
+            except Exception as error:
+                logger.error("a backup failed", extra=describe_exception(error))
                 contents = ExpungeError("the backup failed; see the gateway's log")
             await queue.put(None)
             return writer.encode_ending(contents)

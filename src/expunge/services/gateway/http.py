@@ -61,6 +61,11 @@ def create_error_response(error: ExpungeError) -> Response:
     return response
 
 
+def describe_exception(error: Exception) -> dict[str, str]:
+    """Return the log fields of a foreign exception. They omit its message, which may quote a record or an id."""
+    return {"exception": type(error).__name__, "stack": "".join(traceback.format_tb(error.__traceback__))}
+
+
 def decode_body(body: bytes, body_type: type[Body]) -> Body:
     check_value_count(body, MAX_BODY_VALUE_COUNT)
     try:
@@ -152,9 +157,7 @@ class GatewayApplication(Starlette):
             except ExpungeError as error:
                 response = create_error_response(error)
             except Exception as error:
-                # The message of a foreign exception may quote a record or an id.
-                fields = {"exception": type(error).__name__, "stack": "".join(traceback.format_tb(error.__traceback__))}
-                logger.error("a request failed", extra={"route": endpoint.path, **fields})
+                logger.error("a request failed", extra={"route": endpoint.path, **describe_exception(error)})
                 response = create_error_response(ExpungeError("the request failed; see the gateway's log"))
             finally:
                 self.buffered_bytes -= request.scope["body_size"]

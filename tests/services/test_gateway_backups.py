@@ -1,0 +1,52 @@
+"""The gateway's backup routes, with a fake in place of the copy of a shard."""
+
+import contextlib
+from collections.abc import AsyncIterator, Callable
+from types import SimpleNamespace
+
+import pytest
+
+from expunge.errors import ExpungeError
+from expunge.formats import LedgerHead, ShardCopy
+from expunge.services.gateway import backups
+from expunge.storage.archives import ArchiveReader, ArchiveWriter
+from tests.support.fake_serving import create_config
+
+RECORD_TEXT = "a private message"
+
+
+async def start_shard_backup(
+    monkeypatch: pytest.MonkeyPatch, copy_shard: Callable[[ArchiveWriter], object]
+) -> AsyncIterator[bytes]:
+    """Return the body of a backup whose worker thread runs `copy_shard`."""
+
+    def create_copier(specification, model, tombstones, source, destination, attempt_id):
+        return SimpleNamespace(copy_shard=lambda snapshot: copy_shard(destination))
+
+    async def load_index(head):
+        return None
+
+    monkeypatch.setattr(backups, "ShardCopier", create_copier)
+    pin = SimpleNamespace(id=1, snapshot=SimpleNamespace(ledger_head=LedgerHead()))
+    shards = SimpleNamespace(pin_shard=lambda shard_index: contextlib.nullcontext(pin))
+    context = SimpleNamespace(
+        settings=SimpleNamespace(config=create_config()),
+        objects=None,
+        tombstones=SimpleNamespace(load_index=load_index),
+    )
+    response = await backups.BackupRoutes(context, shards).back_up_shard(SimpleNamespace(path_params={"index": 0}))
+    return response.body_iterator
+
+
+async def test_failure_is_logged_without_the_message_of_a_foreign_exception(tmp_path, monkeypatch, caplog):
+    def raise_with_record_text(writer):
+        raise ValueError(RECORD_TEXT)
+
+    body = await start_shard_backup(monkeypatch, raise_with_record_text)
+    (tmp_path / "archive").write_bytes(b"".join([part async for part in body]))
+    with pytest.raises(ExpungeError, match="the backup failed"):
+        ArchiveReader(tmp_path / "archive", ShardCopy)
+    (record,) = caplog.records
+    logged_text = caplog.text + str(vars(record))
+    assert RECORD_TEXT not in logged_text
+    assert "ValueError" in logged_text and "raise_with_record_text" in logged_text
