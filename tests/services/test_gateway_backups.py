@@ -1,7 +1,9 @@
 """The gateway's backup routes, with a fake in place of the copy of a shard."""
 
+import asyncio
 import contextlib
 from collections.abc import AsyncIterator, Callable
+from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
 
 import pytest
@@ -50,3 +52,16 @@ async def test_failure_is_logged_without_the_message_of_a_foreign_exception(tmp_
     logged_text = caplog.text + str(vars(record))
     assert RECORD_TEXT not in logged_text
     assert "ValueError" in logged_text and "raise_with_record_text" in logged_text
+
+
+async def test_client_that_stops_reading_holds_no_thread_of_the_default_executor(monkeypatch):
+    """Ingests and large erasures need those threads, and a machine with four cores has only eight."""
+
+    def write_parts(writer):
+        for index in range(2 * backups.MAX_QUEUED_PARTS):
+            writer.start_put(f"part-{index}", b"data")
+
+    asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(1))
+    async with contextlib.aclosing(await start_shard_backup(monkeypatch, write_parts)) as body:
+        await anext(body)
+        assert await asyncio.wait_for(asyncio.to_thread(lambda: "finished"), 10) == "finished"

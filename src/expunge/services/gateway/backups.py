@@ -5,6 +5,7 @@ import functools
 import logging
 import secrets
 from collections.abc import AsyncIterator, Awaitable, Callable
+from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
 from starlette.requests import Request
@@ -17,7 +18,7 @@ from expunge.models.registry import load_model
 from expunge.protocol import GetErasureDetails, GetErasures
 from expunge.services.gateway.context import GatewayContext
 from expunge.services.gateway.http import Endpoint, describe_exception
-from expunge.services.gateway.shards import ShardService
+from expunge.services.gateway.shards import MAX_CONCURRENT_PINS, ShardService
 from expunge.services.identity import create_identity
 from expunge.services.object_access import BlockingObjectAccess
 from expunge.services.openapi import Contract
@@ -39,6 +40,8 @@ class BackupRoutes:
         self._context = context
         self._shards = shards
         self._specification = context.settings.config.get_specification()
+        # A writer blocks while its client does not read, so it must not take a thread from ingests and erasures.
+        self._executor = ThreadPoolExecutor(MAX_CONCURRENT_PINS + 1, "backup")
 
     def list_endpoints(self) -> list[Endpoint]:
         return [
@@ -91,7 +94,7 @@ class BackupRoutes:
         async with self._shards.pin_shard(shard_index) as pin:
             tombstones = await self._context.tombstones.load_index(pin.snapshot.ledger_head)
             copier = ShardCopier(self._specification, model, tombstones, objects, writer, attempt_id=pin.id)
-            return await asyncio.to_thread(copier.copy_shard, pin.snapshot)
+            return await asyncio.wrap_future(self._executor.submit(copier.copy_shard, pin.snapshot))
 
     async def _copy_ledger(self, writer: ArchiveWriter, objects: BlockingObjectAccess) -> LedgerCopy:
         ledger = self._context.ledger
@@ -100,7 +103,8 @@ class BackupRoutes:
         marker_key = f"backup/{secrets.token_hex(16)}"
         await ledger.merge_items([create_item(marker_key, 0, b"")])
         async for items in ledger.iterate_items(""):
-            await asyncio.to_thread(writer.start_put, items[0].key, msgspec.msgpack.encode(items))
+            data = msgspec.msgpack.encode(items)
+            await asyncio.wrap_future(self._executor.submit(writer.start_put, items[0].key, data))
         return LedgerCopy(create_identity(self._context.settings), marker_key, erasures)
 
     async def _read_unfinished_erasures(self) -> list[ErasureDetails]:
