@@ -128,7 +128,7 @@ class _ServerConnection(FrameProtocol):
 
     def handle_frame(self, call_id: int, label: str, body: memoryview) -> None:
         if not self._is_authenticated:
-            self._authenticate(label, body)
+            self._authenticate_client(label, body)
             return
         try:
             future = self._server.start_handler(label, body)
@@ -140,7 +140,7 @@ class _ServerConnection(FrameProtocol):
         self._update_flow_control()
         future.add_done_callback(functools.partial(self._send_reply, call_id, label, call_bytes))
 
-    def _authenticate(self, label: str, token: memoryview) -> None:
+    def _authenticate_client(self, label: str, token: memoryview) -> None:
         if label == _HANDSHAKE_LABEL and hmac.compare_digest(token, self._server.token):
             self._is_authenticated = True
             self.max_body_bytes = MAX_BODY_BYTES
@@ -188,14 +188,14 @@ class _ClientConnection(FrameProtocol):
         self._is_writable = asyncio.Event()
         self._replies: dict[int, asyncio.Future[tuple[str, memoryview] | None]] = {}
         self._last_call_id = _HANDSHAKE_CALL_ID
-        self._connect_task = asyncio.create_task(self._connect(host, port, context))
+        self._connect_task = asyncio.create_task(self._open_transport(host, port, context))
 
-    async def _connect(self, host: str, port: int, context: ssl.SSLContext | None) -> None:
+    async def _open_transport(self, host: str, port: int, context: ssl.SSLContext | None) -> None:
         try:
             async with asyncio.timeout(_CONNECT_TIMEOUT_SECONDS):
                 await asyncio.get_running_loop().create_connection(lambda: self, host, port, ssl=context)
         except OSError as error:
-            self._fail(UnavailableError(f"cannot connect to {self._address}: {error!r}"))
+            self._fail_calls(UnavailableError(f"cannot connect to {self._address}: {error!r}"))
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         super().connection_made(transport)
@@ -203,7 +203,7 @@ class _ClientConnection(FrameProtocol):
         self._is_writable.set()
 
     def connection_lost(self, exc: Exception | None) -> None:
-        self._fail(UnavailableError(f"the connection to {self._address} was lost"))
+        self._fail_calls(UnavailableError(f"the connection to {self._address} was lost"))
 
     def pause_writing(self) -> None:
         self._is_writable.clear()
@@ -213,7 +213,7 @@ class _ClientConnection(FrameProtocol):
 
     def handle_frame(self, call_id: int, label: str, body: memoryview) -> None:
         if call_id == _HANDSHAKE_CALL_ID:
-            self._fail(create_error(label, f"{self._address}: {str(body, 'utf-8', 'replace')}"))
+            self._fail_calls(create_error(label, f"{self._address}: {str(body, 'utf-8', 'replace')}"))
         elif (reply := self._replies.get(call_id)) is not None and not reply.done():
             reply.set_result((label, body))
 
@@ -248,10 +248,10 @@ class _ClientConnection(FrameProtocol):
         return self._error is not None
 
     def close(self) -> None:
-        self._fail(UnavailableError(f"the connection to {self._address} was closed"))
+        self._fail_calls(UnavailableError(f"the connection to {self._address} was closed"))
         self._connect_task.cancel()
 
-    def _fail(self, error: ExpungeError) -> None:
+    def _fail_calls(self, error: ExpungeError) -> None:
         self._error = self._error or error
         self.is_reusable = False
         self._is_writable.set()

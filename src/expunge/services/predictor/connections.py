@@ -1,6 +1,6 @@
 """An HTTP/1.1 server on asyncio protocols and httptools, without a task, future or timer for each request.
 
-A handler answers whenever it likes, and the connection writes the responses in the order of the requests. One periodic
+Handlers may answer in any order, and the connection writes the responses in the order of the requests. One periodic
 call of `HttpServer.enforce_timeouts` serves all connections.
 """
 
@@ -104,7 +104,9 @@ class HttpConnection(asyncio.Protocol):
         server = self._server
         server.connections.add(self)
         if len(server.connections) > server.limits.max_connection_count:
-            self._refuse(UnavailableError(f"the limit of {server.limits.max_connection_count} connections is reached"))
+            self._refuse_request(
+                UnavailableError(f"the limit of {server.limits.max_connection_count} connections is reached")
+            )
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._server.connections.discard(self)
@@ -115,15 +117,15 @@ class HttpConnection(asyncio.Protocol):
 
     def data_received(self, data: bytes) -> None:
         if not self._is_between_requests or self._last_index is not None:
-            self._parse(data)
+            self._parse_data(data)
             return
         head, separator, body = data.partition(b"\r\n\r\n")
         handler, body_size = self._head_cache.get(head, (None, -1))
         if handler is not None and len(body) == body_size and separator:
-            self._dispatch(handler, body)
+            self._dispatch_request(handler, body)
             return
         request_count = self._request_count
-        self._parse(data)
+        self._parse_data(data)
         is_one_request = self._request_count == request_count + 1 and self._is_between_requests
         if is_one_request and self._last_index is None and len(head) <= MAX_CACHED_HEAD_BYTES:
             self._cache_head(head, len(body))
@@ -176,7 +178,7 @@ class HttpConnection(asyncio.Protocol):
         if self._last_index is None and not self._is_between_requests and not self._is_read_paused:
             timeout_seconds = limits.head_timeout_seconds if self._route is None else limits.body_timeout_seconds
             if self._unchanged_seconds >= timeout_seconds:
-                self._refuse(RequestTimeoutError(f"the request is incomplete after {timeout_seconds} s"))
+                self._refuse_request(RequestTimeoutError(f"the request is incomplete after {timeout_seconds} s"))
             return
         is_lingering = self._last_index is not None and self._written_count > self._last_index
         if self._unchanged_seconds >= (limits.linger_timeout_seconds if is_lingering else limits.idle_timeout_seconds):
@@ -201,7 +203,7 @@ class HttpConnection(asyncio.Protocol):
         if self._last_index is not None:
             return
         if self._head_size > MAX_HEAD_BYTES:
-            self._refuse(HeadersTooLargeError(f"the request head exceeds {MAX_HEAD_BYTES} bytes"))
+            self._refuse_request(HeadersTooLargeError(f"the request head exceeds {MAX_HEAD_BYTES} bytes"))
             return
         if self._parser.should_upgrade():
             return
@@ -215,7 +217,7 @@ class HttpConnection(asyncio.Protocol):
         except ExpungeError as error:
             self._route = error
             if expects_continue or body_size > SMALL_BODY_BYTES or b"transfer-encoding" in headers:
-                self._refuse(error)
+                self._refuse_request(error)
             return
         # With responses outstanding, the client could take the interim response for one of them. It times out instead.
         if expects_continue and self._written_count == self._request_count:
@@ -229,7 +231,7 @@ class HttpConnection(asyncio.Protocol):
         try:
             self._check_body_size(len(self._body))
         except ExpungeError as error:
-            self._refuse(error)
+            self._refuse_request(error)
 
     def on_message_complete(self) -> None:
         if self._last_index is not None or self._route is None:
@@ -247,9 +249,9 @@ class HttpConnection(asyncio.Protocol):
             self.send_error(self._request_count - 1, self._route)
             self._update_reading()
         else:
-            self._dispatch(self._route, body)
+            self._dispatch_request(self._route, body)
 
-    def _parse(self, data: bytes) -> None:
+    def _parse_data(self, data: bytes) -> None:
         while data and self._last_index is None:
             self._received_size += len(data)
             try:
@@ -260,16 +262,16 @@ class HttpConnection(asyncio.Protocol):
             except httptools.HttpParserCallbackError:
                 raise
             except httptools.HttpParserError as error:
-                self._refuse(InvalidInputError(f"malformed HTTP request: {error}"))
+                self._refuse_request(InvalidInputError(f"malformed HTTP request: {error}"))
         # The parser buffers an incomplete header without a callback.
         if self._received_size > MAX_HEAD_BYTES + MAX_FRAMING_RATIO * len(self._body):
-            self._refuse(HeadersTooLargeError(f"the request head exceeds {MAX_HEAD_BYTES} bytes"))
+            self._refuse_request(HeadersTooLargeError(f"the request head exceeds {MAX_HEAD_BYTES} bytes"))
 
     def _decline_upgrade(self) -> bytes:
         """Return the head without its Upgrade header, for a new parser."""
         method = self._parser.get_method()
         if b"upgrade" not in self._headers:
-            self._refuse(InvalidInputError("the CONNECT method is not supported"))
+            self._refuse_request(InvalidInputError("the CONNECT method is not supported"))
         self._parser = httptools.HttpRequestParser(self)
         self._received_size = 0
         return encode_head_without_upgrade(method, self._target, self._headers.items())
@@ -295,7 +297,7 @@ class HttpConnection(asyncio.Protocol):
         self._server.buffered_bytes -= len(self._body)
         self._body.clear()
 
-    def _dispatch(self, handler: Handler, body: bytes) -> None:
+    def _dispatch_request(self, handler: Handler, body: bytes) -> None:
         index = self._request_count
         self._request_count = index + 1
         try:
@@ -305,7 +307,7 @@ class HttpConnection(asyncio.Protocol):
         if index - self._written_count >= MAX_PIPELINED_REQUEST_COUNT:
             self._update_reading()
 
-    def _refuse(self, error: ExpungeError) -> None:
+    def _refuse_request(self, error: ExpungeError) -> None:
         """Answer the current request without reading the rest of it, and close the connection."""
         if self._last_index is None:
             self._last_index = self._request_count

@@ -30,7 +30,7 @@ class Listener:
         self._server = server
         self._tls_context = tls_context
         self._loop = asyncio.get_running_loop()
-        self._openings: set[asyncio.Task[None]] = set()
+        self._opening_tasks: set[asyncio.Task[None]] = set()
         family, _, _, _, address = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)[0]
         self._socket = socket.create_server(address, family=family, backlog=BACKLOG, reuse_port=is_shared)
         self._socket.setblocking(False)
@@ -59,12 +59,12 @@ class Listener:
                 self._loop.remove_reader(self._socket.fileno())
                 self._loop.call_later(ACCEPT_RETRY_SECONDS, self._resume_accepting)
                 return
-            if len(self._server.connections) + len(self._openings) >= max_count:
+            if len(self._server.connections) + len(self._opening_tasks) >= max_count:
                 connection.close()
                 continue
-            opening = self._loop.create_task(self._open_connection(connection))
-            self._openings.add(opening)
-            opening.add_done_callback(self._openings.discard)
+            task = self._loop.create_task(self._open_connection(connection))
+            self._opening_tasks.add(task)
+            task.add_done_callback(self._opening_tasks.discard)
 
     async def _open_connection(self, connection: socket.socket) -> None:
         timeout_seconds = self._server.limits.head_timeout_seconds if self._tls_context else None

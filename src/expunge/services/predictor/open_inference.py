@@ -196,7 +196,7 @@ def create_infer_handler(
     if json_size_header is not None and not (json_size_header.isdigit() and len(json_size_header) < 16):
         raise InvalidInputError("Inference-Header-Content-Length must be a non-negative integer")
 
-    def infer(connection: HttpConnection, index: int, body: bytes) -> None:
+    def handle_inference(connection: HttpConnection, index: int, body: bytes) -> None:
         json_size = len(body) if json_size_header is None else int(json_size_header)
         if json_size > len(body):
             raise InvalidInputError(f"Inference-Header-Content-Length exceeds the body's {len(body)} bytes")
@@ -215,4 +215,4 @@ def create_infer_handler(
         encoder = partial(encode_inference, request.id, select_outputs(request), requested_version)
         batcher.submit_request(connection, index, inputs, len(body), min_version, encoder)
 
-    return infer
+    return handle_inference

@@ -63,7 +63,7 @@ class Registration:
             await self._load_current_version()
             registration_id = secrets.token_hex(16)
             self._lease.begin_registration(registration_id, read_clock())
-            is_registered = await self._register(registration_id)
+            is_registered = await self._send_registration(registration_id)
             if is_registered:
                 self._start_polling(registration_id)
                 await self._renew_until_lost()
@@ -89,7 +89,7 @@ class Registration:
             self._progress.clear()
             await self._progress.wait()
 
-    async def _register(self, registration_id: str) -> bool:
+    async def _send_registration(self, registration_id: str) -> bool:
         lease = self._lease
         request = RegisterPredictor(
             registration_id, self._node_name, self._url, self._loader.get_confirmed_version(), lease.lease_seconds

@@ -30,10 +30,10 @@ class PredictorStatus(Protocol):
 def create_get_handler(method: bytes, create_response: Callable[[], bytes]) -> Handler:
     check_method(method, b"GET")
 
-    def respond(connection: HttpConnection, index: int, body: bytes) -> None:
+    def handle_request(connection: HttpConnection, index: int, body: bytes) -> None:
         connection.send_response(index, create_response())
 
-    return respond
+    return handle_request
 
 
 def check_method(method: bytes, expected_method: bytes) -> None:

@@ -1,4 +1,4 @@
-"""Scores batches, and learns what they cost."""
+"""Scores batches, and estimates their CPU time."""
 
 import logging
 import time
