@@ -10,7 +10,6 @@ from expunge.errors import UnavailableError
 from expunge.formats import TOMBSTONE_BYTES, LedgerHead
 from expunge.protocol import ErasureRequest, SubmitErasures
 from expunge.services.controller.admission import ErasureAdmission
-from expunge.services.gateway.grouping import GroupQueue
 from expunge.storage.commit_log import Position
 from tests.support.fake_serving import create_config
 from tests.support.waiting import WAIT_SECONDS
@@ -60,25 +59,3 @@ async def test_repeat_that_was_looked_up_before_the_original_was_admitted_joins_
     (status,) = await asyncio.wait_for(repeat, WAIT_SECONDS)
     task.cancel()
     assert (status.sequence, len(ledger.entries)) == (1, 1)
-
-
-async def test_pending_groups_overlap_up_to_the_limit():
-    started_groups, release = asyncio.Queue(), asyncio.Event()
-
-    async def process_group(items):
-        started_groups.put_nowait(items)
-        await release.wait()
-        return items
-
-    queue = GroupQueue(process_group, group_size=10, max_queued_size=10, max_group_count=2)
-    task, replies = asyncio.create_task(queue.process_groups()), []
-    for item in (1, 2):
-        replies.append(queue.submit_item(item, 1))
-        assert await asyncio.wait_for(started_groups.get(), WAIT_SECONDS) == [item]
-    replies.append(queue.submit_item(3, 1))
-    await asyncio.sleep(0.1)
-    replies.append(queue.submit_item(4, 1))
-    release.set()
-    assert await asyncio.gather(*replies) == [1, 2, 3, 4]
-    assert started_groups.get_nowait() == [3, 4]
-    task.cancel()

@@ -1,0 +1,28 @@
+"""The gateway's group commit."""
+
+import asyncio
+
+from expunge.services.gateway.grouping import GroupQueue
+from tests.support.waiting import WAIT_SECONDS
+
+
+async def test_pending_groups_overlap_up_to_the_limit():
+    started_groups, release = asyncio.Queue(), asyncio.Event()
+
+    async def process_group(items):
+        started_groups.put_nowait(items)
+        await release.wait()
+        return items
+
+    queue = GroupQueue(process_group, group_size=10, max_queued_size=10, max_group_count=2)
+    task, replies = asyncio.create_task(queue.process_groups()), []
+    for item in (1, 2):
+        replies.append(queue.submit_item(item, 1))
+        assert await asyncio.wait_for(started_groups.get(), WAIT_SECONDS) == [item]
+    replies.append(queue.submit_item(3, 1))
+    await asyncio.sleep(0.1)
+    replies.append(queue.submit_item(4, 1))
+    release.set()
+    assert await asyncio.gather(*replies) == [1, 2, 3, 4]
+    assert started_groups.get_nowait() == [3, 4]
+    task.cancel()
