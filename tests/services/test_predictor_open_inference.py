@@ -82,6 +82,15 @@ async def test_triton_client_sends_features(tmp_path: Path) -> None:
             assert scores == running.plane.compute_scores(features.tolist())
 
 
+async def test_nested_rows_must_match_the_shape(tmp_path: Path) -> None:
+    statuses = []
+    async with start_predictor(tmp_path, create_config(ensemble=EnsembleConfig(feature_count=3))) as running:
+        for data in ([[1, 2, 3], [4, 5, 6]], [[1, 2, 3, 4], [5, 6]], [[1, 2], [3, 4], [5, 6]], [1, [2, 3, 4], 5, 6]):
+            body = create_body(name="features", datatype="FP32", shape=[2, 3], data=data)
+            statuses.append((await running.send_request(encode_request(body, INFER_PATH))).status)
+    assert statuses == [200, 400, 400, 400]
+
+
 def create_body(request_fields: dict[str, Any] | None = None, **tensor_fields: Any) -> dict[str, Any]:
     tensor = {"name": "text", "datatype": "BYTES", "shape": [1], "data": ["hello"]} | tensor_fields
     return {"inputs": [tensor]} | (request_fields or {})

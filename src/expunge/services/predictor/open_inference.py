@@ -82,8 +82,13 @@ def check_served_version(requested_version: int | None, version: int) -> None:
         raise NotFoundError(f"version {requested_version} is not served; the current version is {version}")
 
 
-def flatten_data(data: list[Any]) -> list[Any]:
-    return [value for item in data for value in (item if isinstance(item, list) else [item])]
+def flatten_data(data: list[Any], row_size: int) -> list[Any]:
+    """`data` holds either the elements, or rows of `row_size` elements."""
+    if not any(isinstance(item, list) for item in data):
+        return data
+    if not all(isinstance(item, list) and len(item) == row_size for item in data):
+        raise InvalidInputError(f"each row of nested data must have {row_size} element(s), as the shape says")
+    return [value for row in data for value in row]
 
 
 def split_binary_texts(data: bytes, text_count: int) -> list[str]:
@@ -105,7 +110,7 @@ def read_texts(tensor: InputTensor, binary_data: bytes | None) -> list[str]:
     text_count = math.prod(tensor.shape)
     check_input_count(text_count)
     if binary_data is None:
-        texts = flatten_data(decode_texts(tensor.data))
+        texts = flatten_data(decode_texts(tensor.data), 1)
     else:
         texts = split_binary_texts(binary_data, text_count)
     if len(texts) != text_count:
@@ -119,7 +124,7 @@ def read_features(tensor: InputTensor, binary_data: bytes | None, feature_count:
         raise InvalidInputError(f"the input must be 'features', of FP32 or FP64, with shape [n, {feature_count}]")
     check_input_count(tensor.shape[0])
     if binary_data is None:
-        values = np.array(flatten_data(decode_numbers(tensor.data)))
+        values = np.array(flatten_data(decode_numbers(tensor.data), feature_count))
     else:
         values = np.frombuffer(binary_data, FEATURE_TYPES[tensor.datatype])
     if len(values) != math.prod(tensor.shape):
