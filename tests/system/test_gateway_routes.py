@@ -111,6 +111,21 @@ def test_limits_and_unknown_resources_get_their_statuses(call, cluster):
         assert connection.recv(12) == b"HTTP/1.1 400"
 
 
+def test_pipelined_head_does_not_count_the_body_before_it(cluster):
+    description = cluster.read_description()
+    address = urlsplit(description.gateway_urls[0])
+    body = b'{"user_ids": ["pipelined"]}'.ljust(70_000)
+    head = f"POST /v1/erasure-previews HTTP/1.1\r\nHost: gateway\r\nAuthorization: Bearer {description.token}\r\n"
+    with socket.create_connection((address.hostname, address.port), timeout=WAIT_SECONDS) as connection:
+        connection.sendall(f"{head}Content-Length: {len(body)}\r\n\r\n".encode() + body + b"GET /health/live HTTP/1.1")
+        for remainder in (b"", b"\r\nHost: gateway\r\n\r\n"):
+            connection.sendall(remainder)
+            response = http.client.HTTPResponse(connection)
+            response.begin()
+            assert response.status == 200, response.read()
+            response.read()
+
+
 def test_bodies_with_too_many_values_are_refused_before_they_are_decoded(call):
     for path, field in (("/v1/erasures", "user_ids"), ("/v1/erasure-previews", "user_ids"), ("/v1/records", "records")):
         reply = call("POST", path, {field: [1] * 300_000})

@@ -36,6 +36,7 @@ class BoundedHttpProtocol(HttpToolsProtocol):
     """Adds what uvicorn lacks: limits on the size of a head and the time to send it, and bodies with Upgrade."""
 
     _head_bytes = 0
+    _has_read_ended_request = False
     _head_timer: asyncio.TimerHandle | None = None
 
     def connection_made(self, transport: asyncio.Transport) -> None:  # type: ignore[override]
@@ -44,9 +45,11 @@ class BoundedHttpProtocol(HttpToolsProtocol):
         self._start_head_timer()
 
     def data_received(self, data: bytes | memoryview) -> None:
+        self._has_read_ended_request = False
         super().data_received(data)
         if self._head_bytes:
-            self._head_bytes += len(data)
+            # The parser gives no offsets, so a read that also holds the end of the preceding request is not counted.
+            self._head_bytes += 0 if self._has_read_ended_request else len(data)
             self._start_head_timer()
             if self._head_bytes > MAX_HEAD_BYTES and not self.transport.is_closing():
                 self.send_400_response(f"The request line and headers exceed {MAX_HEAD_BYTES} bytes.")
@@ -64,6 +67,7 @@ class BoundedHttpProtocol(HttpToolsProtocol):
             super().on_headers_complete()
 
     def on_message_complete(self) -> None:
+        self._has_read_ended_request = True
         if not self.parser.should_upgrade():
             super().on_message_complete()
 
