@@ -39,6 +39,20 @@ class World:
         self.current_process = None
         self._events = []
         self._event_numbers = itertools.count()
+        self._tasks = []
+
+    def run_task(self, coroutine):
+        self._tasks.append(coroutine)
+        resume_coroutine(coroutine)
+
+    def close_tasks(self):
+        """Close every suspended task from its outermost coroutine.
+
+        A task and the Future that it awaits form a reference cycle. If the garbage collector closes an inner coroutine
+        first, that frees the outer one, which closes the inner one again: "coroutine already executing".
+        """
+        while self._tasks:
+            self._tasks.pop().close()
 
     def schedule_event(self, delay_seconds, process, callback, *arguments):
         heapq.heappush(
@@ -122,7 +136,7 @@ class Process:
         return f"{self.name}/{self.random.getrandbits(48):x}"
 
     def start_task(self, function, *arguments):
-        self.world.schedule_event(0, self, lambda: resume_coroutine(function(*arguments)))
+        self.world.schedule_event(0, self, lambda: self.world.run_task(function(*arguments)))
 
     def sleep(self, seconds):
         future = Future()

@@ -107,6 +107,8 @@ def run_seed(seed):
                 f"{seed=}, time={world.time:.3f}; replay: python -m tests.simulation.run --first-seed {seed}"
             )
             raise
+        finally:
+            world.close_tasks()
 
 
 def _run_scenario(world):

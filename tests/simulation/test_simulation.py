@@ -1,5 +1,7 @@
 """The promises hold for thousands of seeds, and the simulation detects each planted bug."""
 
+import gc
+import inspect
 import os
 import subprocess
 import sys
@@ -49,6 +51,12 @@ def test_planted_bug_is_detected_and_its_seed_replays(name):
     assert detection.value.property_name in SHORTCUTS[name].expected_properties.split()
     assert f"--first-seed {seed}" in detection.value.__notes__[0]
     assert (replay.value.args, replay.value.__notes__) == (detection.value.args, detection.value.__notes__)
+
+
+def test_run_leaves_no_suspended_task_to_the_garbage_collector():
+    cluster = run_seed(0)
+    frames = [item.cr_frame for item in gc.get_objects() if inspect.iscoroutine(item) and item.cr_frame]
+    assert not [frame for frame in frames if getattr(frame.f_locals.get("self"), "world", None) is cluster.world]
 
 
 def test_seeds_replay_in_a_process_with_another_hash_seed():
