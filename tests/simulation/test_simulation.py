@@ -11,8 +11,8 @@ from pathlib import Path
 import pytest
 
 from tests.simulation.checker import ViolationError
+from tests.simulation.planted_bugs import PLANTED_BUGS
 from tests.simulation.scenario import run_seed
-from tests.simulation.shortcuts import SHORTCUTS
 
 SEED_COUNT = 2000
 SEEDS_PER_TEST = 200
@@ -40,15 +40,15 @@ def test_promises_hold_under_faults(first_seed):
     assert counters.keys() >= EXPECTED_PATHS
 
 
-@pytest.mark.parametrize("name", SHORTCUTS)
+@pytest.mark.parametrize("name", PLANTED_BUGS)
 def test_planted_bug_is_detected_and_its_seed_replays(name):
-    with SHORTCUTS[name].plant_bug():
+    with PLANTED_BUGS[name].plant_bug():
         with pytest.raises(ViolationError) as detection:
             for seed in range(MAX_DETECTION_SEEDS):
                 run_seed(seed)
         with pytest.raises(ViolationError) as replay:
             run_seed(seed)
-    assert detection.value.property_name in SHORTCUTS[name].expected_properties.split()
+    assert detection.value.property_name in PLANTED_BUGS[name].expected_properties.split()
     assert f"--first-seed {seed}" in detection.value.__notes__[0]
     assert (replay.value.args, replay.value.__notes__) == (detection.value.args, detection.value.__notes__)
 

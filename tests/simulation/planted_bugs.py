@@ -24,7 +24,7 @@ stage_view = PurgeTracker.stage_view
 initialize_registry = PredictorRegistry.__init__
 
 
-class Shortcut(NamedTuple):
+class PlantedBug(NamedTuple):
     # The properties whose violation shows the bug.
     expected_properties: str
     target: Any
@@ -62,57 +62,57 @@ def forget_earlier_predictors(registry, *arguments):
         registration.confirmed_version = math.inf
 
 
-SHORTCUTS = {
-    "lease_timed_from_reply": Shortcut(
+PLANTED_BUGS = {
+    "lease_timed_from_reply": PlantedBug(
         "P2 I6", Lease, "compute_expiry", lambda lease, sync, finished_at: finished_at + lease.lease_seconds
     ),
-    "lease_without_registration": Shortcut(
+    "lease_without_registration": PlantedBug(
         "P2 I6",
         Lease,
         "is_sync_valid",
         lambda lease, sync, version, _: sync.registration_id == lease.registration_id and version >= sync.seen_version,
     ),
-    "no_wait_after_removal": Shortcut("P2 I6", PredictorRegistry, "handle_commit", expire_removed_predictors),
-    "no_lease_check": Shortcut("P2 I6", Lease, "is_held", lambda lease, now: lease.applied_version > 0),
-    "no_sync_without_token": Shortcut("P3 I7", Lease, "has_synced_since", lambda lease, number: True),
-    "earlier_sync_reused": Shortcut("P3 I7", Lease, "has_synced_since", join_running_sync),
-    "token_ignored": Shortcut("P3", Lease, "has_reached", lambda lease, min_version: True),
-    "no_leader_lease_check": Shortcut(
+    "no_wait_after_removal": PlantedBug("P2 I6", PredictorRegistry, "handle_commit", expire_removed_predictors),
+    "no_lease_check": PlantedBug("P2 I6", Lease, "is_held", lambda lease, now: lease.applied_version > 0),
+    "no_sync_without_token": PlantedBug("P3 I7", Lease, "has_synced_since", lambda lease, number: True),
+    "earlier_sync_reused": PlantedBug("P3 I7", Lease, "has_synced_since", join_running_sync),
+    "token_ignored": PlantedBug("P3", Lease, "has_reached", lambda lease, min_version: True),
+    "no_leader_lease_check": PlantedBug(
         "P3 I7", LeaderLease, "get_version_bound", lambda lease, now: lease._versions.header.version
     ),
-    "bound_omits_running_commit": Shortcut("P3 I7", LeaderLease, "renew_lease", freeze_version_at_commit),
-    "takeover_within_leader_lease": Shortcut("P3 I7", leader_lease, "MIN_TAKEOVER_SECONDS", 0),
-    "check_admits_below_its_bound": Shortcut(
+    "bound_omits_running_commit": PlantedBug("P3 I7", LeaderLease, "renew_lease", freeze_version_at_commit),
+    "takeover_within_leader_lease": PlantedBug("P3 I7", leader_lease, "MIN_TAKEOVER_SECONDS", 0),
+    "check_admits_below_its_bound": PlantedBug(
         "P3 I7", Lease, "finish_check", lambda lease, check, _, now: finish_check(lease, check, 0, now)
     ),
-    "i3_removed": Shortcut("I3", ShardTransitions, "is_publishable", lambda *arguments: True),
-    "no_drift_margin": Shortcut("P2 I6", acknowledgment, "MAX_CLOCK_DRIFT", 0),
-    "new_leader_ignores_leases": Shortcut("P2 I6", PredictorRegistry, "__init__", forget_earlier_predictors),
-    "no_ledger_mark": Shortcut(
+    "i3_removed": PlantedBug("I3", ShardTransitions, "is_publishable", lambda *arguments: True),
+    "no_drift_margin": PlantedBug("P2 I6", acknowledgment, "MAX_CLOCK_DRIFT", 0),
+    "new_leader_ignores_leases": PlantedBug("P2 I6", PredictorRegistry, "__init__", forget_earlier_predictors),
+    "no_ledger_mark": PlantedBug(
         "I4",
         ErasureTracker,
         "acknowledge_erasures",
         lambda tracker, predictors, _, *times: acknowledge_erasures(tracker, predictors, math.inf, *times),
     ),
-    "purge_ignores_open_ingest": Shortcut(
+    "purge_ignores_open_ingest": PlantedBug(
         "P8",
         IngestTracker,
         "get_filtered_sequence",
         lambda tracker: min((batch.record.filtered_sequence for batch in tracker.batches.values()), default=math.inf),
     ),
-    "purge_ignores_pins": Shortcut(
+    "purge_ignores_pins": PlantedBug(
         "P8",
         PurgeTracker,
         "add_pin",
         lambda tracker, pin_id, snapshot, _, now: add_pin(tracker, pin_id, snapshot, math.inf, now),
     ),
-    "sweep_ignores_open_attempts": Shortcut(
+    "sweep_ignores_open_attempts": PlantedBug(
         "sweep",
         PurgeTracker,
         "stage_view",
         lambda tracker, number, view: stage_view(tracker, number, replace(view, open_attempt_ids=[])),
     ),
-    "ingest_attempts_never_expire": Shortcut("P7", IngestTracker, "close_expired_attempts", lambda *arguments: None),
-    "no_deadline_fence": Shortcut("P6", scheduler, "get_fence_age_seconds", lambda config: math.inf),
-    "no_vote_floor": Shortcut("floor", scheduler, "compute_minimum_voter_counts", lambda *arguments: (0, 0)),
+    "ingest_attempts_never_expire": PlantedBug("P7", IngestTracker, "close_expired_attempts", lambda *arguments: None),
+    "no_deadline_fence": PlantedBug("P6", scheduler, "get_fence_age_seconds", lambda config: math.inf),
+    "no_vote_floor": PlantedBug("floor", scheduler, "compute_minimum_voter_counts", lambda *arguments: (0, 0)),
 }
