@@ -11,8 +11,18 @@ from msgspec.structs import replace
 from expunge.control.acknowledgment import PredictorRegistry
 from expunge.control.ages import AgeTracker
 from expunge.control.journal import Journal, load_values
-from expunge.control.state import Erasure, ErasureRecord, Shard, decode_shard_indexes, encode_shard_indexes
-from expunge.formats import TOMBSTONE_BYTES, ErasureDetails, ErasureStatus, LedgerEntry, ShardResult
+from expunge.control.state import (
+    ERASURE_PREFIX,
+    RESULT_PREFIX,
+    Erasure,
+    ErasureRecord,
+    Shard,
+    create_erasure_record,
+    decode_shard_indexes,
+    get_erasure_key,
+    get_result_key,
+)
+from expunge.formats import ErasureDetails, ErasureStatus, LedgerEntry, ShardResult
 
 # An erasure is lone if it and the other small erasures of about the last second name at most this many ids.
 MAX_LONE_ID_COUNT = 16
@@ -62,28 +72,27 @@ class ErasureTracker:
         self.last_clean_sequence = 0
         # Shards with an erasure above their trained sequence.
         self.untrained_shards: dict[int, Shard] = {}
-        for record in sorted(load_values(stored, "erasure/", ErasureRecord), key=lambda record: record.status.sequence):
+        records = load_values(stored, ERASURE_PREFIX, ErasureRecord)
+        for record in sorted(records, key=lambda record: record.status.sequence):
             self._track_erasure(record, now, unix_time, is_lone=False)
         # A restore removes records, and counts them, before any train job. These are the positions of its results.
         self._restored_positions: dict[tuple[str, int], int] = {}
-        for result in load_values(stored, "result/", ShardResult):
+        for result in load_values(stored, RESULT_PREFIX, ShardResult):
             erasure = self.unfinished[result.erasure_id]
             if shards[result.shard_index].record.trained_sequence < erasure.sequence:
                 self._restored_positions[result.erasure_id, result.shard_index] = len(erasure.results)
             erasure.results.append(result)
 
     def admit_entry(self, entry: LedgerEntry, now: float, unix_time: float) -> None:
-        id_counts = [len(erasure.tombstones) // TOMBSTONE_BYTES for erasure in entry.erasures]
+        records = [create_erasure_record(erasure, entry.sequence) for erasure in entry.erasures]
+        id_counts = [record.status.id_count for record in records]
         self._recent_id_count *= math.exp(self._last_admission_time - now)
         self._recent_id_count += sum(id_count for id_count in id_counts if id_count <= MAX_LONE_ID_COUNT)
         self._last_admission_time = now
-        for erasure, id_count in zip(entry.erasures, id_counts, strict=True):
-            status = ErasureStatus(erasure.id, entry.sequence, id_count, erasure.received_at)
-            record = ErasureRecord(status, encode_shard_indexes(decode_shard_indexes(erasure.shard_indexes)))
-            self._journal.save(f"erasure/{erasure.id}", record)
-            self._track_erasure(
-                record, now, unix_time, is_lone=max(id_count, self._recent_id_count) <= MAX_LONE_ID_COUNT
-            )
+        for record in records:
+            self._journal.save(get_erasure_key(record.status.id), record)
+            is_lone = max(record.status.id_count, self._recent_id_count) <= MAX_LONE_ID_COUNT
+            self._track_erasure(record, now, unix_time, is_lone)
 
     def _track_erasure(self, record: ErasureRecord, now: float, unix_time: float, is_lone: bool) -> None:
         status = record.status
@@ -132,7 +141,7 @@ class ErasureTracker:
                     erasure.results.append(result)
                 if not erasure.results[position].weights_digest:
                     erasure.results[position] = replace(erasure.results[position], weights_digest=weights_digest)
-                self._journal.save(f"result/{result.erasure_id}/{result.shard_index}", erasure.results[position])
+                self._journal.save(get_result_key(result), erasure.results[position])
 
     def advance_shard(self, shard: Shard, unix_time: float) -> None:
         """Advance the erasures that the sequences in `shard.record` have reached."""
@@ -191,8 +200,8 @@ class ErasureTracker:
             del self.unfinished[erasure_id]
             self.forgotten_count += 1
             for result in self.purged.pop(erasure_id).results:
-                self._journal.save(f"result/{erasure_id}/{result.shard_index}", None)
-            self._journal.save(f"erasure/{erasure_id}", None)
+                self._journal.save(get_result_key(result), None)
+            self._journal.save(get_erasure_key(erasure_id), None)
 
     def list_statuses(self, erasure_ids: Iterable[str] | None) -> list[ErasureStatus]:
         keys = self.unfinished if erasure_ids is None else erasure_ids
@@ -229,7 +238,7 @@ class ErasureTracker:
             if field_name in self._ages_by_field and getattr(erasure.record.status, field_name) is None:
                 self._ages_by_field[field_name].remove_time(erasure.received_time)
         status = erasure.record.status = replace(erasure.record.status, **changes)
-        self._journal.save(f"erasure/{status.id}", erasure.record)
+        self._journal.save(get_erasure_key(status.id), erasure.record)
         if status.acknowledged_at is not None:
             self._feed.append(status)
             if len(self._feed) > MAX_FEED_LENGTH:

@@ -9,21 +9,23 @@ from expunge.control.journal import Changes, Journal, load_values
 from expunge.control.purge import MemberRecord, PurgeTracker
 from expunge.control.shards import load_shards
 from expunge.control.state import (
+    ERASURE_PREFIX,
     HEADER_KEY,
+    RESULT_PREFIX,
     ErasureRecord,
     HeaderRecord,
     Shard,
     ShardRecord,
-    decode_shard_indexes,
-    encode_shard_indexes,
+    create_erasure_record,
+    get_erasure_key,
+    get_result_key,
+    get_shard_key,
 )
 from expunge.control.versions import VersionTracker
 from expunge.errors import InvalidInputError
 from expunge.formats import (
     EPOCH_SHIFT,
-    TOMBSTONE_BYTES,
     ErasureDetails,
-    ErasureStatus,
     LedgerEntry,
     LedgerHead,
     ShardCopy,
@@ -65,10 +67,9 @@ def compute_epoch_start(commit_numbers: Iterable[int]) -> int:
 
 def load_erasures(stored: Mapping[str, bytes]) -> list[ErasureDetails]:
     """Return the unfinished erasures of a control state."""
-    erasures = {
-        record.status.id: ErasureDetails(record.status, []) for record in load_values(stored, "erasure/", ErasureRecord)
-    }
-    for result in load_values(stored, "result/", ShardResult):
+    records = load_values(stored, ERASURE_PREFIX, ErasureRecord)
+    erasures = {record.status.id: ErasureDetails(record.status, []) for record in records}
+    for result in load_values(stored, RESULT_PREFIX, ShardResult):
         erasures[result.erasure_id].results.append(result)
     return list(erasures.values())
 
@@ -106,7 +107,7 @@ class RestoredState:
         """Add every shard. A copy without a model is fenced."""
         records = [self._create_shard_record(copy) for copy in copies]
         for record in records:
-            self._journal.save(f"shard/{record.index}", record)
+            self._journal.save(get_shard_key(record.index), record)
         versions = VersionTracker(self._journal, {}, [Shard(record) for record in records])
         versions.start_version(self._first_number, set(range(len(versions.header.page_versions))))
 
@@ -127,20 +128,20 @@ class RestoredState:
                 if erasure.id in finished_ids:
                     continue
                 unfinished_ids.add(erasure.id)
-                id_count = len(erasure.tombstones) // TOMBSTONE_BYTES
-                status = ErasureStatus(erasure.id, entry.sequence, id_count, erasure.received_at)
+                record = create_erasure_record(erasure, entry.sequence)
                 known = known_erasures.get(erasure.id)
                 if known and known.status.acknowledged_at is not None:
-                    status = replace(known.status, sequence=entry.sequence)
+                    record.status = replace(known.status, sequence=entry.sequence)
                 else:
-                    acknowledged_at = max(self._unix_time, status.received_at)
-                    status = replace(status, first_clean_version=self._first_number, acknowledged_at=acknowledged_at)
-                shard_indexes = encode_shard_indexes(decode_shard_indexes(erasure.shard_indexes))
-                self._journal.save(f"erasure/{erasure.id}", ErasureRecord(status, shard_indexes))
+                    acknowledged_at = max(self._unix_time, erasure.received_at)
+                    record.status = replace(
+                        record.status, first_clean_version=self._first_number, acknowledged_at=acknowledged_at
+                    )
+                self._journal.save(get_erasure_key(erasure.id), record)
         # A later result replaces an earlier one.
         for result in (*results, *(result for details in known_erasures.values() for result in details.results)):
             if result.erasure_id in unfinished_ids:
-                self._journal.save(f"result/{result.erasure_id}/{result.shard_index}", result)
+                self._journal.save(get_result_key(result), result)
 
     def add_members(self, nodes: Collection[NodeConfig]) -> None:
         PurgeTracker(self._journal, {}, nodes, self._first_number)

@@ -7,7 +7,7 @@ from expunge.control.erasures import ErasureTracker
 from expunge.control.ingest import IngestTracker
 from expunge.control.journal import Journal, load_values
 from expunge.control.scheduler import get_job_timeout_seconds, is_restart_allowed
-from expunge.control.state import Attempt, HeaderRecord, Shard, ShardRecord
+from expunge.control.state import SHARD_PREFIX, Attempt, HeaderRecord, Shard, ShardRecord, get_shard_key
 from expunge.control.trainers import TrainerPool
 from expunge.control.versions import VersionTracker
 from expunge.formats import ObjectReference
@@ -19,7 +19,7 @@ HUNG_TRAINER_PENALTY_SECONDS = 86_400
 
 def load_shards(stored: Mapping[str, bytes], config: Config, now: float) -> list[Shard]:
     shards = [Shard(ShardRecord(index)) for index in range(config.ensemble.shard_count)]
-    for record in load_values(stored, "shard/", ShardRecord):
+    for record in load_values(stored, SHARD_PREFIX, ShardRecord):
         shards[record.index] = Shard(
             record,
             paced_training_seconds=record.slice_count * config.training.min_slice_seconds,
@@ -160,4 +160,4 @@ class ShardTransitions:
                 shard.timeout_count += 1
 
     def _save_shard(self, shard: Shard) -> None:
-        self._journal.save(f"shard/{shard.record.index}", shard.record)
+        self._journal.save(get_shard_key(shard.record.index), shard.record)

@@ -13,8 +13,10 @@ from msgspec import Struct
 
 from expunge.formats import (
     FORMAT_VERSION,
+    TOMBSTONE_BYTES,
     Batch,
     ErasureStatus,
+    LedgerErasure,
     LedgerHead,
     ModelReference,
     ObjectReference,
@@ -23,6 +25,9 @@ from expunge.formats import (
 from expunge.protocol import AuditOutcome, FinishShardJob, Job
 
 HEADER_KEY = "header"
+SHARD_PREFIX = "shard/"
+ERASURE_PREFIX = "erasure/"
+RESULT_PREFIX = "result/"
 
 
 class HeaderRecord(Struct, array_like=True):
@@ -177,6 +182,24 @@ class Shard:
         if self.record.untrained_batch_number is not None:
             return self.record.untrained_batch_number
         return self.batches[0].record.batch.number if self.batches else None
+
+
+def get_shard_key(shard_index: int) -> str:
+    return f"{SHARD_PREFIX}{shard_index}"
+
+
+def get_erasure_key(erasure_id: str) -> str:
+    return f"{ERASURE_PREFIX}{erasure_id}"
+
+
+def get_result_key(result: ShardResult) -> str:
+    return f"{RESULT_PREFIX}{result.erasure_id}/{result.shard_index}"
+
+
+def create_erasure_record(erasure: LedgerErasure, sequence: int) -> ErasureRecord:
+    """Return the record of `erasure` in the state `queued`."""
+    status = ErasureStatus(erasure.id, sequence, len(erasure.tombstones) // TOMBSTONE_BYTES, erasure.received_at)
+    return ErasureRecord(status, encode_shard_indexes(decode_shard_indexes(erasure.shard_indexes)))
 
 
 def decode_shard_indexes(data: bytes) -> list[int]:

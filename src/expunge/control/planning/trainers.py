@@ -11,7 +11,7 @@ import msgspec
 from expunge import formats, protocol
 from expunge.control.machine import ControlMachine
 from expunge.control.planning.workload import Population
-from expunge.control.state import ShardRecord
+from expunge.control.state import ShardRecord, get_shard_key
 
 # The time to read, write and commit objects, besides the model's own time.
 JOB_OVERHEAD_SECONDS = 0.05
@@ -64,7 +64,7 @@ class SimulatedTrainers:
             for index, cost in enumerate(self._population.shard_costs)
             if cost.first_slice < self._slice_count
         ]
-        return {f"shard/{record.index}": msgspec.msgpack.encode(record) for record in records}
+        return {get_shard_key(record.index): msgspec.msgpack.encode(record) for record in records}
 
     def get_next_finish_time(self) -> float:
         while self._finish_times and self._finish_times[0][1] not in self.running_jobs:
