@@ -6,7 +6,7 @@ from dataclasses import dataclass
 
 from msgspec import Struct
 
-from expunge.control.journal import Journal, load_values
+from expunge.control.journal import MAX_REGISTRATION_WRITES, Journal, load_values
 from expunge.errors import UnavailableError
 from expunge.formats import get_registration_key
 from expunge.protocol import PollVersion, RegisterPredictor
@@ -120,4 +120,6 @@ class PredictorRegistry:
 
     def _reserve_write(self) -> None:
         if not self._journal.reserve_registration_write():
-            raise UnavailableError("the next commit has no room for another predictor registration")
+            raise UnavailableError(
+                f"the next commit already has {MAX_REGISTRATION_WRITES} predictor registration writes"
+            )

@@ -123,7 +123,7 @@ class Dispatcher:
         nonempty_count = len([shard for shard in self._shards if shard.record.record_count or shard.batches])
         return scheduler.compute_minimum_voter_counts(self._config, nonempty_count)
 
-    def _fence_early(self, erasures: Iterable[Erasure], minimum_voter_count: int) -> None:
+    def _apply_early_fences(self, erasures: Iterable[Erasure], minimum_voter_count: int) -> None:
         for erasure in erasures:
             max_count = self._versions.voter_count - minimum_voter_count
             if max_count <= 0:
@@ -133,8 +133,8 @@ class Dispatcher:
 
     def _fence_admitted_erasures(self, erasures: list[Erasure]) -> None:
         lone_minimum, wave_minimum = self._compute_minimum_voter_counts()
-        self._fence_early((erasure for erasure in erasures if erasure.is_lone), lone_minimum)
-        self._fence_early((erasure for erasure in erasures if not erasure.is_lone), wave_minimum)
+        self._apply_early_fences((erasure for erasure in erasures if erasure.is_lone), lone_minimum)
+        self._apply_early_fences((erasure for erasure in erasures if not erasure.is_lone), wave_minimum)
 
     def _fence_waiting_erasures(self) -> None:
         """Try each shard's newest erasure if it is lone, then each shard's oldest."""
@@ -143,9 +143,9 @@ class Dispatcher:
             return
         shards = self._erasures.untrained_shards.values()
         queues = [shard.unenforced for shard in shards if shard.unenforced and not shard.has_backlog]
-        self._fence_early([queue[-1] for queue in queues if queue[-1].is_lone], lone_minimum)
+        self._apply_early_fences([queue[-1] for queue in queues if queue[-1].is_lone], lone_minimum)
         if self._versions.voter_count > wave_minimum:
-            self._fence_early(dict.fromkeys([queue[0] for queue in queues if queue]), wave_minimum)
+            self._apply_early_fences(dict.fromkeys([queue[0] for queue in queues if queue]), wave_minimum)
 
     # Queues
 

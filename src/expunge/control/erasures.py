@@ -75,12 +75,12 @@ class ErasureTracker:
         records = load_values(stored, ERASURE_PREFIX, ErasureRecord)
         for record in sorted(records, key=lambda record: record.status.sequence):
             self._track_erasure(record, now, unix_time, is_lone=False)
-        # A restore removes records, and counts them, before any train job. These are the positions of its results.
-        self._restored_positions: dict[tuple[str, int], int] = {}
+        # A restore removes records, and counts them, before any train job. These are the indexes of its results.
+        self._restored_indexes: dict[tuple[str, int], int] = {}
         for result in load_values(stored, RESULT_PREFIX, ShardResult):
             erasure = self.unfinished[result.erasure_id]
             if shards[result.shard_index].record.trained_sequence < erasure.sequence:
-                self._restored_positions[result.erasure_id, result.shard_index] = len(erasure.results)
+                self._restored_indexes[result.erasure_id, result.shard_index] = len(erasure.results)
             erasure.results.append(result)
 
     def admit_entry(self, entry: LedgerEntry, now: float, unix_time: float) -> None:
@@ -136,12 +136,12 @@ class ErasureTracker:
         for result in results:
             # A trainer also reports the erasures that finished before a restore.
             if erasure := self.unfinished.get(result.erasure_id):
-                position = self._restored_positions.pop((result.erasure_id, result.shard_index), len(erasure.results))
-                if position == len(erasure.results):
+                index = self._restored_indexes.pop((result.erasure_id, result.shard_index), len(erasure.results))
+                if index == len(erasure.results):
                     erasure.results.append(result)
-                if not erasure.results[position].weights_digest:
-                    erasure.results[position] = replace(erasure.results[position], weights_digest=weights_digest)
-                self._journal.save(get_result_key(result), erasure.results[position])
+                if not erasure.results[index].weights_digest:
+                    erasure.results[index] = replace(erasure.results[index], weights_digest=weights_digest)
+                self._journal.save(get_result_key(result), erasure.results[index])
 
     def advance_shard(self, shard: Shard, unix_time: float) -> None:
         """Advance the erasures that the sequences in `shard.record` have reached."""

@@ -144,6 +144,7 @@ class RestoredState:
                 self._journal.save(get_result_key(result), result)
 
     def add_members(self, nodes: Collection[NodeConfig]) -> None:
+        # A tracker without stored members saves `nodes` to the journal.
         PurgeTracker(self._journal, {}, nodes, self._first_number)
 
     def take_changes(self) -> Changes:

@@ -1,10 +1,10 @@
-"""The scheduling rules: which shards to fence, and which jobs to cancel and start. They read and change nothing.
+"""The scheduling rules: which shards to fence, and which jobs to cancel and start. They change no state.
 
 In order of priority:
 1. Fence whatever reaches the deadline less a margin.
 2. Keep `min_voting_share` of the non-empty shards voting, and never fence the last voter before the deadline.
-3. Never starve a shard: restart its job for newcomers only for a bounded time.
-4. Acknowledge as early as 2 and 3 allow, with room kept for lone erasures.
+3. Never starve a shard: restart its job for later erasures only for a bounded time.
+4. Acknowledge as early as 2 and 3 allow, with a reserve of fences for lone erasures.
 5. Retrain once for all pending erasures of a shard. Fresh data and purging keep a share of the slots.
 
 `dispatcher.py` applies them. journal/scheduling.md has the measurements behind the constants.
@@ -17,12 +17,12 @@ from expunge.config import Config
 from expunge.control.state import Attempt, Erasure, Shard
 
 MAX_DEADLINE_MARGIN_SECONDS = 60
-# A job is restarted for newcomers within this share of a retrain from nothing after the oldest pending erasure.
+# A job is restarted for later erasures within this share of a retrain from nothing after the oldest pending erasure.
 WAVE_RESTART_SHARE = 1 / 3
 LONE_RESTART_SHARE = 1
 # With a fast model, the requests of one bulk wave arrive over a longer time than a job takes.
 MIN_RESTART_SECONDS = 1
-# After a restart in a wave, the next job waits for more newcomers for this share of a retrain from nothing.
+# After a restart in a wave, the next job waits for more erasures for this share of a retrain from nothing.
 RESTART_DELAY_SHARE = 1 / 128
 # A job without progress for this many retrains from nothing is assumed to hang.
 JOB_TIMEOUT_RETRAIN_COUNT = 2
@@ -43,7 +43,7 @@ MAX_REWRITE_DELAY_SECONDS = 15
 # The disks limit a wave's rewrites. More at once would each hold a shard longer, and delay its fresh records.
 WAVE_REWRITE_SLOT_SHARE = 1 / 4
 MAX_SHARD_BATCHES = 512
-# A batch delays a purge until all its shards have folded it. Rewrite jobs step in once the fresh jobs are this late.
+# A batch delays a purge until all its shards have folded it. Rewrite jobs fold it once the fresh jobs are this late.
 PURGE_FOLD_DELAY_SECONDS = 3
 
 # The sort key of an erasure job. Its last element is the shard index.
@@ -115,7 +115,7 @@ def get_restart_delay_seconds(shard: Shard) -> float:
 # Fences
 
 
-def _get_harmless_sequence(shard: Shard) -> int:
+def _get_max_fence_sequence(shard: Shard) -> int:
     """Return the highest sequence that `shard` can be fenced at without invalidating its job."""
     attempt = get_train_attempt(shard)
     return attempt.job.snapshot.erasure_sequence if attempt else shard.unenforced[-1].sequence
@@ -128,14 +128,14 @@ def _list_unenforced_shards(erasure: Erasure) -> list[Shard]:
 def select_deadline_fences(erasure: Erasure) -> list[Fence]:
     """Return the fences that enforce `erasure`, whatever they do to the vote and to running jobs."""
     shards = _list_unenforced_shards(erasure)
-    return [Fence(shard, max(erasure.sequence, _get_harmless_sequence(shard))) for shard in shards]
+    return [Fence(shard, max(erasure.sequence, _get_max_fence_sequence(shard))) for shard in shards]
 
 
 def select_free_fence(shard: Shard) -> Fence | None:
     """Return a fence that enforces erasures at no cost, because `shard` is out of the vote anyway."""
     if shard.is_voting or not shard.unenforced:
         return None
-    sequence = _get_harmless_sequence(shard)
+    sequence = _get_max_fence_sequence(shard)
     return Fence(shard, sequence) if sequence >= shard.unenforced[0].sequence else None
 
 
@@ -151,9 +151,9 @@ def select_early_fences(erasure: Erasure, max_count: int) -> list[Fence]:
         return []
     shards = _list_unenforced_shards(erasure)
     # A shard that returned to a backlog retrains first, or a steady stream would keep it out for ever.
-    if any(shard.has_backlog or _get_harmless_sequence(shard) < erasure.sequence for shard in shards):
+    if any(shard.has_backlog or _get_max_fence_sequence(shard) < erasure.sequence for shard in shards):
         return []
-    return [Fence(shard, _get_harmless_sequence(shard)) for shard in shards]
+    return [Fence(shard, _get_max_fence_sequence(shard)) for shard in shards]
 
 
 # Jobs

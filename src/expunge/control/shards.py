@@ -1,4 +1,4 @@
-"""The transitions of a shard: fences, and the start and the end of its jobs."""
+"""The transitions of a shard: fences, and the results and failures of its jobs."""
 
 from collections.abc import Mapping
 

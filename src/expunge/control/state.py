@@ -1,7 +1,7 @@
 """The state of shards, erasures and batches.
 
 A `...Record` is durable. Everything else is rebuilt from the records by each new leader. A name that ends in `_at` is
-Unix time and is only reported; one that ends in `_time` is on the leader's monotonic clock and drives decisions.
+Unix time, which outlasts a leader; one that ends in `_time` is on the leader's monotonic clock.
 """
 
 import math
@@ -82,7 +82,7 @@ class Erasure:
     record: ErasureRecord
     shards: list["Shard"]
     received_time: float
-    # A lone erasure names few shards and did not arrive in a wave.
+    # A lone erasure names few ids and did not arrive in a wave.
     is_lone: bool
     # The numbers of its shards whose required, trained and clean sequences are still below its sequence.
     unenforced_count: int = 0

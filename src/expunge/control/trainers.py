@@ -42,13 +42,11 @@ class TrainerPool:
         # By whether the slot is for rewrite jobs.
         self._busy_slot_counts = {False: 0, True: 0}
 
-    def record_poll(self, request: PollJobs, now: float) -> Trainer:
+    def record_poll(self, request: PollJobs, now: float) -> None:
         if request.trainer_id not in self.trainers:
             self.trainers[request.trainer_id] = Trainer(request.trainer_id, request.node_name, now)
             self._node_names |= {request.node_name}
-        trainer = self.trainers[request.trainer_id]
-        trainer.contact_time = now
-        return trainer
+        self.trainers[request.trainer_id].contact_time = now
 
     def count_free_slots(self, kind: JobKind) -> int:
         return len(self.trainers) - self._busy_slot_counts[kind == "rewrite"]

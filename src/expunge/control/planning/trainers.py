@@ -43,12 +43,10 @@ class SimulatedTrainers:
         self._finish_times: list[tuple[float, int]] = []
         self._last_attempt_id = 0
         self.shards = [SimulatedShard(self._slice_count) for _ in population.shard_costs]
-        self.polls = {str(index): protocol.PollJobs(str(index), "node", []) for index in range(self.get_slot_count())}
+        trainer_ids = map(str, range(population.layout.slot_count))
+        self.polls = {trainer_id: protocol.PollJobs(trainer_id, "node", []) for trainer_id in trainer_ids}
         self.running_jobs: dict[int, RunningJob] = {}
         self.cancelled_job_count = self.finished_job_count = 0
-
-    def get_slot_count(self) -> int:
-        return self._population.layout.slot_count
 
     def create_trained_state(self) -> dict[str, bytes]:
         """Return the stored control state of a settled cluster."""

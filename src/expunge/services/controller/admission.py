@@ -56,7 +56,7 @@ class ErasureAdmission:
         if len(self._machine.erasures.unfinished) >= MAX_UNFINISHED_ERASURES:
             raise OverloadedError(f"{MAX_UNFINISHED_ERASURES} erasures are not yet purged; see `expunge status`")
         reply: asyncio.Future[list[ErasureStatus]] = asyncio.get_running_loop().create_future()
-        lookup = asyncio.create_task(self._try_lookup(erasure.id for erasure in request.erasures))
+        lookup = asyncio.create_task(self._try_read_archive(erasure.id for erasure in request.erasures))
         forgotten_count = self._machine.erasures.forgotten_count
         self._queue.append(
             _Submission(request.erasures, tombstone_count, time.monotonic(), lookup, forgotten_count, reply)
@@ -100,16 +100,16 @@ class ErasureAdmission:
             erasure_count += len(submission.erasures)
         return submissions
 
-    async def _look_up_archived(self, ids: Iterable[str]) -> dict[str, ErasureDetails]:
+    async def _read_archive(self, ids: Iterable[str]) -> dict[str, ErasureDetails]:
         unfinished = self._machine.erasures.unfinished
         return await self._ledger.get_erasures([key for key in ids if key not in unfinished])
 
-    async def _try_lookup(self, ids: Iterable[str]) -> dict[str, ErasureDetails] | None:
+    async def _try_read_archive(self, ids: Iterable[str]) -> dict[str, ErasureDetails] | None:
         with contextlib.suppress(UnavailableError):
-            return await self._look_up_archived(ids)
+            return await self._read_archive(ids)
         return None
 
-    async def _collect_archived(self, submissions: list[_Submission]) -> dict[str, ErasureDetails]:
+    async def _collect_archived_erasures(self, submissions: list[_Submission]) -> dict[str, ErasureDetails]:
         archived: dict[str, ErasureDetails] = {}
         outdated_ids: list[str] = []
         for submission in submissions:
@@ -118,7 +118,7 @@ class ErasureAdmission:
                 archived |= result
             else:
                 outdated_ids += (erasure.id for erasure in submission.erasures)
-        return archived | (await self._look_up_archived(outdated_ids) if outdated_ids else {})
+        return archived | (await self._read_archive(outdated_ids) if outdated_ids else {})
 
     async def _admit_submissions(self, submissions: list[_Submission]) -> dict[str, ErasureStatus]:
         clock_offset = time.time() - time.monotonic()
@@ -132,7 +132,7 @@ class ErasureAdmission:
         # An erasure reaches the ledger's archive before it leaves the machine, so this order cannot miss a repeat.
         unfinished = self._machine.erasures.unfinished
         known_erasures = {key: unfinished[key] for key in erasures if key in unfinished}
-        archived = await self._collect_archived(submissions)
+        archived = await self._collect_archived_erasures(submissions)
         new_erasures = [
             erasure for key, erasure in erasures.items() if key not in known_erasures and key not in archived
         ]

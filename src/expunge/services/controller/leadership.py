@@ -23,7 +23,7 @@ from expunge.services.identity import create_identity
 from expunge.storage.commit_log import CommitLog, LeadershipLostError
 from expunge.storage.ledger import Ledger
 
-# A leader that cannot reach the ledger for this long makes way for one that may.
+# A leader that cannot reach the ledger for this long stops leading, so that a standby can take over.
 LEDGER_TIMEOUT_SECONDS = 5
 RETRY_DELAY_SECONDS = 0.05
 ARCHIVE_INTERVAL_SECONDS = 0.5

@@ -66,7 +66,7 @@ class TurnLoop:
         self._wakeup.set()
 
     def check_capacity(self, request: Request[Any]) -> None:
-        """Only new work is refused for good. LeaderClient repeats a heartbeat or a report after UnavailableError."""
+        """Raise OverloadedError for new work, and UnavailableError, which LeaderClient retries, for other requests."""
         if len(self._queue) + len(self._polls) >= MAX_QUEUED_EVENTS:
             error_type = OverloadedError if isinstance(request, SubmitErasures | OpenIngest) else UnavailableError
             raise error_type(f"the leader has {MAX_QUEUED_EVENTS} unanswered requests")
