@@ -152,7 +152,7 @@ def test_bulk_requests_of_a_fast_model_train_each_shard_once():
 # Rule 4: early acknowledgments
 
 
-def test_wave_leaves_room_for_a_lone_erasure():
+def test_wave_keeps_a_fence_in_reserve_for_a_lone_erasure():
     driver = ControlDriver(shard_count=16)
     wave_ids = [erase_in_bulk(driver, index) for index in range(6)]
     assert [driver.get_state(key) for key in wave_ids] == ["acknowledged"] * 3 + ["queued"] * 3
@@ -160,7 +160,7 @@ def test_wave_leaves_room_for_a_lone_erasure():
     assert driver.list_dropped_shards() == [0, 1, 2, 5]
 
 
-def test_waiting_lone_erasure_takes_the_first_room():
+def test_waiting_lone_erasure_is_fenced_before_a_waiting_wave():
     driver = ControlDriver(shard_count=16, trainer_count=1)
     for index in range(4):
         driver.erase(index)
@@ -312,7 +312,7 @@ def test_wave_retrains_the_least_recently_trained_shard_first():
     driver.advance_time(TICK_SECONDS)
     driver.finish_jobs()
     erase_in_bulk(driver, 0, 1, 2)
-    assert list_job_shards(driver) != [0]
+    assert list_job_shards(driver) == [1]
 
 
 def test_fresh_records_get_a_slot_in_a_wave_that_follows_a_busy_day():

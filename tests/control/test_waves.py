@@ -90,7 +90,7 @@ def test_wave_in_as_many_shards_as_slots_retrains_them_all_at_once():
     CheckedSimulation(create_population(), requests).run_until_recovered(60 + RETRAIN_SECONDS + 10)
 
 
-def test_bursts_that_each_reach_earlier_slices():
+def test_bursts_that_each_reach_earlier_slices_recover_near_the_work_bound():
     requests = [
         Request(45 * burst, [(shard_index, 35 - 5 * burst) for shard_index in range(LAYOUT.shard_count)])
         for burst in range(8)
