@@ -35,7 +35,7 @@ class ModelPublisher:
         self._predictors = predictors
         self._transitions = transitions
         self._announcement_time = -math.inf
-        # A predictor keeps its highest number across leaders, so each term starts above those of earlier terms.
+        # A predictor keeps its last number across leaders, so each term starts above those of earlier terms.
         self.prefetch_number = leader_term << 10
 
     def list_announced_models(self, known_prefetch_number: int) -> list[ObjectReference]:
