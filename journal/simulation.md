@@ -7,7 +7,7 @@ Real processes reach a few hundred faults an hour and cannot replay one. `tests/
 seconds of a faulty cluster in 40 to 50 ms of CPU, and a seed replays exactly:
 
     python -m tests.simulation.run --first-seed 7                      # replay one seed
-    python -m tests.simulation.run --seed-count 10000 [--shortcut NAME]
+    python -m tests.simulation.run --seed-count 10000 [--planted-bug NAME]
 
 ## Design
 
@@ -40,7 +40,7 @@ the ledger's and etcd's own quorums, `remove-node`, restore, corrupt objects, an
 
 Seeds 0 to 999. CI runs each until its first detection, and replays that seed.
 
-| Shortcut | Seeds that detect it | First violated |
+| Planted bug | Seeds that detect it | First violated |
 |---|---|---|
 | Lease timed from the reply | 3.7% | P2, I6 |
 | Lease without registration | 7.3% | P2, I6 |
