@@ -59,7 +59,7 @@ in `/run`. That keeps the user and the sandbox, and a boot removes a forgotten `
 three bootstrap entries before the others polled. Those two were then behind. `--restore` implies `trusts_disk`, so each
 reported `is_exempt`, and `can_start_election` made each wait for the other. Neither was trusted in fact, because its
 start counter was 0. Three nodes on loopback reproduced it at the first attempt. Another start with `--restore` stays
-deadlocked, and one start without it clears the state.
+deadlocked, and one start without it cleared the state. [It is fixed](managed-etcd-rejoin.md#two-members-that-waited-for-each-other).
 
 **Not exercised:**
 

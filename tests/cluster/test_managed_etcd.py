@@ -1,13 +1,18 @@
 """A managed etcd member that returns with an old, empty or damaged disk, on real etcd."""
 
 import asyncio
+import errno
 import os
 import shutil
 import signal
+from contextlib import suppress
 
 import pytest
+from aetcd import rpc
 
-from expunge.cluster.raft_log import read_log_position
+from expunge.cluster import start_counters
+from expunge.cluster.managed_etcd import ManagedEtcd
+from expunge.cluster.raft_log import LogPosition, read_log_position
 from tests.support.disks import replace_directory
 from tests.support.etcd_cluster import EtcdCluster, write_with_retries
 from tests.support.waiting import WAIT_SECONDS, wait_until
@@ -164,6 +169,53 @@ async def test_copy_with_the_current_counter_does_not_outvote_the_member_with_th
     assert await store.read(["key"]) == [b"2"]
     await store.close()
     await read_member_ids(cluster)
+
+
+def read_position(cluster, index):
+    return read_log_position(cluster.get_directory(index) / "etcd" / "member" / "wal")
+
+
+async def test_empty_members_of_a_restore_start_after_the_first_has_a_log(cluster, monkeypatch):
+    """`expunge node --restore` trusts the disk, which does not apply to an empty one."""
+    await read_member_ids(cluster)
+    cluster.stop()
+    for index in range(3):
+        shutil.rmtree(cluster.get_directory(index) / "etcd")
+    wait_for_disk = ManagedEtcd._wait_until_disk_is_current
+
+    async def wait_for_member_0(member):
+        while member.settings.node.name != "node-0" and read_position(cluster, 0) == LogPosition():
+            await asyncio.sleep(0.05)
+        await wait_for_disk(member)
+
+    monkeypatch.setattr(ManagedEtcd, "_wait_until_disk_is_current", wait_for_member_0)
+    cluster.start(trusts_disk=True)
+    assert len(set(await read_member_ids(cluster))) == 3
+
+
+async def test_members_that_are_behind_restart_after_their_counter_writes_failed(cluster, monkeypatch):
+    await write_value(cluster, b"1")
+    leader_index = await cluster.find_leader_index()
+    member = cluster.connect_to_member(leader_index)
+    follower_indexes = [index for index in range(3) if index != leader_index]
+    failed_paths = set()
+
+    def fail_write(path, data):
+        failed_paths.add(path)
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    with monkeypatch.context() as patch:
+        patch.setattr(start_counters, "write_private_file", fail_write)
+        async with member.channel:
+            await member.kv.Range(rpc.RangeRequest(key=b"key"), timeout=WAIT_SECONDS)
+            for index in follower_indexes:
+                cluster.signal_member(index, signal.SIGKILL)
+            # Only the leader's log gets this entry.
+            with suppress(rpc.AioRpcError):
+                await member.kv.Put(rpc.PutRequest(key=b"uncommitted"), timeout=1)
+        cluster.signal_member(leader_index, signal.SIGKILL)
+        wait_until(lambda: len(failed_paths) == 3)
+    assert len(set(await read_member_ids(cluster))) == 3
 
 
 @pytest.mark.parametrize("damage", ["missing", "old", "corrupt_log", "corrupt_database", "truncated_database"])

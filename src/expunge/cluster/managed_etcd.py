@@ -67,6 +67,7 @@ class ManagedEtcd(SupervisedProcess):
         # The counter that the running process has stored last.
         self._counter = 0
         self._must_rejoin = False
+        self._is_waiting = True
 
     async def run_with_restarts(self) -> None:
         await self._server.start(self.settings.node.host, self.settings.node.get_port("supervisor"))
@@ -81,9 +82,12 @@ class ManagedEtcd(SupervisedProcess):
         await self._server.close()
 
     async def _run_once(self) -> int:
+        self._is_waiting = True
         await self._wait_until_disk_is_current()
-        self._counter = self._counters.read_counter() + 1
-        await self._counters.write_counter(self._counter)
+        self._is_waiting = False
+        counter = self._counters.read_counter() + 1
+        await self._counters.write_counter(counter)
+        self._counter = counter
         await self._counters.exchange_counter(self._counter)
         # Settings of the caller's own etcd must not leak in. Peers are authenticated by certificate, not by address.
         environment = {name: value for name, value in os.environ.items() if not name.startswith("ETCD_")}
@@ -107,8 +111,7 @@ class ManagedEtcd(SupervisedProcess):
         while True:
             counter = self._counters.read_counter()
             peer_counters = await self._counters.exchange_counter(0)
-            # A member without data needs every answer: with one other empty member it could found a second cluster.
-            is_trusted = counter > 0 and (counter == self._counter if self._counter else self.settings.trusts_disk)
+            is_trusted = self._is_disk_trusted(counter)
             accepts_one_peer = is_trusted and time.monotonic() - start_time > ALL_PEERS_TIMEOUT_SECONDS
             required_count = min(1, peer_count) if accepts_one_peer else peer_count
             self._must_rejoin = counter < max(peer_counters, default=0)
@@ -135,6 +138,10 @@ class ManagedEtcd(SupervisedProcess):
                 logger.warning("%s is waiting: %s", self.name, reason)
             await asyncio.sleep(RETRY_DELAY_SECONDS)
 
+    def _is_disk_trusted(self, counter: int) -> bool:
+        # A member without data needs every answer: with one other empty member it could found a second cluster.
+        return counter > 0 and (counter == self._counter if self._counter else self.settings.trusts_disk)
+
     async def _can_vote(self) -> bool:
         connection = self._connect_to_peers()
         try:
@@ -151,7 +158,9 @@ class ManagedEtcd(SupervisedProcess):
         if self._must_rejoin:
             return MemberState(name, LogPosition(), is_exempt=False)
         position = await asyncio.to_thread(read_log_position, self._directory / "member" / "wal")
-        return MemberState(name, position, is_exempt=self._counter > 0 or self.settings.trusts_disk)
+        # Two members that wait for the start order and claim to be exempt would wait for each other.
+        is_exempt = not self._is_waiting or self._is_disk_trusted(self._counters.read_counter())
+        return MemberState(name, position, is_exempt)
 
     def _connect_to_peers(self) -> EtcdConnection:
         return EtcdConnection([get_managed_url(peer) for peer in self._counters.peers], self._credentials)
