@@ -14,7 +14,7 @@ The tests are in `tests/cluster/test_disk_failures.py`, on real processes.
    predictor treats as fatal. The test passed at first because it counted only the store's restarts; it failed later, when
    `up` happened to wait long enough. The store now answers "unavailable", and the test compares every pid.
 
-A full disk needed no fix. On a 1 GB tmpfs with a sixteenth free, ingest gets `disk_full` and an erasure is still purged.
+A full disk seemed to need no fix, but hid [a deadlock](managed-etcd-rejoin.md#two-members-that-waited-for-each-other). On a 1 GB tmpfs with a sixteenth free, ingest gets `disk_full` and an erasure is still purged.
 After ten seconds with no free byte, both metadata stores recover without a restart of the cluster.
 
 ## Soak

@@ -55,6 +55,31 @@ longer one. A member that must rejoin counts as empty, so nobody waits for it.
 etcd reports no last index without a quorum (`Status` gives the commit index), so the supervisor reads it from the
 write-ahead log. It skips a torn last record and does not verify the CRC, for which Python has no standard function.
 
+## Two members that waited for each other
+
+Two symptoms appeared within minutes. A trial of the runbook for etcd majority loss never got past `--restore`. And
+`test_full_disk_refuses_writes_and_recovers`, which had passed in the earlier runs of the suite, timed out on an erasure. Its
+logs were on a private tmpfs, so the scenario was repeated in 14 to 30 copies at once, with the logs copied out of any run whose
+erasure hung. All three such runs showed two supervisors that kept logging "its Raft log is behind".
+
+A member that is behind waits if the other one that is behind is *exempt*, that is, runs or starts without regard to the order.
+Exemption was computed apart from the decision to start, and the two disagreed twice:
+
+- `--restore` trusts the disk, but an empty disk is never trusted.
+- The supervisor noted a new counter before writing it. After `ENOSPC`, the file no longer matched, so the disk was not trusted.
+
+In both cases two members waited and reported themselves exempt. Nothing was lost, but the cluster had no quorum until the
+nodes were restarted. Now one function decides trust for both uses, and the counter is noted after its write.
+
+| The full-disk scenario, at load averages of up to 180 | Passed | Timed out |
+|---|---|---|
+| Before | 114 | 55 |
+| After | 160 | 0 |
+
+53 of the 55 timed out in one of the test's waits, and their logs were not kept; they vanished with the fix. Two tests script
+the two event orders, and both failed before it. The fault harness had missed this because `fill_disk` fills only one disk to
+the last byte, and the deadlock needs two.
+
 ## What it does not cover
 
 If all three disks go back to the same moment, the counters and the ledgers agree, and nothing notices. With two members
