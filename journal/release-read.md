@@ -5,7 +5,7 @@ Six models that had not written it then each read one part in full, with its tes
 [multi-machine procedures](systemd-deployment.md#the-second-trial-the-documents-before-the-release). We expected names and dead
 code. There was almost none of either, and there were the bugs below. Each was reproduced before its fix.
 
-| Bug | Why the tests had missed it |
+| Bug | Why the tests had probably missed it |
 |---|---|
 | [Two etcd members waited for each other](managed-etcd-rejoin.md#two-members-that-waited-for-each-other) | It needs two disks that are full or empty at once. |
 | The wave benchmarks attached to the cluster in `EXPUNGE_GATEWAY_URLS` and erased its users with small integer ids. They now refuse a cluster that has records. | Operators export that variable; the tests attached on purpose. |
