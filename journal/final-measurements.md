@@ -2,6 +2,29 @@
 
 The runs behind [the performance page](../docs/performance.md) that no other entry has, and the state of each miss.
 
+## Medium: the baseline against 3d570fc
+
+The released `src/`, with the machine type and command of the next section. The changes since 8d56211 are fixes outside the
+critical paths. Every run of the new code passed every check. The baseline's third run did not: 256 predictions got a 503.
+The CPUs waited 64 s for the host's in the baseline's first run, and 4 to 10 s in the others.
+
+| | Baseline | New |
+|---|---|---|
+| Import: durable, s | 40.1, 15.2, 16.6 | 18.5, 15.0, **18.7** |
+| Import: trained, s | 65.4, 46.5, 46.1 | 59.9, **52.3, 65.8** |
+| New accounts: recovery, s | 2.55, 2.07, 2.16 | 1.20, 1.32, 1.18 |
+| Uniform: recovery, s | 6.31, 5.78, 5.50 | 2.31, 2.10, 2.08 |
+| Uniform: purge, s | 33.0, 33.7, 33.9 | 24.1, 23.2, 24.5 |
+| Prediction p99 before; during the uniform wave, ms | 34, 40, 36; 63, 136, 98 | 6.4, 6.3, 5.6; 27, 23, 27 |
+| Median commit, ms | 9.2, 5.7, 7.5 | 5.5, 5.1, 5.8 |
+| Lone acknowledgment p50; p99, ms | 45, 61, 47; 120, 575, 113 | 29, 27, 27; 68, 76, 63 |
+| Lone retrained p50, ms | 414, 355, 359 | 175, 157, 163 |
+
+One import missed 60 s. Another import of this code, on another machine of the type, was sampled every 5 s and took 35 s; with
+the six of 8d56211 below, that makes ten. It wrote about 30 GB to the one disk that holds all copies, at 1.0 to 1.4 GB a second. In the first training the
+disk was 83% busy while the cluster used 14 of 32 CPUs. So the roofline there is 21 s, and the disk is in the way. The slow runs
+were not sampled; slower disks are the likely cause, but that does not explain why the baseline won five pairs of six.
+
 ## Medium: the baseline against 8d56211
 
 An otherwise idle virtual machine with 32 AMD EPYC CPUs; three alternating runs of `wave_recovery.py --profile medium --shapes
@@ -192,8 +215,8 @@ as many checkpoints, of about eight records each. That was not profiled.
 ## Retraining by the peers, at 8d56211
 
 `peers/retraining.py` at medium on 16 CPUs of the idle machine, one run: the kernels 0.56 s, Vowpal Wabbit 6.1 s (6.0 s from
-its cache), scikit-learn 29.0 s. The uniform wave's 2.03 to 2.18 s is 0.34 to 0.36 of Vowpal Wabbit's time, 0.07 to 0.075 of
-scikit-learn's, and 3.6 to 3.9 times the kernels'.
+its cache), scikit-learn 29.0 s. The uniform wave's 2.08 to 2.31 s at 3d570fc is 0.34 to 0.38 of Vowpal Wabbit's time, 0.07 to
+0.08 of scikit-learn's, and 3.7 to 4.1 times the kernels'.
 
 ## Other runs on idle 8-CPU machines (e879530 and 73c044f)
 
@@ -258,6 +281,7 @@ c01b223, three nodes, on 8 CPUs at a load average of 40 to 78.
 | Full with a machine killed: 2.5 us for each record and slot, against 1.2 | [2.5 to 5 s](full-scale.md#roofline) | [Local jobs, fewer versions, cheaper fetches](full-scale.md#sixteen-machines) | Every node fetches all 1,024 models through a store process that its GIL limits. The dead machine's jobs wait 3 s. |
 | Lone acknowledgment | The idle cluster: p50 4.5 and 5.6 commits, p99 5.3 and 7.3 | [Grouped versions](version-rate.md), [stepwise deletion](disk-contention.md), the ledger's process | In sequence: a lookup, a durable entry, a commit, a durable commit number beside every predictor's confirmation, and a commit of the new state. The slowest come in the first seconds after an import. |
 | Lone purge and ingest to vote at full | A shard trains every 26 s | [Phases](disk-contention.md) | Each new model goes to every predictor, so training all shards every 5 s would be a permanent wave. A purge could skip the batches that hold none of its users; that was not built. |
+| Import at medium, one run of ten | [21 s of disk writes](#medium-the-baseline-against-3d570fc) | [Stepwise deletion](disk-contention.md), which changed nothing here | Three copies of the batches, then of the segments, on one disk. |
 | Ingest to vote across single requests | 3.2 s | | For 7.6 s, jobs are cancelled and repeated. Not profiled. |
 | p99 during a wave | The quiet p99 | [Priorities](predictor-tail-latency.md), [grouped versions](version-rate.md) | Time in the run queue, with about 24 busy CPUs, and requests ahead of their predictor. |
 | Audit | The kernels | [Vectorized hashing](wave-recovery-speed.md#the-other-targets-at-medium) | Verifying, decoding and hashing cost more than training. |
