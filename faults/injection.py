@@ -43,9 +43,10 @@ class Target(NamedTuple):
 
 def _select_process(target: Target) -> tuple[str, list[psutil.Process]]:
     role = target.generator.choice([role for role in _ROLES if target.node.list_processes(role)] or _ROLES)
-    if not (processes := target.node.list_processes(role)[:1]):
+    if not (processes := target.node.list_processes(role)):
         raise FaultMissedError
-    return role, processes
+    index = target.generator.randrange(len(processes))
+    return f"{role} ({index + 1} of {len(processes)})", [processes[index]]
 
 
 @asynccontextmanager
