@@ -46,6 +46,8 @@ class Node:
         self.node_directory = self.disk_directory / config.name
         self.objects_directory = self.node_directory / "objects"
         self.snapshot_directory = run_directory / "snapshots" / config.name
+        # The copy in `snapshot_directory` precedes a `remove-node`, so the store may refuse it.
+        self.is_snapshot_removed = False
         # Incremented when the harness starts to replace the disk, and again when the node has recovered from that.
         self.disk_change_count = 0
         # Files into which the harness has written another object, or weights that no record produced.

@@ -28,6 +28,7 @@ from faults.restore import back_up_and_restore
 
 _ROLES = ("gateway", "predictor", "trainer", "store", "ledger", "controller", "etcd")
 _CRASH_POINT_TIMEOUT_SECONDS = 8
+_DISK_REFUSAL_TIMEOUT_SECONDS = 20
 
 
 class FaultMissedError(Exception):
@@ -216,6 +217,7 @@ async def remove_node(target: Target) -> AsyncIterator[str]:
     cluster = target.cluster.config.cluster
     await target.node.kill()
     target.node.wipe_disk()
+    target.node.is_snapshot_removed = True
     gateway_urls = [cluster.get_url(node, "gateway") for node in cluster.nodes]
     async with AsyncClient(gateway_urls, target.cluster.secrets.token, timeout_seconds=5) as client:
         detail = ""
@@ -232,12 +234,27 @@ async def _copy_tree(source: Path, destination: Path) -> None:
     await asyncio.to_thread(subprocess.run, ["cp", "-a", f"{source}/.", destination], check=True)
 
 
+async def _wait_for_disk_refusal(node: Node) -> bool:
+    """Return whether the store refused its disk. It accepts one whose removal failed or precedes a restore."""
+    log_path = node.node_directory / "logs" / "store.log"
+    deadline = time.monotonic() + _DISK_REFUSAL_TIMEOUT_SECONDS
+    while time.monotonic() < deadline:
+        if log_path.exists() and b"was removed from the cluster" in log_path.read_bytes():
+            return True
+        await asyncio.sleep(0.1)
+    return False
+
+
 @asynccontextmanager
 async def roll_back_node(target: Target) -> AsyncIterator[str]:
-    """Return the disk to a copy from a few seconds ago, or from the node's previous rollback."""
+    """Return the disk to a copy from a few seconds ago, or from the node's previous rollback.
+
+    If the store refuses a copy of a removed disk, delete the node's data, as docs/runbooks.md prescribes.
+    """
     node = target.node
     is_recent = target.generator.random() < 0.5 or not node.snapshot_directory.exists()
     if is_recent:
+        node.is_snapshot_removed = False
         shutil.rmtree(node.snapshot_directory, ignore_errors=True)
         async with freeze_processes(node.list_processes()):
             await asyncio.sleep(0.1)  # A thread stops only after its system call has ended.
@@ -248,8 +265,12 @@ async def roll_back_node(target: Target) -> AsyncIterator[str]:
     node.wipe_disk()
     await _copy_tree(node.snapshot_directory, node.disk_directory)
     node.flush_disk()
-    yield "recent copy" if is_recent else "old copy"
+    yield "recent copy" if is_recent else "old copy" + ", from before remove-node" * node.is_snapshot_removed
     target.cluster.start_nodes([node])
+    if node.is_snapshot_removed and await _wait_for_disk_refusal(node):
+        await node.stop()
+        node.wipe_disk()
+        target.cluster.start_nodes([node])
 
 
 @asynccontextmanager
