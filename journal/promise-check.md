@@ -1,9 +1,9 @@
 # The independent check of the promises
 
-The check was made three times, each time by a model that wrote none of the product. The first built the harness;
+The check was made four times, each time by a model that wrote none of the product. The first built the harness;
 [its findings](fault-harness-findings.md) have three bugs. The second listed the promises again from the finished
-documents, reviewed the late changes, and ran new workloads. The third did the same after the last speed changes, and
-[its runs](#the-runs-at-8d56211) cover the released code. `faults/README.md` has the commands.
+documents, reviewed the late changes, and ran new workloads. The third did the same after the last speed changes, and the
+fourth after the last fixes. [Its runs](#the-runs-at-3d570fc) cover the released code. `faults/README.md` has the commands.
 
 ## The problem: a truth that does not come from the cluster
 
@@ -55,14 +55,19 @@ versions that a client saw were recomputed in full. The canary, order and retent
 | | Erased data never reaches a disk; erasures keep their ids; tokens stay valid; an interrupted restore can be repeated | P1, P3 and P8 continue through each restore. In 40% of them, the first attempt is killed if it is still running after 3 to 9 s. |
 | Runbooks | A dead process restarts; an empty or old node rejoins; a full disk recovers without a restart | Every gateway, predictor, ledger copy and etcd member must answer after each round. |
 | | A node that starts waits for both peers, and for the longest etcd log | Rollbacks and damaged databases beside power losses and partitions lose no erasure or record. |
+| | A full disk on two of the first three nodes recovers without a restart | On separate machines only, because `fill_disk` takes one disk to the last byte. |
+| | A removed disk rejoins only when it is empty | A rollback to a copy from before `remove-node`, and then the runbook's action. `tests/cluster/test_disk_failures.py` asserts the refusal. |
+| | After etcd majority loss, a restore keeps every erasure | Three [scripted restores](#three-restores-after-etcd-majority-loss) on separate machines, without load. |
 | | A damaged object is never used, and is repaired | Scores stay exact, and the disks must again hold three identical copies. |
-| Operations | Logs, the ledger and the metadata store hold no text or user id | The final search of all files. |
-| Guarantees | Clock offsets do not matter | Jumps of +1 hour and -2 days, on separate machines. Clock rates are left to the simulation. |
+| Operations | Logs, the ledger and the metadata store hold no text or user id | The final search of all files. It does not look for tokens, or read the metrics. |
+| | A node restarts without downtime | `restart_node` sends SIGTERM under load, and P4 applies. |
+| Guarantees | Clock offsets do not matter | Jumps of up to +25 hours and -3 days, on separate machines. Clock rates are left to the simulation. |
 
 These are tested, but not under random faults: S3, TLS, an existing etcd, `--trust-disk`, restores with a lost ledger,
 added nodes, the `network` model, vectors and plug-ins, `idle_priority`, previews, receipts and reports, the Open
-Inference routes, and token scopes. Nothing here measures resource use over days. Nothing checks P5's "on any CPU" beyond
-x86-64, as Guarantees says.
+Inference routes, token scopes, file imports, and the SDK after a `fork` or with an invalid server certificate. Nothing here
+measures resource use over days. Nothing checks P5's "on any CPU" beyond x86-64, as Guarantees says. Nothing checks that
+the shards of a `retrained` erasure vote, because a later erasure may have fenced them again.
 
 ## Does the checker find bugs?
 
@@ -134,6 +139,19 @@ A third review covered the changes from there to 8d56211. It found no defect.
 | Tombstones in arrays (7657b70) | A reader in another thread takes the count before the array, and the writer stores them in the other order. |
 | The ledger's own process (8d56211) | A removed node's ledger now keeps answering. It holds no records, and has merged both peers. A database that is deleted during the catch-up is noticed before the first answer, and its successor is not trusted. |
 
+A fourth review covered the changes from there to 3d570fc. It found no defect.
+
+| Change | What was tried against it |
+|---|---|
+| Exemption from etcd's start order (3d570fc) | A member now claims it exactly when it runs or would start without the order. A waiting, untrusted member that is behind both others still never starts without a leader. A model of `can_start_election` with 3 log positions, every set of trusted members and every polling order (1,296 cases) had no deadlock, and never started a second member that was behind. It has no concurrent polls. |
+| The counter is remembered after its write (3d570fc) | A failed write leaves file and memory equal, so the disk stays trusted. If only the directory's fsync fails they differ, and the member follows the start order. |
+| Shared state keys and `create_erasure_record` (5d617d0) | The keys and the fields are the same in admission and in a restore. |
+| `check_write`, and the digest of an S3 upload (9f3c5a2) | The new await precedes the liveness check, so none lies between that check and the registration for which a sweep waits. |
+| Failover after a certificate error | The request was not sent. The call ends early only when every endpoint has failed verification. |
+| The version token after a `fork` | The child keeps the highest version, and sends a token only if its parent did. |
+| Backup threads (672df94) | A client that stops reading can delay only other backups. Pins still expire. |
+| Both `record` commands refuse a cluster with records | One status call before the history starts. No check, limit or draw changed. |
+
 ### The planted bugs' margins
 
 Violations of the expected promise in three runs of each bug, on two cores of a busy machine:
@@ -174,9 +192,84 @@ the search clipped the masks of lost blocks to the last remaining one. It now dr
 before, and truncated ones are still searched. `tests/faults/test_disk_search.py` truncates a delta at every byte. The
 short campaign in `tests/faults/` could have failed in the same way.
 
+## What the fourth check found
+
+No defect of the product, and one of the harness. Seed 708 reported P7 after 69 faults: one predictor did not answer for
+180 s, and 149 erasures stayed unpurged. Fault 40 had copied that node's disk, fault 60 had declared the disk destroyed with
+`remove-node`, and fault 69 rolled back to the copy. The store refused it and waited for an operator, as
+[Runbooks](../docs/runbooks.md#removed-node-does-not-rejoin) says. Seed 712, with only those two kinds, failed in the same
+way at its seventh fault.
+
+| Option | Result |
+|---|---|
+| Delete the copy in `remove_node` | Not built. It takes the fault out of the workload. |
+| Keep the fault, and empty the disk once the store has logged its refusal | Chosen. All checks and timeouts are unchanged. |
+
+Both seeds then drew the same fault at the same position, had the disk refused, and passed. In seed 713 the removal had
+found no quorum, so the store accepted the copy, and the node recovered without that action.
+
+`kill_process` and `freeze_process` always hit the first process of a role. They now draw one, which changes no other draw.
+
+## The runs at 3d570fc
+
+This is the last change to `src/`. No promise was broken.
+
+### One machine: 768 faults
+
+Up to eight runs shared 32 cores with other work. The seeds 708, 712 and 713 ran with the corrected `roll_back_node`; the two
+failed runs above are not counted. A kind that is listed twice has twice its weight.
+
+| `--seed` | `--fault-count` | `--node-count` | `--shard-count` | `--min-slice-seconds` | Other flags |
+|---|---|---|---|---|---|
+| 701 | 66 | 3 | 10 | 0.03 | `--kinds fill_disk kill_process cut_cluster_power roll_back_node damage_database` |
+| 702 | 70 | 3 | 14 | 0.15 | `--predictor-count 3 --kinds kill_process freeze_process` |
+| 703 | 45 | 3 | 18 | 0.04 | `--kinds restore_cluster fill_disk kill_process cut_cluster_power roll_back_node damage_database` |
+| 704 | 68 | 5 | 40 | 0.12 | `--predictor-count 2` |
+| 705 | 62 | 4 | 72 | 0.01 | `--placement id_block --aggregation confidence_weighted --restores` |
+| 706 | 70 | 1 (SQLite) | 28 | 0.02 | `--predictor-count 2 --restores` |
+| 707 | 66 | 3 | 5 | 0.27 | `--aggregation mean_probability --kinds fill_disk fill_disk fill_disk kill_process kill_node cut_node_power cut_cluster_power roll_back_node damage_database isolate_node` |
+| 708 | 75 | 3 | 96 | 0 | |
+| 709 | 45 | 3 | 7 | 0.08 | `--max-overlap 2 --kinds restore_cluster restore_cluster fill_disk fill_disk damage_database roll_back_node wipe_node cut_cluster_power kill_node` |
+| 710 | 70 | 5 | 22 | 0.26 | `--predictor-count 2 --kinds kill_process freeze_process fill_disk remove_node damage_disk partition_one_way` |
+| 711 | 70 | 3 | 9 | 0.01 | `--kinds fill_disk fill_disk fill_disk fill_disk kill_process restart_node cut_cluster_power roll_back_node damage_database` |
+| 712 | 16 | 3 | 8 | 0.05 | `--max-overlap 1 --kinds remove_node roll_back_node` |
+| 713 | 45 | 4 | 11 | 0.06 | `--kinds remove_node remove_node roll_back_node roll_back_node roll_back_node isolate_node kill_node` |
+
+The faults were 244 killed or frozen processes (15 of them not the first of their role), 92 crash points, 86 killed, frozen or
+restarted nodes or clusters, 80 partitions, 78 wiped, removed or rolled-back disks, 63 full disks, 47 damaged disks, 45 power
+losses and 33 restores. The evidence: 12,589 erasures (the slowest acknowledged in 35 s), 22,715 ingests, 377,147
+predictions with 8.8 million scores of erased canaries, 10,168 of 23,469 versions recomputed, and 3,681 disk searches for
+58,946 purged records.
+
+### Five machines: 54 faults
+
+Five nodes of 4 cores and one client machine, with a 2 s lease, 48 shards, 0.05 s a slice, two predictors a node and seed
+751. In 14 minutes: 14 power losses (two of all five machines), 17 partitions (4 one way), 11 clock jumps (+7 hours,
+-3 days), 6 freezes, 5 full disks on two of the first three machines at once, and one of those three destroyed and replaced
+by an empty one. The other two then failed in turn, so that the new one had to vote.
+
+The first three full disks left up to 96 KiB free, and no counter write failed. The other two left nothing, and all three
+etcd members were killed meanwhile. Both full nodes then failed to start their members with ENOSPC, which is the condition
+of the deadlock that 3d570fc fixed. The cluster recovered without a restart once there was space.
+
+The evidence: 2,495 erasures (the slowest in 26 s), 5,170 ingests, 135,495 predictions with 3.1 million scores of erased
+canaries, and 3,203 of 8,106 versions recomputed. All 18,446 SDK predictions were answered. The final search of the five
+disks found none of the 12,757 purged records, and every control. The peak load run was not repeated.
+
+### Three restores after etcd majority loss
+
+On the same cluster, idle: a backup, 12 erasures of canary users, all nodes stopped, the three `etcd` directories deleted, all
+nodes started together with `--restore`, the restore, and a restart. Each restore command took 5 to 6 s at its first
+attempt. After each one:
+
+- The first prediction had a higher version, and no weight for an erased canary (60 in the end).
+- Every erasure kept its id and reached `purged`. Those known to be purged before kept `purged_at` and `first_clean_version`.
+- Replayed records were suppressed, the export equaled the backup less the erased users, and the audit passed.
+- No disk held an erased text, user id or weight. The same search had found them on every disk before the erasures.
+
 ## The runs at 8d56211
 
-This is the last change to `src/` other than comments. No promise was broken.
+No promise was broken.
 
 ### One machine: 739 faults
 
