@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import itertools
+import logging
 import os
 import shutil
 import signal
@@ -26,6 +27,8 @@ from expunge.transport.rpc import RpcPool
 from faults import namespaces
 from faults.hooks import CRASH_DIRECTORY_VARIABLE, PLANTED_BUG_VARIABLE
 
+logger = logging.getLogger(__name__)
+
 _PACKAGE_DIRECTORY = Path(__file__).resolve().parent
 _NAMESPACE_BASE_PORT = 8700
 
@@ -46,8 +49,8 @@ class Node:
         self.node_directory = self.disk_directory / config.name
         self.objects_directory = self.node_directory / "objects"
         self.snapshot_directory = run_directory / "snapshots" / config.name
-        # The copy in `snapshot_directory` precedes a `remove-node`, so the store may refuse it.
-        self.is_snapshot_removed = False
+        # Disk id -> whether its `remove-node` was confirmed. A confirmed one must be refused, an unlisted one never.
+        self.removed_disk_ids: dict[str, bool] = {}
         # Incremented when the harness starts to replace the disk, and again when the node has recovered from that.
         self.disk_change_count = 0
         # Files into which the harness has written another object, or weights that no record produced.
@@ -111,6 +114,14 @@ class Node:
         """Make the harness's own changes durable, so that a later power loss does not undo them."""
         if os.path.ismount(self.disk_directory):
             subprocess.run(["sync", "--file-system", self.disk_directory], check=True)
+
+    def read_disk_id(self) -> str | None:
+        path = self.node_directory / "disk_id"
+        return path.read_text() if path.exists() else None
+
+    def has_refused_disk(self) -> bool:
+        path = self.node_directory / "logs" / "store.log"
+        return path.exists() and b"was removed from the cluster" in path.read_bytes()
 
     def wipe_disk(self) -> None:
         self.archive_logs()
@@ -180,6 +191,7 @@ class Cluster:
         try:
             async with aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(total=2)) as session:
                 while True:
+                    unrefused_disks = await self._empty_removed_disks()
                     probes = {
                         f"{node.name}/{service}": self._probe_service(session, pool, node, service)
                         for node in self.nodes
@@ -187,7 +199,7 @@ class Cluster:
                         if service in ("gateway", "predictor") or node.config in self.config.cluster.get_quorum_nodes()
                     }
                     results = await asyncio.gather(*probes.values())
-                    self.unready_services = [
+                    self.unready_services = unrefused_disks + [
                         name for name, is_ready in zip(probes, results, strict=True) if not is_ready
                     ]
                     if not self.unready_services:
@@ -195,6 +207,21 @@ class Cluster:
                     await asyncio.sleep(0.25)
         finally:
             await pool.close()
+
+    async def _empty_removed_disks(self) -> list[str]:
+        """Empty each removed disk that its store has refused, as docs/runbooks.md says. Return the missing refusals."""
+        missing_refusals = []
+        for node in self.nodes:
+            if (disk_id := node.read_disk_id()) not in node.removed_disk_ids:
+                continue
+            if node.has_refused_disk():
+                logger.info("%s has refused its removed disk, which is emptied", node.name)
+                await node.stop()
+                node.wipe_disk()
+                self.start_nodes([node])
+            elif node.removed_disk_ids[disk_id]:
+                missing_refusals.append(f"{node.name}/refusal of its removed disk")
+        return missing_refusals
 
     async def wait_until_archived(self, erasure_id: str) -> None:
         """Wait until the leader no longer holds the erasure. A standby refuses the call."""

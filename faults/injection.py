@@ -28,7 +28,6 @@ from faults.restore import back_up_and_restore
 
 _ROLES = ("gateway", "predictor", "trainer", "store", "ledger", "controller", "etcd")
 _CRASH_POINT_TIMEOUT_SECONDS = 8
-_DISK_REFUSAL_TIMEOUT_SECONDS = 20
 
 
 class FaultMissedError(Exception):
@@ -117,6 +116,8 @@ async def cut_power(is_whole_cluster: bool, target: Target) -> AsyncIterator[str
 async def restore_cluster(target: Target) -> AsyncIterator[str]:
     is_interrupted = target.generator.random() < 0.4
     restore = target.history.add_event(await back_up_and_restore(target.cluster, target.generator, is_interrupted))
+    for node in target.cluster.nodes:
+        node.removed_disk_ids.clear()  # A restore makes every node a member again.
     yield f"as version {restore.version}" + ", after an interrupted attempt" * is_interrupted
     target.cluster.start_nodes(target.cluster.nodes)
 
@@ -216,8 +217,8 @@ async def remove_node(target: Target) -> AsyncIterator[str]:
     """Destroy the disk and declare that, so that purges proceed without the node. It rejoins empty."""
     cluster = target.cluster.config.cluster
     await target.node.kill()
+    disk_id = target.node.read_disk_id()
     target.node.wipe_disk()
-    target.node.is_snapshot_removed = True
     gateway_urls = [cluster.get_url(node, "gateway") for node in cluster.nodes]
     async with AsyncClient(gateway_urls, target.cluster.secrets.token, timeout_seconds=5) as client:
         detail = ""
@@ -225,6 +226,8 @@ async def remove_node(target: Target) -> AsyncIterator[str]:
             await client.remove_node(target.node.name)
         except UnavailableError:
             detail = "unconfirmed, because another fault leaves no quorum"
+    assert disk_id is not None, f"{target.node.name} was ready without a disk id"
+    target.node.removed_disk_ids[disk_id] = not detail
     yield detail
     target.cluster.start_nodes([target.node])
 
@@ -234,27 +237,12 @@ async def _copy_tree(source: Path, destination: Path) -> None:
     await asyncio.to_thread(subprocess.run, ["cp", "-a", f"{source}/.", destination], check=True)
 
 
-async def _wait_for_disk_refusal(node: Node) -> bool:
-    """Return whether the store refused its disk. It accepts one whose removal failed or precedes a restore."""
-    log_path = node.node_directory / "logs" / "store.log"
-    deadline = time.monotonic() + _DISK_REFUSAL_TIMEOUT_SECONDS
-    while time.monotonic() < deadline:
-        if log_path.exists() and b"was removed from the cluster" in log_path.read_bytes():
-            return True
-        await asyncio.sleep(0.1)
-    return False
-
-
 @asynccontextmanager
 async def roll_back_node(target: Target) -> AsyncIterator[str]:
-    """Return the disk to a copy from a few seconds ago, or from the node's previous rollback.
-
-    If the store refuses a copy of a removed disk, delete the node's data, as docs/runbooks.md prescribes.
-    """
+    """Return the disk to a copy from a few seconds ago, or from the node's previous rollback."""
     node = target.node
     is_recent = target.generator.random() < 0.5 or not node.snapshot_directory.exists()
     if is_recent:
-        node.is_snapshot_removed = False
         shutil.rmtree(node.snapshot_directory, ignore_errors=True)
         async with freeze_processes(node.list_processes()):
             await asyncio.sleep(0.1)  # A thread stops only after its system call has ended.
@@ -265,12 +253,9 @@ async def roll_back_node(target: Target) -> AsyncIterator[str]:
     node.wipe_disk()
     await _copy_tree(node.snapshot_directory, node.disk_directory)
     node.flush_disk()
-    yield "recent copy" if is_recent else "old copy" + ", from before remove-node" * node.is_snapshot_removed
+    is_removed = node.read_disk_id() in node.removed_disk_ids
+    yield "recent copy" if is_recent else "old copy" + " of a removed disk" * is_removed
     target.cluster.start_nodes([node])
-    if node.is_snapshot_removed and await _wait_for_disk_refusal(node):
-        await node.stop()
-        node.wipe_disk()
-        target.cluster.start_nodes([node])
 
 
 @asynccontextmanager
