@@ -237,17 +237,25 @@ async def _copy_tree(source: Path, destination: Path) -> None:
     await asyncio.to_thread(subprocess.run, ["cp", "-a", f"{source}/.", destination], check=True)
 
 
+async def _create_snapshot(node: Node) -> None:
+    shutil.rmtree(node.snapshot_directory, ignore_errors=True)
+    async with freeze_processes(node.list_processes()):
+        await asyncio.sleep(0.1)  # A thread stops only after its system call has ended.
+        await _copy_tree(node.disk_directory, node.snapshot_directory)
+    shutil.rmtree(node.snapshot_directory / node.name / "logs")
+
+
 @asynccontextmanager
 async def roll_back_node(target: Target) -> AsyncIterator[str]:
     """Return the disk to a copy from a few seconds ago, or from the node's previous rollback."""
     node = target.node
     is_recent = target.generator.random() < 0.5 or not node.snapshot_directory.exists()
     if is_recent:
-        shutil.rmtree(node.snapshot_directory, ignore_errors=True)
-        async with freeze_processes(node.list_processes()):
-            await asyncio.sleep(0.1)  # A thread stops only after its system call has ended.
-            await _copy_tree(node.disk_directory, node.snapshot_directory)
-        shutil.rmtree(node.snapshot_directory / node.name / "logs")
+        try:
+            await _create_snapshot(node)
+        except subprocess.CalledProcessError:
+            # The end of an overlapping freeze resumed a process, which removed a file during the copy.
+            await _create_snapshot(node)
         await asyncio.sleep(target.generator.uniform(0.5, 4))
     await node.kill()
     node.wipe_disk()

@@ -203,10 +203,16 @@ way at its seventh fault.
 | Option | Result |
 |---|---|
 | Delete the copy in `remove_node` | Not built. It takes the fault out of the workload. |
-| Keep the fault, and empty the disk once the store has logged its refusal | Chosen. All checks and timeouts are unchanged. |
+| Keep the fault, and empty the disk once the store has logged its refusal | Built first. A review showed that it was less strict: it excused a refusal of any older copy, ignored a missing refusal, and added 20 s to the timeout. |
+| The same, by disk id | Chosen. A disk whose removal was confirmed must be refused, and one that was never removed must not, within the usual 180 s. |
 
 Both seeds then drew the same fault at the same position, had the disk refused, and passed. In seed 713 the removal had
 found no quorum, so the store accepted the copy, and the node recovered without that action.
+
+The seeds 708, 712 and 713 were repeated with the rule by disk id, and passed. With the product's refusal disabled, seed 712
+reports P7. One start of seed 708 crashed in the harness at fault 40: an overlapping freeze ended while a disk was being copied,
+and `cp` missed a temporary file. The copy is now made again in that case; no later run needed that. A second review found the
+result at least as strict as before.
 
 `kill_process` and `freeze_process` always hit the first process of a role. They now draw one, which changes no other draw.
 
