@@ -94,7 +94,7 @@ class BackupRoutes:
         async with self._shards.pin_shard(shard_index) as pin:
             tombstones = await self._context.tombstones.load_index(pin.snapshot.ledger_head)
             copier = ShardCopier(self._specification, model, tombstones, objects, writer, attempt_id=pin.id)
-            return await asyncio.wrap_future(self._executor.submit(copier.copy_shard, pin.snapshot))
+            return await asyncio.get_running_loop().run_in_executor(self._executor, copier.copy_shard, pin.snapshot)
 
     async def _copy_ledger(self, writer: ArchiveWriter, objects: BlockingObjectAccess) -> LedgerCopy:
         ledger = self._context.ledger
@@ -104,7 +104,7 @@ class BackupRoutes:
         await ledger.merge_items([create_item(marker_key, 0, b"")])
         async for items in ledger.iterate_items(""):
             data = msgspec.msgpack.encode(items)
-            await asyncio.wrap_future(self._executor.submit(writer.start_put, items[0].key, data))
+            await asyncio.get_running_loop().run_in_executor(self._executor, writer.start_put, items[0].key, data)
         return LedgerCopy(create_identity(self._context.settings), marker_key, erasures)
 
     async def _read_unfinished_erasures(self) -> list[ErasureDetails]:
