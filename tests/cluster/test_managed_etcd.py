@@ -30,6 +30,10 @@ async def write_value(cluster, value):
     await store.close()
 
 
+def get_wal_directory(cluster, index):
+    return cluster.get_directory(index) / "etcd" / "member" / "wal"
+
+
 async def read_member_ids(cluster):
     return [(await cluster.read_status(index)).header.member_id for index in range(3)]
 
@@ -62,7 +66,7 @@ async def test_members_with_current_disks_keep_their_identity(cluster):
 async def test_log_position_equals_the_last_entry_and_skips_a_torn_one(cluster):
     await write_value(cluster, b"x" * 5000)
     await read_member_ids(cluster)
-    wal_directory = cluster.get_directory(0) / "etcd" / "member" / "wal"
+    wal_directory = get_wal_directory(cluster, 0)
     # A new cluster appends entries of its own, so the two are equal only once it is idle.
     async with asyncio.timeout(WAIT_SECONDS):
         while True:
@@ -171,20 +175,16 @@ async def test_copy_with_the_current_counter_does_not_outvote_the_member_with_th
     await read_member_ids(cluster)
 
 
-def read_position(cluster, index):
-    return read_log_position(cluster.get_directory(index) / "etcd" / "member" / "wal")
-
-
 async def test_empty_members_of_a_restore_start_after_the_first_has_a_log(cluster, monkeypatch):
     """`expunge node --restore` trusts the disk, which does not apply to an empty one."""
     await read_member_ids(cluster)
     cluster.stop()
     for index in range(3):
         shutil.rmtree(cluster.get_directory(index) / "etcd")
-    wait_for_disk = ManagedEtcd._wait_until_disk_is_current
+    wait_for_disk, wal_directory = ManagedEtcd._wait_until_disk_is_current, get_wal_directory(cluster, 0)
 
     async def wait_for_member_0(member):
-        while member.settings.node.name != "node-0" and read_position(cluster, 0) == LogPosition():
+        while member.settings.node.name != "node-0" and read_log_position(wal_directory) == LogPosition():
             await asyncio.sleep(0.05)
         await wait_for_disk(member)
 
