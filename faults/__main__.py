@@ -138,8 +138,7 @@ def record_history(*, config: Path, output: Path, seed: int = 0, seconds: float 
     cluster_config, history = load_cluster_config(config), History()
     cluster = cluster_config.cluster
     token = read_secrets(Path(cluster.secrets_file)).token
-    gateway_urls = [cluster.get_url(node, "gateway") for node in cluster.nodes]
-    with Client(gateway_urls, token=token, timeout_seconds=RECOVERY_TIMEOUT_SECONDS) as client:
+    with Client(cluster.list_urls("gateway"), token=token, timeout_seconds=RECOVERY_TIMEOUT_SECONDS) as client:
         check_cluster_is_empty(client)
 
     async def run_workload() -> None:

@@ -26,8 +26,8 @@ class RecordingClients:
 
     def __init__(self, config: Config, token: str, records: Sequence[Record], history: History) -> None:
         cluster = config.cluster
-        self.gateway_urls = [cluster.get_url(node, "gateway") for node in cluster.nodes]
-        self.predictor_urls = [cluster.get_url(node, "predictor") for node in cluster.nodes]
+        self.gateway_urls = cluster.list_urls("gateway")
+        self.predictor_urls = cluster.list_urls("predictor")
         self.sdk = AsyncClient(self.gateway_urls, token)
         self.highest_version = 0
         self.leader_node = cluster.nodes[0].name

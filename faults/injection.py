@@ -219,8 +219,7 @@ async def remove_node(target: Target) -> AsyncIterator[str]:
     await target.node.kill()
     disk_id = target.node.read_disk_id()
     target.node.wipe_disk()
-    gateway_urls = [cluster.get_url(node, "gateway") for node in cluster.nodes]
-    async with AsyncClient(gateway_urls, target.cluster.secrets.token, timeout_seconds=5) as client:
+    async with AsyncClient(cluster.list_urls("gateway"), target.cluster.secrets.token, timeout_seconds=5) as client:
         detail = ""
         try:
             await client.remove_node(target.node.name)

@@ -82,7 +82,7 @@ async def _watch_leaders(config: Config, secrets: Secrets, seconds: float) -> li
         file.write(certificate + key)
         file.flush()
         context.load_cert_chain(file.name)
-    urls = [config.cluster.get_url(node, "gateway") for node in config.cluster.nodes]
+    urls = config.cluster.list_urls("gateway")
     async with (
         aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(total=0.5)) as session,
         AsyncClient(urls, secrets.token) as client,
@@ -110,9 +110,7 @@ def record_load(
     """Load the small profile into the cluster of `config`, send the load for `seconds`, and write the .npz `output`."""
     cluster_config = load_cluster_config(config)
     cluster, secrets = cluster_config.cluster, read_secrets(Path(cluster_config.cluster.secrets_file))
-    gateway_urls, predictor_urls = (
-        [cluster.get_url(node, role) for node in cluster.nodes] for role in ("gateway", "predictor")
-    )
+    gateway_urls, predictor_urls = cluster.list_urls("gateway"), cluster.list_urls("predictor")
     with Client(gateway_urls, token=secrets.token, timeout_seconds=180) as client:
         check_cluster_is_empty(client)
         list(send_tables(client, SyntheticData().iterate_chunks()))

@@ -22,7 +22,7 @@ async def back_up_and_restore(cluster: Cluster, generator: random.Random, is_int
     """The workload continues between the backup and the crash that precedes the restore. No node runs afterwards."""
     directory, config = cluster.run_directory / "backup", cluster.config.cluster
     environment = os.environ | {
-        "EXPUNGE_GATEWAY_URLS": ",".join(config.get_url(node, "gateway") for node in config.nodes),
+        "EXPUNGE_GATEWAY_URLS": ",".join(config.list_urls("gateway")),
         "EXPUNGE_TOKEN": cluster.secrets.token,
     }
     async with asyncio.timeout(RECOVERY_TIMEOUT_SECONDS):

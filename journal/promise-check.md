@@ -218,7 +218,7 @@ result at least as strict as before.
 
 ## The runs at 3d570fc
 
-This is the last change to `src/`. No promise was broken.
+This is the last change to the behavior of `src/`. No promise was broken.
 
 ### One machine: 768 faults
 

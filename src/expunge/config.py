@@ -130,6 +130,9 @@ class ClusterConfig(Section, frozen=True):
         host = f"[{node.host}]" if ":" in node.host else node.host
         return f"{'https' if self.tls else 'http'}://{host}:{node.get_port(service)}"
 
+    def list_urls(self, service: Literal["gateway", "predictor"]) -> list[str]:
+        return [self.get_url(node, service) for node in self.nodes]
+
 
 class Config(Section, frozen=True):
     ensemble: EnsembleConfig = EnsembleConfig()

@@ -87,8 +87,8 @@ class Supervisor:
     def describe_cluster(self) -> ClusterDescription:
         cluster, secrets = self._deployment.config.cluster, self._deployment.secrets
         return ClusterDescription(
-            gateway_urls=[cluster.get_url(node, "gateway") for node in cluster.nodes],
-            predictor_urls=[cluster.get_url(node, "predictor") for node in cluster.nodes],
+            gateway_urls=cluster.list_urls("gateway"),
+            predictor_urls=cluster.list_urls("predictor"),
             token=secrets.token,
             predict_token=secrets.predict_token,
             ingest_token=secrets.ingest_token,
