@@ -30,7 +30,7 @@ CRASH_POINTS = {
     "object_fsync": CrashPoint("storage.durability:sync_descriptor"),
     "object_deletion": CrashPoint("services.store.directory:ObjectDirectory.delete"),
     "sweep": CrashPoint("services.store.sweeper:Sweeper.sweep"),
-    "ledger_write": CrashPoint("services.store.ledger_database:LedgerDatabase.write_items"),
+    "ledger_write": CrashPoint("services.ledger.database:LedgerDatabase.write_items"),
     "ledger_append": CrashPoint("storage.ledger:Ledger.append_entry"),
     "ledger_mark": CrashPoint("storage.ledger:Ledger.write_mark"),
     "erasure_archive": CrashPoint("storage.ledger:Ledger.put_erasures"),

@@ -15,6 +15,8 @@ QUORUM_NODE_COUNT = 3
 Aggregation = Literal["mean_logit", "mean_probability", "majority_vote", "confidence_weighted"]
 IdType = Literal["string", "integer", "uuid"]
 Role = Literal["gateway", "controller", "trainer", "predictor", "store", "etcd"]
+# In `--roles` and `cluster.json`, the role "store" covers both the store process and the ledger process.
+ProcessRole = Literal[Role, "ledger"]
 # In port order, from the node's `base_port`.
 Service = Literal["gateway", "predictor", "controller", "store", "etcd", "etcd_peer", "supervisor", "ledger"]
 PositiveSeconds = Annotated[float, Meta(gt=0, le=1e9)]
@@ -168,8 +170,8 @@ class Secrets(Struct, frozen=True, kw_only=True):
 class ProcessSettings(Struct, frozen=True, kw_only=True):
     """Everything that one process needs. The supervisor sends it as one line of JSON on standard input."""
 
-    role: Role
-    # Distinguishes the trainer, predictor and store processes of one node.
+    role: ProcessRole
+    # Distinguishes the trainer and predictor processes of one node.
     process_index: int = 0
     node: NodeConfig
     node_directory: str
@@ -186,9 +188,9 @@ class ProcessSettings(Struct, frozen=True, kw_only=True):
     # The disk is known not to be an old copy, so etcd and the ledger start with one of their two peers.
     trusts_disk: bool = False
 
-    def is_ledger(self) -> bool:
-        """Return whether this is the store process that serves the ledger instead of the objects."""
-        return self.role == "store" and self.process_index == 1
+    def get_public_role(self) -> Role:
+        """Return the role under which `--roles` selects this process and `cluster.json` lists it."""
+        return "store" if self.role == "ledger" else self.role
 
 
 def load_config(path: Path) -> Config:

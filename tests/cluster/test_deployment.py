@@ -37,7 +37,15 @@ def stored_deployment(tmp_path, write_config):
 
 def test_only_the_first_three_nodes_run_controllers_and_etcd(stored_deployment):
     role_counts = Counter(process.role for process in stored_deployment.list_processes())
-    assert role_counts == {"gateway": 4, "store": 7, "predictor": 4, "trainer": 12, "controller": 3, "etcd": 3}
+    assert role_counts == {
+        "gateway": 4,
+        "store": 4,
+        "ledger": 3,
+        "predictor": 4,
+        "trainer": 12,
+        "controller": 3,
+        "etcd": 3,
+    }
 
 
 def test_resume_without_flags_reuses_everything(stored_deployment):
@@ -126,7 +134,7 @@ def test_node_runs_only_its_own_roles_in_its_own_directory(tmp_path, write_confi
     config_path = write_config("[cluster]\nallow_plaintext = true\n" + NODES.replace("127.0.0.2", "b.example"))
     deployment = resolve_node_deployment(tmp_path / "data", config_path, "a", ("store", "predictor"))
     processes = [(process.node.name, process.role) for process in deployment.list_processes()]
-    assert processes == [("a", "store"), ("a", "store"), ("a", "predictor")]
+    assert processes == [("a", "store"), ("a", "predictor"), ("a", "ledger")]
     store_deployment(deployment, "model-1")
     with pytest.raises(InvalidInputError, match="belongs to `expunge node --name a`"):
         resolve_node_deployment(tmp_path / "data", config_path, "b")

@@ -16,7 +16,7 @@ from expunge.control.replicas import get_placement_group, rank_nodes
 from expunge.errors import ForbiddenError, UnavailableError
 from expunge.formats import FORMAT_VERSION, CheckpointEntry, ObjectReference, ShardManifest, SliceEntry
 from expunge.protocol import PollSweep, ShardReferences, SweepView
-from expunge.services.store.ledger_server import run_ledger
+from expunge.services.ledger.server import run_ledger
 from expunge.services.store.options import StoreOptions
 from expunge.services.store.server import Store
 from expunge.storage.ledger import Ledger

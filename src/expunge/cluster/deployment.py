@@ -19,6 +19,7 @@ from expunge.config import (
     QUORUM_NODE_COUNT,
     Config,
     NodeConfig,
+    ProcessRole,
     ProcessSettings,
     Role,
     Secrets,
@@ -79,16 +80,20 @@ class Deployment:
             )
             for node in self.config.cluster.nodes
             if self.node_name in (None, node.name)
-            for role in self.roles
+            for role in self._list_process_roles()
             for process_index in range(self._count_processes(node, role))
         ]
 
-    def _count_processes(self, node: NodeConfig, role: Role) -> int:
+    def _list_process_roles(self) -> tuple[ProcessRole, ...]:
+        return (*self.roles, "ledger") if "store" in self.roles else self.roles
+
+    def _count_processes(self, node: NodeConfig, role: ProcessRole) -> int:
         cluster = self.config.cluster
         is_quorum_node = node in cluster.get_quorum_nodes()
         return {
             "gateway": 1,
-            "store": 1 + is_quorum_node,  # The second serves the ledger.
+            "store": 1,
+            "ledger": int(is_quorum_node),
             "controller": int(is_quorum_node),
             "etcd": int(is_quorum_node and cluster.has_managed_etcd()),
             "trainer": self.config.training.slots_per_node,

@@ -6,14 +6,15 @@ import socket
 from contextlib import ExitStack, suppress
 from typing import get_args
 
-from expunge.config import PORTS_PER_NODE, NodeConfig, ProcessSettings, Role, Service
+from expunge.config import PORTS_PER_NODE, NodeConfig, ProcessRole, ProcessSettings, Service
 from expunge.errors import ExpungeError
 
-_ROLE_SERVICES: dict[Role, tuple[Service, ...]] = {
+_ROLE_SERVICES: dict[ProcessRole, tuple[Service, ...]] = {
     "gateway": ("gateway",),
     "predictor": ("predictor",),
     "controller": ("controller",),
     "store": ("store",),
+    "ledger": ("ledger",),
     "etcd": ("etcd", "etcd_peer", "supervisor"),
     "trainer": (),
 }
@@ -23,7 +24,7 @@ _PORT_RANGE = (6_700, 16_350)
 
 
 def list_services(settings: ProcessSettings) -> tuple[Service, ...]:
-    return ("ledger",) if settings.is_ledger() else _ROLE_SERVICES[settings.role]
+    return _ROLE_SERVICES[settings.role]
 
 
 def find_bind_error(node: NodeConfig, service: Service) -> OSError | None:

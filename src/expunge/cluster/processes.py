@@ -36,8 +36,6 @@ class SupervisedProcess:
         self.settings = settings
         has_replicas = settings.role in ("trainer", "predictor")
         file_stem = f"{settings.role}-{settings.process_index}" if has_replicas else settings.role
-        if settings.is_ledger():
-            file_stem = "ledger"
         self.name = f"{settings.node.name}/{file_stem}"
         self.log_path = Path(settings.node_directory) / "logs" / f"{file_stem}.log"
         # Exits with an error status, as opposed to a signal.
@@ -107,7 +105,7 @@ class SupervisedProcess:
     async def _run_once(self) -> int:
         command = [sys.executable, "-m", "expunge.services.main", self.name]
         environment = os.environ | dict.fromkeys(_THREAD_COUNT_VARIABLES, "1")
-        if self.settings.role in ("trainer", "store"):
+        if self.settings.role in ("trainer", "store", "ledger"):
             environment = _ALLOCATOR_VARIABLES | environment
         process = await self._spawn(command, environment)
         if self.settings.role == "trainer":

@@ -96,7 +96,7 @@ class Supervisor:
             monitor_token=secrets.monitor_token,
             ca_file=cluster.tls.ca_file if cluster.tls else None,
             processes=[
-                ProcessDescription(process.settings.role, process.settings.node.name, pid)
+                ProcessDescription(process.settings.get_public_role(), process.settings.node.name, pid)
                 for process in self._processes
                 if (pid := process.get_pid())
             ],
@@ -126,7 +126,9 @@ class Supervisor:
 
     async def _stop_processes(self) -> None:
         for roles in STOP_STAGES:
-            await asyncio.gather(*(process.stop() for process in self._processes if process.settings.role in roles))
+            await asyncio.gather(
+                *(process.stop() for process in self._processes if process.settings.get_public_role() in roles)
+            )
         # One at a time: a leader that stops hands over to a peer, and would wait for one that is stopping too.
         for process in self._processes:
             if process.settings.role == "etcd":

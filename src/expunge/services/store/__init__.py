@@ -1,1 +1,1 @@
-"""The store role: the ledger, and the objects on one node's disk."""
+"""The store role: the objects on one node's disk."""

@@ -12,7 +12,7 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable
 
 from expunge.errors import NotFoundError, UnavailableError
-from expunge.services.store.readiness import Readiness
+from expunge.services.readiness import Readiness
 from expunge.services.store.references import References, get_group
 from expunge.storage.bucket import Bucket
 from expunge.storage.object_files import KEY_PATTERN

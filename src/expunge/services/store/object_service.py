@@ -7,8 +7,8 @@ from typing import Any
 
 from expunge.errors import AttemptClosedError, NotFoundError, ObjectUnavailableError
 from expunge.protocol import Request
+from expunge.services.readiness import Readiness
 from expunge.services.store.directory import ObjectDirectory
-from expunge.services.store.readiness import Readiness
 from expunge.storage.object_client import ObjectLostError
 from expunge.storage.object_protocol import (
     CacheObject,

@@ -14,7 +14,6 @@ from expunge.protocol import PollSweep, Request, SweepView
 from expunge.services.leader_client import LeaderClient
 from expunge.services.store.bucket_directory import BucketDirectory
 from expunge.services.store.directory import ObjectDirectory
-from expunge.services.store.ledger_server import run_ledger
 from expunge.services.store.object_service import ObjectService
 from expunge.services.store.options import StoreOptions
 from expunge.services.store.references import References
@@ -168,9 +167,6 @@ async def _wait_for_empty_disk(
 
 
 async def run_store(settings: ProcessSettings, stop: asyncio.Event) -> None:
-    if settings.is_ledger():
-        await run_ledger(settings, stop)
-        return
     cluster = settings.config.cluster
     pool = RpcPool(settings.secrets.internal_token, cluster.tls)
     store = Store(settings, pool, LeaderClient(pool, settings).call, StoreOptions())

@@ -16,8 +16,8 @@ from typing import Any, TypeVar
 from expunge.config import NodeConfig
 from expunge.errors import ExpungeError, InvalidInputError, InvariantError
 from expunge.protocol import Request
-from expunge.services.store.ledger_database import DamagedLedgerError, LedgerDatabase, translate_errors
-from expunge.services.store.readiness import Readiness
+from expunge.services.ledger.database import DamagedLedgerError, LedgerDatabase, translate_errors
+from expunge.services.readiness import Readiness
 from expunge.storage.ledger_protocol import (
     ChangeCursor,
     CopyItems,

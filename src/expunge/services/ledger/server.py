@@ -1,13 +1,14 @@
-"""The second store process of each of the first three nodes, which serves that node's copy of the ledger.
+"""The ledger process, which serves a quorum node's copy of the ledger.
 
-Beside the object I/O, an append waited for the GIL for over 100 ms in a wave (journal/ledger-replication.md).
+It is separate from the store process, where an append waited over 100 ms for the GIL during a wave's object I/O
+(journal/ledger-replication.md).
 """
 
 import asyncio
 from pathlib import Path
 
 from expunge.config import ProcessSettings
-from expunge.services.store.ledger_node import LedgerNode
+from expunge.services.ledger.node import LedgerNode
 from expunge.transport.rpc import RpcPool, RpcServer
 
 

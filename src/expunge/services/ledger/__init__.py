@@ -1,0 +1,1 @@
+"""The ledger service: one quorum node's copy of the erasure ledger."""
