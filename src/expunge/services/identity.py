@@ -7,6 +7,9 @@ from expunge.data.keys import compute_key_fingerprint
 from expunge.errors import InvariantError
 from expunge.formats import ClusterIdentity
 
+# In the metadata store. The first leader writes it, and a restore replaces it.
+IDENTITY_KEY = "control/identity"
+
 
 def create_identity(settings: ProcessSettings) -> ClusterIdentity:
     key_fingerprint = compute_key_fingerprint(bytes.fromhex(settings.secrets.tombstone_key))

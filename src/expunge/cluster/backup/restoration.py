@@ -31,6 +31,7 @@ from expunge.errors import DiskFullError, InvalidInputError, InvariantError, Una
 from expunge.formats import EPOCH_SHIFT, ERASURE_STATES, ErasureDetails, ShardCopy, get_shard_group
 from expunge.models.registry import load_model
 from expunge.protocol import Request, ShardSnapshot
+from expunge.services.identity import IDENTITY_KEY
 from expunge.services.object_access import BlockingObjectAccess
 from expunge.storage.commit_log import CommitLog, read_position
 from expunge.storage.ledger import MARK_KEY, Ledger
@@ -115,6 +116,8 @@ class Restoration:
         results = [result for copy in (*copies, *self._backup.shards) for result in copy.results]
         state.add_erasures(history.entries, finished_ids, known_erasures, results)
         state.add_members({node.name: node for node in (*members, *self._cluster.nodes)}.values())
+        # An empty cluster that was founded only to be restored may have recorded other defaults than the backup's.
+        await store.compare_and_write({}, {IDENTITY_KEY: msgspec.json.encode(self._backup.ledger.identity)})
         await log.replace_state(epoch_start + 1, state.take_changes())
         record_count = sum(copy.record_count for copy in copies)
         return RestoreResult(

@@ -16,7 +16,7 @@ from expunge.errors import NotLeaderError, RolledBackError, UnavailableError
 from expunge.services.clock import read_clock
 from expunge.services.controller.leadership import Leadership
 from expunge.services.controller.quorum_probe import QuorumProbe
-from expunge.services.identity import check_identity, create_identity
+from expunge.services.identity import IDENTITY_KEY, check_identity, create_identity
 from expunge.storage.commit_log import CommitLog, LeadershipLostError, Position, read_position
 from expunge.storage.ledger import Ledger
 from expunge.storage.metadata_backends import open_metadata_store
@@ -28,7 +28,6 @@ logger = logging.getLogger(__name__)
 TAKEOVER_SECONDS = 2
 STANDBY_POLL_SECONDS = 0.2
 RESIGN_TIMEOUT_SECONDS = 1
-IDENTITY_KEY = "control/identity"
 
 
 class Controller:
