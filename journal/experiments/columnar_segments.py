@@ -27,7 +27,8 @@ from expunge.data.columns import (
 from expunge.data.packed_integers import pack_integers, unpack_integers, unpack_offsets
 from expunge.data.records import TIMESTAMP_TYPE
 from expunge.errors import InvariantError
-from expunge.formats import FORMAT_VERSION, ByteRange, Message
+from expunge.format_versions import SEGMENT_FORMAT
+from expunge.formats import ByteRange, Message
 
 _INTEGER_TYPES = {"label": pa.int8(), "created_at": TIMESTAMP_TYPE, "batch_number": pa.int64()}
 # Only the ids are compressed: every retrain reads the text, and hashes do not compress.
@@ -134,7 +135,7 @@ def encode_segment(table: pa.Table) -> tuple[memoryview, ByteRange]:
     writer = _SegmentWriter()
     for name in table.column_names:
         writer.add_column(name, get_contiguous_array(table[name]))
-    header = msgspec.msgpack.encode(_Header(FORMAT_VERSION, table.num_rows, writer.blocks))
+    header = msgspec.msgpack.encode(_Header(SEGMENT_FORMAT.version, table.num_rows, writer.blocks))
     prefix = (len(header).to_bytes(_HEADER_SIZE_BYTES, "little") + header).ljust(_get_body_offset(len(header)), b"\0")
     segment = np.concatenate([np.frombuffer(prefix, np.uint8), *writer.parts, np.zeros(PADDING_BYTES, np.uint8)]).data
     offset, size = len(prefix) + writer.blocks["user_hash/0"].offset, writer.blocks["user_hash/0"].size
@@ -147,9 +148,9 @@ class _SegmentReader:
         try:
             header = _HEADER_DECODER.decode(data[_HEADER_SIZE_BYTES : _HEADER_SIZE_BYTES + header_size])
         except msgspec.DecodeError as error:
-            raise InvariantError(f"a segment does not have format version {FORMAT_VERSION}") from error
-        if header.format_version != FORMAT_VERSION:
-            raise InvariantError(f"a segment has {header.format_version=}, expected {FORMAT_VERSION}")
+            raise InvariantError(f"a segment does not have format version {SEGMENT_FORMAT.version}") from error
+        if header.format_version != SEGMENT_FORMAT.version:
+            raise InvariantError(f"a segment has {header.format_version=}, expected {SEGMENT_FORMAT.version}")
         self._row_count, self._blocks = header.row_count, header.blocks
         self._body = np.frombuffer(data, np.uint8, offset=_get_body_offset(header_size))
 

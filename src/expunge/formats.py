@@ -10,7 +10,6 @@ from msgspec import Struct
 
 from expunge.config import TrainingSpecification
 
-FORMAT_VERSION = 1
 # A restore starts a new epoch, which forms the high bits of versions, commit numbers and attempt ids.
 EPOCH_SHIFT = 40
 # The keyed hash of a user id (16 bytes), then that of a user id and record id (16 bytes; zero for a whole user).

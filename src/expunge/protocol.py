@@ -57,6 +57,8 @@ class Job(Message, frozen=True):
     attempt_id: int
     kind: JobKind
     snapshot: ShardSnapshot
+    # The cluster's protocol version, which limits the formats that the job may write.
+    protocol_version: int = 1
 
 
 class PollJobs(Request["JobAssignment"], frozen=True):
@@ -193,6 +195,7 @@ class SweepView(Message, frozen=True):
     shards: list[ShardReferences]
     batches: list[ObjectReference]
     nodes: list[NodeConfig]
+    protocol_version: int = 1
 
 
 class PollSweep(Request[SweepView], frozen=True):
@@ -207,6 +210,8 @@ class PollSweep(Request[SweepView], frozen=True):
     missing_copy_count: int = 0
     lost_keys: tuple[str, ...] = ()
     free_bytes: int = 0
+    # The highest protocol version that the node's build implements.
+    protocol_version: int = 1
 
 
 # Gateways
@@ -218,6 +223,7 @@ class IngestAttempt(Message, frozen=True):
     attempt_id: int
     ledger_head: LedgerHead
     nodes: list[NodeConfig]
+    protocol_version: int = 1
 
 
 class OpenIngest(Request[IngestAttempt], frozen=True):

@@ -9,7 +9,7 @@ import tempfile
 from pathlib import Path
 
 from expunge.cluster.temporary import TemporaryCluster
-from expunge.formats import FORMAT_VERSION
+from expunge.format_versions import PROTOCOL
 from tests.support.commands import get_json_output
 from tests.support.in_memory_shard import create_record
 from tests.support.system import create_config, create_records, get_settled_digests
@@ -36,5 +36,5 @@ def exclude_logs(member: tarfile.TarInfo) -> tarfile.TarInfo | None:
 if __name__ == "__main__":
     with tempfile.TemporaryDirectory() as name:
         create_fixture(Path(name))
-        with tarfile.open(Path(__file__).with_name(f"format-{FORMAT_VERSION}.tar.xz"), "x:xz") as archive:
+        with tarfile.open(Path(__file__).with_name(f"format-{PROTOCOL.version}.tar.xz"), "x:xz") as archive:
             archive.add(name, ".", filter=exclude_logs)

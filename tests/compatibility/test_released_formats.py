@@ -7,7 +7,6 @@ from pathlib import Path
 import pytest
 
 from expunge.cluster.temporary import TemporaryCluster
-from expunge.formats import FORMAT_VERSION
 from tests.compatibility.create_fixture import TEXTS
 from tests.support.commands import get_json_output
 from tests.support.in_memory_shard import create_record
@@ -16,7 +15,7 @@ from tests.support.waiting import WAIT_SECONDS
 
 
 @pytest.mark.parametrize("is_restored", [False, True])
-@pytest.mark.parametrize("format_version", range(1, FORMAT_VERSION + 1))
+@pytest.mark.parametrize("format_version", [1])
 def test_stored_cluster_serves_remembers_and_erases(tmp_path, format_version, is_restored):
     with tarfile.open(Path(__file__).with_name(f"format-{format_version}.tar.xz")) as archive:
         archive.extractall(tmp_path, filter="data")

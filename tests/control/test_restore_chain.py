@@ -4,13 +4,16 @@ import pytest
 
 from expunge.control.restore import MAX_EPOCH, compute_epoch_start, find_chain
 from expunge.errors import InvalidInputError
-from expunge.formats import EPOCH_SHIFT, FORMAT_VERSION, LedgerEntry, LedgerHead
+from expunge.format_versions import LEDGER_ENTRY_FORMAT
+from expunge.formats import EPOCH_SHIFT, LedgerEntry, LedgerHead
 
 
 def create_entries(*rows):
     """Each row is a sequence, a digest, the parent's digest and a commit number."""
     return {
-        LedgerHead(sequence, digest): LedgerEntry(FORMAT_VERSION, sequence, parent_digest, commit_number, b"", [])
+        LedgerHead(sequence, digest): LedgerEntry(
+            LEDGER_ENTRY_FORMAT.version, sequence, parent_digest, commit_number, b"", []
+        )
         for sequence, digest, parent_digest, commit_number in rows
     }
 

@@ -16,8 +16,8 @@ from expunge.data.batches import encode_batch
 from expunge.data.records import get_record_schema, validate_records
 from expunge.data.tombstones import TombstoneIndex, compute_key_fingerprint, compute_tombstones
 from expunge.errors import DiskFullError, ExpungeError, ObjectUnavailableError
+from expunge.format_versions import LEDGER_ENTRY_FORMAT
 from expunge.formats import (
-    FORMAT_VERSION,
     Batch,
     BatchObject,
     ByteRange,
@@ -76,7 +76,9 @@ def create_ledger_entry(
         tombstones, shard_indexes = compute_tombstones(user_ids, record_ids, key, ensemble)
         tombstones, rows = np.unique(tombstones, axis=0, return_index=True)
         ledger_erasures.append(LedgerErasure(erasure_id, 0, tombstones.tobytes(), shard_indexes[rows].tobytes()))
-    return LedgerEntry(FORMAT_VERSION, sequence, b"", sequence, compute_key_fingerprint(key), ledger_erasures)
+    return LedgerEntry(
+        LEDGER_ENTRY_FORMAT.version, sequence, b"", sequence, compute_key_fingerprint(key), ledger_erasures
+    )
 
 
 def _complete_future(operation: Callable[[], Any]) -> Future[Any]:

@@ -14,7 +14,8 @@ from expunge.cluster.ports import reserve_ports
 from expunge.config import PORTS_PER_NODE, ClusterConfig, Config, NodeConfig, ProcessSettings, S3Config
 from expunge.control.replicas import get_placement_group, rank_nodes
 from expunge.errors import ForbiddenError, UnavailableError
-from expunge.formats import FORMAT_VERSION, CheckpointEntry, ObjectReference, ShardManifest, SliceEntry
+from expunge.format_versions import MANIFEST_FORMAT
+from expunge.formats import CheckpointEntry, ObjectReference, ShardManifest, SliceEntry
 from expunge.protocol import PollSweep, ShardReferences, SweepView
 from expunge.services.ledger.server import run_ledger
 from expunge.services.store.options import StoreOptions
@@ -189,7 +190,7 @@ async def put_shard(
 ) -> ShardReferences:
     """Write a manifest of shard 0 that lists `segments` and `checkpoints`."""
     manifest = ShardManifest(
-        FORMAT_VERSION,
+        MANIFEST_FORMAT.version,
         0,
         0,
         [SliceEntry(index, segment, b"", 1, False) for index, segment in enumerate(segments)],

@@ -27,7 +27,7 @@ from expunge.config import (
     load_config,
 )
 from expunge.errors import InvalidInputError
-from expunge.formats import FORMAT_VERSION
+from expunge.format_versions import CLUSTER_FILE_FORMAT
 
 STORED_CLUSTER_FILE_NAME = "specification.json"
 SECRETS_FILE_NAME = "secrets.json"
@@ -106,7 +106,7 @@ def read_stored_cluster(data_directory: Path) -> StoredCluster | None:
     if not path.exists():
         return None
     try:
-        return read_versioned_json(path, StoredCluster)
+        return read_versioned_json(path, StoredCluster, CLUSTER_FILE_FORMAT)
     except (OSError, msgspec.DecodeError) as error:
         raise InvalidInputError(f"{path}: {error}") from error
 
@@ -178,7 +178,9 @@ def store_deployment(deployment: Deployment, model_version: str) -> None:
     if deployment.config.cluster.secrets_file is None and not secrets_path.exists():
         write_secrets(secrets_path, deployment.secrets)
     key_digest = _compute_key_digest(deployment.secrets)
-    current = StoredCluster(FORMAT_VERSION, model_version, key_digest, deployment.node_name, deployment.config)
+    current = StoredCluster(
+        CLUSTER_FILE_FORMAT.version, model_version, key_digest, deployment.node_name, deployment.config
+    )
     if current != stored:
         data = msgspec.json.format(msgspec.json.encode(current))
         write_private_file(deployment.data_directory / STORED_CLUSTER_FILE_NAME, data)

@@ -11,7 +11,7 @@ from typing import TypeVar
 import msgspec
 
 from expunge.errors import InvalidInputError
-from expunge.formats import FORMAT_VERSION
+from expunge.format_versions import Format
 from expunge.storage.durability import replace_file
 
 # The processes of a supervisor that was just killed may hold the lock and the ports for a moment.
@@ -38,11 +38,10 @@ def write_private_file(path: Path, data: bytes, is_durable: bool = True) -> None
     replace_file(str(path), data, should_sync=is_durable)
 
 
-def read_versioned_json(path: Path, contents_type: type[Contents]) -> Contents:
-    """Decode `path`. Another `format_version` raises InvalidInputError before the other fields are validated."""
+def read_versioned_json(path: Path, contents_type: type[Contents], file_format: Format) -> Contents:
+    """Decode `path`. An unknown `format_version` raises InvalidInputError before the other fields are validated."""
     fields = msgspec.json.decode(path.read_bytes(), type=dict[str, object])
-    if (format_version := fields.get("format_version")) != FORMAT_VERSION:
-        raise InvalidInputError(f"{path} has {format_version=}, and this release reads {FORMAT_VERSION}")
+    file_format.check_version(fields.get("format_version"), path, InvalidInputError)
     return msgspec.convert(fields, contents_type)
 
 

@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from expunge.cluster.files import write_private_file
 from expunge.config import ProcessSettings
 from expunge.errors import ExpungeError
-from expunge.formats import FORMAT_VERSION
+from expunge.format_versions import START_COUNTERS_FORMAT
 from expunge.protocol import Request
 from expunge.storage.durability import sync_descriptor
 from expunge.transport.rpc import RpcPool
@@ -36,7 +36,7 @@ class ExchangeCounter(Request[int], frozen=True):
 
 
 class CounterFile(msgspec.Struct, frozen=True):
-    format_version: int = FORMAT_VERSION
+    format_version: int = START_COUNTERS_FORMAT.version
     counters: dict[str, int] = {}
     # True if the member was added to a running cluster, as opposed to founding it.
     has_rejoined: bool = False

@@ -27,7 +27,8 @@ from expunge.control.state import HEADER_KEY, HeaderRecord, Shard
 from expunge.control.trainers import TrainerPool
 from expunge.control.versions import VersionTracker
 from expunge.errors import InvariantError, NotFoundError
-from expunge.formats import FORMAT_VERSION, LedgerEntry, LedgerHead
+from expunge.format_versions import PROTOCOL
+from expunge.formats import LedgerEntry, LedgerHead
 from expunge.protocol import JobKind, ShardReferences, SweepView
 
 TIMEOUT_CHECK_INTERVAL_SECONDS = 0.05
@@ -46,8 +47,7 @@ class ControlMachine:
         self.header = HeaderRecord()
         if HEADER_KEY in stored:
             self.header = msgspec.msgpack.decode(stored[HEADER_KEY], type=HeaderRecord)
-        if self.header.format_version != FORMAT_VERSION:
-            raise InvariantError(f"the control state has {self.header.format_version=}, not {FORMAT_VERSION}")
+        PROTOCOL.check_version(self.header.protocol_version, "the control state")
         self.last_attempt_id = self.header.reserved_attempt_id
         self.journal = Journal()
         self.shards = load_shards(stored, config, now)
@@ -102,6 +102,7 @@ class ControlMachine:
             case protocol.PollSweep():
                 self.purge.record_poll(request, self.now)
                 self._handle_lost_objects(request.lost_keys)
+                self._advance_protocol_version()
             case protocol.RegisterPredictor():
                 self.predictors.register_predictor(request, self.now)
             case protocol.ReleasePredictor():
@@ -124,7 +125,8 @@ class ControlMachine:
                 self.ingest.check_capacity()
                 attempt_id = self._create_attempt_id()
                 self.ingest.open_attempt(attempt_id, self.header.ledger_head.sequence, self.now)
-                return protocol.IngestAttempt(attempt_id, self.header.ledger_head, self.purge.list_nodes())
+                nodes = self.purge.list_nodes()
+                return protocol.IngestAttempt(attempt_id, self.header.ledger_head, nodes, self.header.protocol_version)
             case protocol.CommitBatch():
                 return self._commit_batch(request)
             case protocol.PinShard():
@@ -181,6 +183,15 @@ class ControlMachine:
             if shard.record.model is not None and shard.record.model.reference.key in keys:
                 shard.is_model_lost = True
 
+    def _advance_protocol_version(self) -> None:
+        """Adopt the highest protocol version that every node has reported. A node that is down delays this."""
+        if self.header.protocol_version < PROTOCOL.version:
+            reports = [member.report for member in self.purge.members.values()]
+            common_version = min(PROTOCOL.version, *(report.protocol_version if report else 0 for report in reports))
+            if common_version > self.header.protocol_version:
+                self.header.protocol_version = common_version
+                self._save_header()
+
     # The end of a turn
 
     def finish_turn(self) -> Changes:
@@ -215,7 +226,8 @@ class ControlMachine:
         self.purge.advance_erasures(self.erasures, self.ingest.get_filtered_sequence(), self.now, self.unix_time)
 
     def _create_job(self, shard: Shard, kind: JobKind) -> protocol.Job:
-        return protocol.Job(self._create_attempt_id(), kind, create_snapshot(shard, kind, self.header))
+        attempt_id = self._create_attempt_id()
+        return protocol.Job(attempt_id, kind, create_snapshot(shard, kind, self.header), self.header.protocol_version)
 
     def _create_attempt_id(self) -> int:
         """A deposed leader may still issue its reserved ids. To its successor, those attempts are closed."""
@@ -246,4 +258,5 @@ class ControlMachine:
             ],
             list({batch.object.reference for batch in batches}),
             self.purge.list_nodes(),
+            self.header.protocol_version,
         )

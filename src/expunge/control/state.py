@@ -11,8 +11,8 @@ from dataclasses import dataclass, field
 
 from msgspec import Struct
 
+from expunge.format_versions import PROTOCOL
 from expunge.formats import (
-    FORMAT_VERSION,
     TOMBSTONE_BYTES,
     Batch,
     ErasureStatus,
@@ -31,7 +31,8 @@ RESULT_PREFIX = "result/"
 
 
 class HeaderRecord(Struct, array_like=True):
-    format_version: int = FORMAT_VERSION
+    # The protocol version that every node implements. It never falls, and a build with a lower one cannot lead.
+    protocol_version: int = PROTOCOL.version
     ledger_head: LedgerHead = LedgerHead()
     # No leader has issued a higher attempt id.
     reserved_attempt_id: int = 0

@@ -17,9 +17,10 @@ from expunge.data.placement import compute_record_hashes, compute_shard_indexes,
 from expunge.data.records import get_record_schema
 from expunge.data.tombstones import TombstoneIndex, compute_user_hashes
 from expunge.errors import InvariantError
-from expunge.formats import FORMAT_VERSION, ByteRange
+from expunge.format_versions import BATCH_FORMAT
+from expunge.formats import ByteRange
 
-_HEADER = FORMAT_VERSION.to_bytes(8, "little")
+_HEADER = BATCH_FORMAT.version.to_bytes(8, "little")
 _INDEX_ENTRY = np.dtype([("shard_index", "<u8"), ("offset", "<u8"), ("size", "<u8"), ("digest", "V32")])
 
 
@@ -82,7 +83,7 @@ def encode_batch(
 def find_shard_range(index: bytes, shard_index: int) -> ByteRange | None:
     """Return the range that holds the shard's records, given the first `index_size` bytes of a batch."""
     if index[: len(_HEADER)] != _HEADER:
-        raise InvariantError(f"a batch does not have format version {FORMAT_VERSION}")
+        raise InvariantError(f"a batch does not have format version {BATCH_FORMAT.version}")
     entries = np.frombuffer(index, _INDEX_ENTRY, offset=len(_HEADER))
     for _, offset, size, digest in entries[entries["shard_index"] == shard_index].tolist():
         return ByteRange(offset, size, digest)

@@ -23,7 +23,8 @@ from expunge.data.batches import get_batch_schema
 from expunge.data.columns import HASH_TYPE, create_hash_column, get_hashes, get_packed_values
 from expunge.data.packed_integers import pack_integers, unpack_integers, unpack_offsets
 from expunge.errors import InvariantError
-from expunge.formats import FORMAT_VERSION, ByteRange, Message
+from expunge.format_versions import SEGMENT_FORMAT
+from expunge.formats import ByteRange, Message
 
 _NULLABLE_FIELDS = ("record_id", "created_at")
 # Only the ids are compressed, because every retrain reads the text.
@@ -131,7 +132,7 @@ class _SegmentWriter:
         self._add_block("user_hash", *pack_integers(indexes))
         self._add_block("user_hash/0", user_hashes[:, 0])
         self._add_block("user_hash/1", user_hashes[:, 1])
-        header = msgspec.msgpack.encode(_Header(FORMAT_VERSION, table.num_rows, self.blocks))
+        header = msgspec.msgpack.encode(_Header(SEGMENT_FORMAT.version, table.num_rows, self.blocks))
         suffix = np.frombuffer(header + len(header).to_bytes(_SIZE_BYTES, "little"), np.uint8)
         return np.concatenate([*self._parts, suffix, self._file[self._footer_offset :]]).data
 
@@ -166,9 +167,8 @@ class _IndexReader:
         try:
             header = _HEADER_DECODER.decode(data[end - int.from_bytes(data[end : end + _SIZE_BYTES], "little") : end])
         except msgspec.DecodeError as error:
-            raise InvariantError(f"a segment does not have format version {FORMAT_VERSION}") from error
-        if header.format_version != FORMAT_VERSION:
-            raise InvariantError(f"a segment has {header.format_version=}, expected {FORMAT_VERSION}")
+            raise InvariantError(f"a segment does not have format version {SEGMENT_FORMAT.version}") from error
+        SEGMENT_FORMAT.check_version(header.format_version, "a segment")
         # The kernels check no bounds, and read up to 8 bytes after the packed integers.
         if not 0 < header.row_count <= end or not all(
             0 <= block.width <= 64 and header.row_count * block.width <= 8 * block.size <= 8 * (end - block.offset)

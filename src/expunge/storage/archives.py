@@ -13,12 +13,13 @@ from typing import Any, Generic, Self, TypeVar
 import msgspec
 
 from expunge.errors import ExpungeError, InvalidInputError, create_error
-from expunge.formats import FORMAT_VERSION, ByteRange, ClusterIdentity, ErasureDetails, Message, ObjectReference
+from expunge.format_versions import BACKUP_ARCHIVE_FORMAT
+from expunge.formats import ByteRange, ClusterIdentity, ErasureDetails, Message, ObjectReference
 from expunge.storage.objects import compute_digest
 from expunge.training.objects import create_completed_future
 
 ARCHIVE_CONTENT_TYPE = "application/octet-stream"
-MAGIC = f"EXPUNGE{FORMAT_VERSION}".encode()
+MAGIC = f"EXPUNGE{BACKUP_ARCHIVE_FORMAT.version}".encode()
 # Stands for the node of an object that has one copy.
 _ANY_NODE = "any"
 _TRAILER_BYTES = 32 + 8 + len(MAGIC)
@@ -111,7 +112,9 @@ class ArchiveReader(Generic[Contents]):
         trailer = os.pread(self._descriptor, _TRAILER_BYTES, max(index_end, 0))
         digest, index_size = trailer[:32], int.from_bytes(trailer[32:40], "little")
         if trailer[40:] != MAGIC or index_size > index_end:
-            raise self._create_damage_error(f"it is truncated, or does not have format version {FORMAT_VERSION}")
+            raise self._create_damage_error(
+                f"it is truncated, or does not have format version {BACKUP_ARCHIVE_FORMAT.version}"
+            )
         data = self.read_part(ByteRange(index_end - index_size, index_size, digest))
         try:
             index: _Index[Contents] = msgspec.msgpack.decode(data, type=_Index[contents_type])  # type: ignore[valid-type]

@@ -3,7 +3,8 @@
 import msgspec
 
 from expunge.errors import InvariantError
-from expunge.formats import FORMAT_VERSION, ShardManifest
+from expunge.format_versions import MANIFEST_FORMAT
+from expunge.formats import ShardManifest
 from expunge.protocol import ShardSnapshot
 from expunge.training.objects import ObjectAccess
 
@@ -17,11 +18,9 @@ def encode_manifest(manifest: ShardManifest) -> bytes:
 def read_manifest(snapshot: ShardSnapshot, objects: ObjectAccess) -> ShardManifest:
     """Return the manifest of `snapshot`, or an empty one if the shard has none."""
     if snapshot.manifest is None:
-        return ShardManifest(FORMAT_VERSION, snapshot.shard_index, 0, [], [])
+        return ShardManifest(MANIFEST_FORMAT.version, snapshot.shard_index, 0, [], [])
     manifest = _DECODER.decode(objects.start_get(snapshot.manifest).result())
-    if (manifest.format_version, manifest.shard_index) != (FORMAT_VERSION, snapshot.shard_index):
-        raise InvariantError(
-            f"{snapshot.manifest.key}: {manifest.format_version=} and {manifest.shard_index=}, "
-            f"expected {FORMAT_VERSION} and {snapshot.shard_index}"
-        )
+    MANIFEST_FORMAT.check_version(manifest.format_version, snapshot.manifest.key)
+    if manifest.shard_index != snapshot.shard_index:
+        raise InvariantError(f"{snapshot.manifest.key}: {manifest.shard_index=}, expected {snapshot.shard_index}")
     return manifest

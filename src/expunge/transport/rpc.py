@@ -1,6 +1,6 @@
 """Multiplexed calls between processes, over TCP or TLS.
 
-The first frame of a connection carries the protocol version and the token. A timeout or a disconnection never cancels
+The first frame of a connection carries the framing version and the token. A timeout or a disconnection never cancels
 the handler, so UnavailableError means that the request may have been applied.
 """
 
@@ -18,7 +18,6 @@ import msgspec
 
 from expunge.config import TlsConfig
 from expunge.errors import ExpungeError, InvalidInputError, UnauthorizedError, UnavailableError, create_error
-from expunge.formats import FORMAT_VERSION
 from expunge.protocol import Request
 from expunge.transport.frames import MAX_BODY_BYTES, Body, FrameProtocol, encode_body
 from expunge.transport.tls import create_client_context, create_server_context
@@ -28,7 +27,8 @@ logger = logging.getLogger(__name__)
 Reply = TypeVar("Reply")
 Handler = Callable[[Any], Awaitable[Any]]
 
-_HANDSHAKE_LABEL = f"expunge/{FORMAT_VERSION}"
+# The version of the framing alone. The requests inside the frames follow `format_versions.PROTOCOL`.
+_HANDSHAKE_LABEL = "expunge/1"
 _HANDSHAKE_CALL_ID = 0
 _HANDSHAKE_TIMEOUT_SECONDS = 30
 _MAX_TOKEN_BYTES = 4096

@@ -13,7 +13,8 @@ from expunge.cluster.files import create_private_directory, open_private, read_v
 from expunge.config import TrainingSpecification
 from expunge.data.parallel import map_in_threads
 from expunge.errors import InvalidInputError, OverloadedError, UnavailableError
-from expunge.formats import FORMAT_VERSION, ShardCopy
+from expunge.format_versions import BACKUP_FORMAT
+from expunge.formats import ShardCopy
 from expunge.storage.archives import ArchiveReader, LedgerCopy
 from expunge.storage.durability import sync_descriptor
 from expunge.storage.ledger_protocol import LedgerItem
@@ -69,7 +70,7 @@ def create_backup(client: Client, directory: Path, report_progress: Callable[[in
     )
     identity = ledger.contents.identity
     summary = BackupSummary(
-        FORMAT_VERSION,
+        BACKUP_FORMAT.version,
         started_at,
         identity.specification,
         identity.model_version,
@@ -139,6 +140,6 @@ def _read_summary(directory: Path) -> BackupSummary:
     if not path.is_file():
         raise InvalidInputError(f"{directory} is not a complete backup: it has no {SUMMARY_FILE_NAME}")
     try:
-        return read_versioned_json(path, BackupSummary)
+        return read_versioned_json(path, BackupSummary, BACKUP_FORMAT)
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
         raise InvalidInputError(f"the backup is damaged: {path}: {error}") from error

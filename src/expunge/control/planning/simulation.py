@@ -19,6 +19,7 @@ from expunge.control.planning.trainers import REFERENCE, SimulatedTrainers
 from expunge.control.planning.workload import SECONDS_PER_DAY, Population, Request
 from expunge.control.state import encode_shard_indexes
 from expunge.errors import InvariantError, OverloadedError
+from expunge.format_versions import LEDGER_ENTRY_FORMAT
 
 NODE = NodeConfig("node")
 FAILOVER_SECONDS = 3
@@ -193,7 +194,7 @@ class Simulation:
             tombstones = bytes(formats.TOMBSTONE_BYTES * len(request.targets))
             shard_indexes = encode_shard_indexes([shard_index for shard_index, _ in request.targets])
             erasures.append(formats.LedgerErasure(erasure_id, request.time, tombstones, shard_indexes))
-        entry = formats.LedgerEntry(formats.FORMAT_VERSION, sequence, b"", self._commit_number, b"", erasures)
+        entry = formats.LedgerEntry(LEDGER_ENTRY_FORMAT.version, sequence, b"", self._commit_number, b"", erasures)
         self.machine.admit_entry(entry, formats.LedgerHead(sequence))
 
     def _ingest_batches(self) -> None:

@@ -9,7 +9,8 @@ from dataclasses import dataclass
 
 from expunge.control.machine import ControlMachine
 from expunge.errors import NotLeaderError, OverloadedError, UnavailableError
-from expunge.formats import FORMAT_VERSION, TOMBSTONE_BYTES, ErasureDetails, ErasureStatus, LedgerEntry, LedgerErasure
+from expunge.format_versions import LEDGER_ENTRY_FORMAT
+from expunge.formats import TOMBSTONE_BYTES, ErasureDetails, ErasureStatus, LedgerEntry, LedgerErasure
 from expunge.protocol import ErasureRequest, SubmitErasures
 from expunge.services.controller.turns import TurnLoop
 from expunge.storage.commit_log import CommitLog
@@ -141,7 +142,12 @@ class ErasureAdmission:
         parent = self._machine.header.ledger_head
         commit_number = self._log.position.commit_number
         entry = LedgerEntry(
-            FORMAT_VERSION, parent.sequence + 1, parent.digest, commit_number, self._key_fingerprint, new_erasures
+            LEDGER_ENTRY_FORMAT.version,
+            parent.sequence + 1,
+            parent.digest,
+            commit_number,
+            self._key_fingerprint,
+            new_erasures,
         )
         head = None
         while new_erasures and head is None:

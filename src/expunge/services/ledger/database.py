@@ -8,8 +8,8 @@ from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Any
 
-from expunge.errors import DiskFullError, InvariantError, UnavailableError
-from expunge.formats import FORMAT_VERSION
+from expunge.errors import DiskFullError, UnavailableError
+from expunge.format_versions import LEDGER_DATABASE_FORMAT
 from expunge.storage.durability import create_directory, sync_path
 from expunge.storage.ledger_protocol import (
     MAX_PAGE_BYTES,
@@ -35,7 +35,7 @@ CREATE TABLE IF NOT EXISTS items (row_id INTEGER PRIMARY KEY, key TEXT UNIQUE, r
 CREATE TABLE IF NOT EXISTS sessions (number INTEGER PRIMARY KEY, id BLOB UNIQUE, first_row_id INTEGER);
 CREATE TABLE IF NOT EXISTS peer_cursors (peer_name TEXT PRIMARY KEY, session_id BLOB, row_id INTEGER);
 CREATE TABLE IF NOT EXISTS initialized (is_initialized INTEGER PRIMARY KEY);
-PRAGMA user_version = {FORMAT_VERSION};
+PRAGMA user_version = {LEDGER_DATABASE_FORMAT.version};
 COMMIT;
 """
 _SELECT_ITEMS = "SELECT row_id, key, rank, checksum, value FROM items"
@@ -84,8 +84,8 @@ class LedgerDatabase:
         self._file_status = self.path.stat()
         self._connection = connection = sqlite3.connect(self.path, cached_statements=16)
         connection.text_factory = lambda data: data.decode(errors="replace")
-        if (format_version := self._query_value("PRAGMA user_version")) not in (0, FORMAT_VERSION):
-            raise InvariantError(f"{self.path} has {format_version=}, and this build reads {FORMAT_VERSION}")
+        if format_version := self._query_value("PRAGMA user_version"):  # SQLite gives a new file version 0.
+            LEDGER_DATABASE_FORMAT.check_version(format_version, self.path)
         connection.executescript(_SCHEMA)
         self._session_id = secrets.token_bytes(16)
         self._last_row_id = self._query_value("SELECT max(row_id) FROM items") or 0

@@ -6,7 +6,8 @@ from dataclasses import dataclass, field
 import msgspec
 
 from expunge.errors import AttemptClosedError, InvalidInputError, ObjectUnavailableError
-from expunge.formats import FORMAT_VERSION, ObjectReference, ShardManifest, parse_object_key
+from expunge.format_versions import MANIFEST_FORMAT
+from expunge.formats import ObjectReference, ShardManifest, parse_object_key
 from expunge.protocol import SweepView
 from expunge.storage.objects import ObjectStore
 
@@ -42,8 +43,7 @@ class GroupReferences:
                 manifest = _MANIFEST_DECODER.decode(await objects.get(reference))
             except msgspec.DecodeError as error:
                 raise ObjectUnavailableError(f"{reference.key} is not a manifest: {error}") from error
-            if manifest.format_version != FORMAT_VERSION:
-                raise ObjectUnavailableError(f"{reference.key} has format_version={manifest.format_version}")
+            MANIFEST_FORMAT.check_version(manifest.format_version, reference.key, ObjectUnavailableError)
             self.by_key.update((listed.key, listed) for listed in manifest.list_references())
             self.unread_manifests.discard(reference)
 

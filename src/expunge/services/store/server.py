@@ -10,6 +10,7 @@ from typing import Any
 
 from expunge.config import ProcessSettings
 from expunge.errors import ForbiddenError, NotFoundError, UnavailableError
+from expunge.format_versions import PROTOCOL
 from expunge.protocol import PollSweep, Request, SweepView
 from expunge.services.leader_client import LeaderClient
 from expunge.services.store.bucket_directory import BucketDirectory
@@ -133,6 +134,7 @@ class Store:
             missing_copy_count=self._repairer.get_missing_copy_count(),
             lost_keys=self._repairer.list_lost_keys(),
             free_bytes=self._directory.get_free_bytes(),
+            protocol_version=PROTOCOL.version,
         )
         try:
             return await self._poll_leader(request)

@@ -1,0 +1,48 @@
+"""The version of each stored format, and of the protocol between processes.
+
+A reader accepts every version from `oldest_version` through `version`. A field that is appended to a struct with a
+default needs no new version, provided that a reader which ignores it still behaves correctly.
+"""
+
+from dataclasses import dataclass
+
+from expunge.errors import ExpungeError, InvariantError
+
+
+@dataclass(frozen=True, slots=True)
+class Format:
+    version: int
+    oldest_version: int = 1
+
+    def check_version(
+        self, format_version: object, source: object, error_type: type[ExpungeError] = InvariantError
+    ) -> None:
+        """Raise `error_type` unless this build reads `format_version`. The message names `source`."""
+        if format_version not in range(self.oldest_version, self.version + 1):
+            raise error_type(
+                f"{source} has {format_version=}, and this release reads {self.oldest_version} through {self.version}"
+            )
+
+
+# The requests between processes, and the control state in the metadata store.
+#
+# During a rolling upgrade the nodes implement different versions, and the cluster's protocol version is the lowest of
+# them. No process sends or stores what that version lacks. The leader raises it once every node has reported a higher
+# one, and from then on refuses the older build.
+PROTOCOL = Format(2)
+
+# Objects, which any node may read.
+BATCH_FORMAT = Format(1)
+SEGMENT_FORMAT = Format(1)
+MANIFEST_FORMAT = Format(1)
+
+LEDGER_ENTRY_FORMAT = Format(1)
+
+# Files that only their own node reads.
+LEDGER_DATABASE_FORMAT = Format(1)
+CLUSTER_FILE_FORMAT = Format(1)
+START_COUNTERS_FORMAT = Format(1)
+
+# The summary of a backup, and the archive files beside it.
+BACKUP_FORMAT = Format(1)
+BACKUP_ARCHIVE_FORMAT = Format(1)
