@@ -1,6 +1,7 @@
 """The three-machine recipe of docs/deployment.md on loopback: the shipped configuration and the unit's command."""
 
 import json
+import os
 import re
 import shlex
 import shutil
@@ -21,17 +22,28 @@ from tests.support.commands import get_json_output
 from tests.support.system import SHARD_COUNT, HttpReply
 from tests.support.waiting import WAIT_SECONDS, wait_until
 
-DEPLOY_DIRECTORY = Path(__file__).parents[2] / "deploy"
+REPOSITORY_DIRECTORY = Path(__file__).parents[2]
+DEPLOY_DIRECTORY = REPOSITORY_DIRECTORY / "deploy"
 UNIT_PATH = DEPLOY_DIRECTORY / "expunge@.service"
 INSTALLED_COMMAND = "/opt/expunge/bin/expunge"
 NODE_NAMES = ("a", "b", "c")
 
 
 class MachineCluster:
-    """Each node has its own `etc` and `data` directory under `directory`, and its own supervisor."""
+    """Each node has its own `etc` and `data` directory under `directory`, and its own supervisor.
 
-    def __init__(self, directory: Path, cluster_keys: str = "", extra_tables: str = "") -> None:
+    `build_directory` is the checkout whose code runs. A change to it applies to the nodes that start afterwards.
+    """
+
+    def __init__(
+        self,
+        directory: Path,
+        cluster_keys: str = "",
+        extra_tables: str = "",
+        build_directory: Path = REPOSITORY_DIRECTORY,
+    ) -> None:
         self.directory = directory
+        self.build_directory = build_directory
         self._resources = ExitStack()
         base_port = reserve_ports(len(NODE_NAMES), self._resources)
         self.nodes = {
@@ -63,7 +75,11 @@ class MachineCluster:
                 arguments = [argument.replace(old, str(new)) for argument in arguments]
             with self.get_journal_path(name).open("ab") as journal:
                 self.supervisors[name] = subprocess.Popen(
-                    [*EXPUNGE_COMMAND, *arguments], stdout=journal, stderr=journal, process_group=self._group.id
+                    [*EXPUNGE_COMMAND, *arguments],
+                    env=os.environ | self._get_environment(),
+                    stdout=journal,
+                    stderr=journal,
+                    process_group=self._group.id,
                 )
         for name in names or NODE_NAMES:
             wait_until(lambda name=name: self._is_listening(name), 400)
@@ -97,19 +113,22 @@ class MachineCluster:
         with response:
             return HttpReply(response.status, response.headers, response.read().decode())
 
+    def _get_environment(self) -> dict[str, str]:
+        return {"PYTHONPATH": str(self.build_directory / "src")}
+
     def _is_listening(self, name: str) -> bool:
         assert self.supervisors[name].poll() is None, self.get_journal_path(name).read_text()
         return (self.get_data_directory(name) / "cluster.json").exists()
 
     def _write_files(self, cluster_keys: str, extra_tables: str) -> None:
-        text = (DEPLOY_DIRECTORY / "expunge.toml").read_text()
+        text = (self.build_directory / "deploy" / "expunge.toml").read_text()
         for name, node in self.nodes.items():
             text = text.replace(f'"{name}.example.com"', f'"127.0.0.1", base_port = {node.base_port}')
         text = re.sub(r"shard_count = \d+", f"shard_count = {SHARD_COUNT}", text)
         text = text.replace("[cluster]\n", f"[cluster]\n{cluster_keys}\n")
         config_path, secrets_path = self.directory / "expunge.toml", self.directory / "secrets.json"
         config_path.write_text(f"{text}\n[training]\nslots_per_node = 1\n{extra_tables}")
-        get_json_output("init-secrets", "--output", secrets_path)
+        get_json_output("init-secrets", "--output", secrets_path, environment=self._get_environment())
         get_json_output("init-certificates", "--config", config_path, "--output", self.directory / "certificates")
         for name in NODE_NAMES:
             shutil.copytree(self.directory / "certificates" / name, self.directory / name / "etc" / "tls")
