@@ -1,7 +1,8 @@
 """The TOML configuration, and the settings that the supervisor passes to each process."""
 
+from copy import copy
 from pathlib import Path
-from typing import Annotated, Any, Literal, get_args
+from typing import Annotated, Any, Literal, TypeVar, get_args
 
 import msgspec
 from msgspec import Meta, Struct, field
@@ -13,7 +14,7 @@ PORTS_PER_NODE = 50
 QUORUM_NODE_COUNT = 3
 
 Aggregation = Literal["mean_logit", "mean_probability", "majority_vote", "confidence_weighted"]
-IdType = Literal["string", "integer", "uuid"]
+IdType = Literal["auto", "string", "integer", "uuid"]
 Role = Literal["gateway", "controller", "trainer", "predictor", "store", "etcd"]
 # In `--roles` and `cluster.json`, the role "store" covers both the store process and the ledger process.
 ProcessRole = Literal[Role, "ledger"]
@@ -22,33 +23,54 @@ Service = Literal["gateway", "predictor", "controller", "store", "etcd", "etcd_p
 PositiveSeconds = Annotated[float, Meta(gt=0, le=1e9)]
 NonNegativeSeconds = Annotated[float, Meta(ge=0, le=1e9)]
 Share = Annotated[float, Meta(ge=0, le=1)]
+Value = TypeVar("Value")
 
 
 class Section(Struct, frozen=True, forbid_unknown_fields=True):
     """A TOML table. Unknown keys are refused."""
 
 
-class EnsembleConfig(Section, frozen=True):
-    shard_count: Annotated[int, Meta(ge=1, le=4096)] = 16
-    seed: Annotated[int, Meta(ge=0, le=2**63 - 1)] = 0
-    slice_days: Annotated[int, Meta(ge=1, le=36500)] = 30
-    undated_slice_count: Annotated[int, Meta(ge=1, le=256)] = 8
-    placement: Literal["hash", "id_block"] = "hash"
-    id_block_size: Annotated[int, Meta(ge=1, le=2**40)] = 8192
-    aggregation: Aggregation | None = None
-    user_id_type: IdType = "string"
-    record_id_type: IdType = "string"
+class SpecificationSection(Section, frozen=True, omit_defaults=True):
+    """A table of the training specification, which is hashed, stored and sent to processes of earlier releases.
+
+    A default here is the behavior of the first release; `cluster/founding.py` has the defaults of a new cluster.
+    Append a new field with a plain default. It is not encoded while it has that value, so the specification's digest
+    stays the same, and an earlier release, which refuses unknown keys, can still decode it.
+    """
+
+    def __post_init__(self) -> None:
+        # `omit_defaults` compares by identity, and a decoded value is only equal to the default.
+        for name, default in zip(self.__struct_fields__, self.__struct_defaults__, strict=True):  # type: ignore[attr-defined, unused-ignore]
+            if getattr(self, name) == default:
+                msgspec.structs.force_setattr(self, name, default)
+
+
+def _define_encoded_default(value: Value) -> Value:
+    """Return the default of a field of the first release. `omit_defaults` does not omit the result of a lambda."""
+    return field(default_factory=lambda: copy(value))
+
+
+class EnsembleConfig(SpecificationSection, frozen=True):
+    shard_count: Annotated[int, Meta(ge=1, le=4096)] = _define_encoded_default(16)
+    seed: Annotated[int, Meta(ge=0, le=2**63 - 1)] = _define_encoded_default(0)
+    slice_days: Annotated[int, Meta(ge=1, le=36500)] = _define_encoded_default(30)
+    undated_slice_count: Annotated[int, Meta(ge=1, le=256)] = _define_encoded_default(8)
+    placement: Literal["hash", "id_block"] = _define_encoded_default("hash")
+    id_block_size: Annotated[int, Meta(ge=1, le=2**40)] = _define_encoded_default(8192)
+    aggregation: Aggregation | None = _define_encoded_default(None)
+    user_id_type: IdType = _define_encoded_default("string")
+    record_id_type: IdType = _define_encoded_default("string")
     # Above 0, records and predictions carry `features`, a vector of this length, in place of `text`.
-    feature_count: Annotated[int, Meta(ge=0, le=16384)] = 0
+    feature_count: Annotated[int, Meta(ge=0, le=16384)] = _define_encoded_default(0)
 
     def get_aggregation(self) -> Aggregation:
         return self.aggregation or ("confidence_weighted" if self.placement == "id_block" else "mean_logit")
 
 
-class ModelConfig(Section, frozen=True):
+class ModelConfig(SpecificationSection, frozen=True):
     # A built-in name, or an import path of the form "package.module:ClassName".
-    name: str = "logistic"
-    options: dict[str, Any] = field(default_factory=dict)
+    name: str = _define_encoded_default("logistic")
+    options: dict[str, Any] = _define_encoded_default({})
 
 
 class TrainingSpecification(Section, frozen=True):

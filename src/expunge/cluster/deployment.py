@@ -1,5 +1,6 @@
 """What one supervisor runs, resolved from flags, the configuration file and the state of its data directory."""
 
+import dataclasses
 import hashlib
 import tomllib
 from dataclasses import dataclass, field
@@ -12,6 +13,7 @@ from msgspec.structs import asdict, replace
 
 from expunge.cluster.credentials import generate_secrets, read_secrets, write_secrets
 from expunge.cluster.files import read_versioned_json, write_private_file
+from expunge.cluster.founding import fill_omitted_keys, list_omitted_keys
 from expunge.cluster.validation import check_cluster_config
 from expunge.config import (
     DEFAULT_BASE_PORT,
@@ -24,6 +26,7 @@ from expunge.config import (
     Role,
     Secrets,
     TlsConfig,
+    TrainingSpecification,
     load_config,
 )
 from expunge.errors import InvalidInputError
@@ -43,6 +46,7 @@ class StoredCluster(msgspec.Struct, frozen=True):
     # The node that `expunge node` runs here; None for a directory of `expunge up`.
     node_name: str | None
     config: Config
+    omitted_keys: tuple[str, ...] = ()
 
 
 @dataclass(frozen=True)
@@ -56,6 +60,12 @@ class Deployment:
     is_restoring: bool = False
     trusts_disk: bool = False
     start_id: str = field(default_factory=lambda: token_hex(16), compare=False)
+    # The keys of the training specification that the configuration file does not set, as in "ensemble.seed".
+    omitted_keys: tuple[str, ...] = ()
+
+    def inherit_specification(self, source: TrainingSpecification | None) -> "Deployment":
+        """Return this deployment with `omitted_keys` from the `source` of an existing cluster, or of a new one."""
+        return dataclasses.replace(self, config=fill_omitted_keys(self.config, self.omitted_keys, source))
 
     def get_sqlite_path(self) -> Path | None:
         is_embedded = self.config.cluster.metadata == "sqlite"
@@ -145,7 +155,7 @@ def resolve_local_deployment(
     secrets_path = Path(config.cluster.secrets_file or data_directory / SECRETS_FILE_NAME)
     has_secrets = stored or config.cluster.secrets_file or secrets_path.exists()
     secrets = read_secrets(secrets_path) if has_secrets else generate_secrets()
-    return _check_deployment(Deployment(data_directory.resolve(), config, secrets), stored)
+    return _complete_deployment(Deployment(data_directory.resolve(), config, secrets), config_path, stored)
 
 
 def resolve_node_deployment(
@@ -164,7 +174,7 @@ def resolve_node_deployment(
         raise InvalidInputError("--roles must include store, which owns the node's disk")
     secrets = read_secrets(Path(config.cluster.secrets_file))
     deployment = Deployment(data_directory.resolve(), config, secrets, node_name, tuple(dict.fromkeys(roles)))
-    return _check_deployment(deployment, read_stored_cluster(data_directory))
+    return _complete_deployment(deployment, config_path, read_stored_cluster(data_directory))
 
 
 def store_deployment(deployment: Deployment, model_version: str) -> None:
@@ -181,6 +191,7 @@ def store_deployment(deployment: Deployment, model_version: str) -> None:
     current = StoredCluster(
         CLUSTER_FILE_FORMAT.version, model_version, key_digest, deployment.node_name, deployment.config
     )
+    current = replace(current, omitted_keys=deployment.omitted_keys)
     if current != stored:
         data = msgspec.json.format(msgspec.json.encode(current))
         write_private_file(deployment.data_directory / STORED_CLUSTER_FILE_NAME, data)
@@ -221,6 +232,13 @@ def _list_fixed_values(config: Config) -> dict[str, object]:
             for node in cluster.get_quorum_nodes()
         ],
     }
+
+
+def _complete_deployment(deployment: Deployment, config_path: Path | None, stored: StoredCluster | None) -> Deployment:
+    omitted_keys = stored.omitted_keys if stored and not config_path else list_omitted_keys(config_path)
+    deployment = dataclasses.replace(deployment, omitted_keys=omitted_keys)
+    source = TrainingSpecification(stored.config.ensemble, stored.config.model) if stored else None
+    return _check_deployment(deployment.inherit_specification(source), stored)
 
 
 def _check_deployment(deployment: Deployment, stored: StoredCluster | None) -> Deployment:

@@ -12,8 +12,9 @@ from pathlib import Path
 import msgspec
 
 from expunge.client.description import DESCRIPTION_FILE_NAME, ClusterDescription, ProcessDescription
-from expunge.cluster.deployment import Deployment, store_deployment
+from expunge.cluster.deployment import Deployment, read_stored_cluster, store_deployment
 from expunge.cluster.files import write_private_file
+from expunge.cluster.founding import fetch_leader_specification, wait_for_cluster_specification
 from expunge.cluster.preparation import prepare_model
 from expunge.cluster.process_group import ProcessGroup
 from expunge.cluster.processes import SupervisedProcess
@@ -154,19 +155,51 @@ def run_deployment(deployment: Deployment, on_ready: Callable[[ClusterDescriptio
     # A supervisor that was killed leaves its description behind.
     (deployment.data_directory / DESCRIPTION_FILE_NAME).unlink(missing_ok=True)
     check_machine(deployment.list_processes())
-    store_deployment(deployment, prepare_model(deployment.config.get_specification()))
     soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     open_file_limit = MAX_OPEN_FILES if hard_limit == resource.RLIM_INFINITY else min(MAX_OPEN_FILES, hard_limit)
     resource.setrlimit(resource.RLIMIT_NOFILE, (max(soft_limit, open_file_limit), hard_limit))
-    asyncio.run(_supervise_until_signal(Supervisor(deployment), on_ready))
+    if deployment.node_name and not read_stored_cluster(deployment.data_directory):
+        # Without an answer, the node starts with the defaults of a new cluster, and restarts if they prove wrong.
+        source = asyncio.run(fetch_leader_specification(deployment.list_processes()[0]))
+        deployment = deployment.inherit_specification(source)
+    next_deployment: Deployment | None = deployment
+    while next_deployment:
+        store_deployment(next_deployment, prepare_model(next_deployment.config.get_specification()))
+        next_deployment = asyncio.run(_supervise_until_signal(next_deployment, on_ready))
 
 
-async def _supervise_until_signal(supervisor: Supervisor, on_ready: Callable[[ClusterDescription], None]) -> None:
+async def _find_inherited_deployment(deployment: Deployment) -> Deployment | None:
+    """Return `deployment` with its omitted keys from its peers, or None if that changes nothing."""
+    if deployment.node_name is None or deployment.is_restoring:
+        return None
+    specification = await wait_for_cluster_specification(deployment.list_processes()[0])
+    inherited = deployment.inherit_specification(specification)
+    # If a configured key differs too, this may be another cluster. The processes then refuse to join it.
+    is_changed = deployment.config.get_specification() != specification == inherited.config.get_specification()
+    return inherited if is_changed else None
+
+
+async def _supervise_until_signal(
+    deployment: Deployment, on_ready: Callable[[ClusterDescription], None]
+) -> Deployment | None:
+    """Return None after a stop signal, or the deployment to run instead if the cluster has another specification."""
+    supervisor = Supervisor(deployment)
+    next_deployment: Deployment | None = None
+
+    async def follow_specification() -> None:
+        nonlocal next_deployment
+        if (inherited := await _find_inherited_deployment(deployment)) and not task.cancelling():
+            logger.info("restarting with the cluster's values for the keys that the configuration omits")
+            next_deployment = inherited
+            task.cancel()
+
     async def supervise_processes() -> None:
         async with supervisor.run_processes():
             await supervisor.maintain_description(on_ready)
 
     def handle_stop_signal() -> None:
+        nonlocal next_deployment
+        next_deployment = None
         if task.cancelling():
             supervisor.kill_processes()
         else:
@@ -178,6 +211,10 @@ async def _supervise_until_signal(supervisor: Supervisor, on_ready: Callable[[Cl
         # A signal that the parent disabled, as `nohup` does, stays disabled.
         if signal_number != signal.SIGHUP or signal.getsignal(signal_number) != signal.SIG_IGN:
             asyncio.get_running_loop().add_signal_handler(signal_number, handle_stop_signal)
-    await asyncio.wait([task])
+    async with asyncio.TaskGroup() as task_group:
+        follower = task_group.create_task(follow_specification())
+        await asyncio.wait([task])
+        follower.cancel()
     if not task.cancelled():
         task.result()
+    return next_deployment

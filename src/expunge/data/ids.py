@@ -1,6 +1,7 @@
 """The canonical spelling of user ids and record ids. Ingest and erasure apply the same rule."""
 
 import re
+import unicodedata
 
 from expunge.api import MAX_ID_BYTES
 from expunge.config import IdType
@@ -8,6 +9,7 @@ from expunge.errors import InvalidInputError
 
 # An id that matches the pattern of its type needs no conversion.
 CANONICAL_PATTERNS = {
+    "auto": r"^[ -@\[-~]*$",
     "integer": r"^(0|-?[1-9][0-9]*)$",
     "uuid": r"^[0-9a-f]{8}-[0-9a-f]{4}-[0-9a-f]{4}-[0-9a-f]{4}-[0-9a-f]{12}$",
 }
@@ -35,4 +37,8 @@ def normalize_id(value: str | int, id_type: IdType) -> str:
         if not match:
             raise InvalidInputError("an id of type uuid must have 32 hexadecimal digits")
         return "-".join(match.groups())
+    if id_type == "auto":
+        is_uuid = re.match(CANONICAL_PATTERNS["uuid"], text.lower())
+        is_address = re.fullmatch(r"[^@\s]+@[^@\s.]+(\.[^@\s.]+)+", text)
+        return unicodedata.normalize("NFC", text.lower() if is_uuid or is_address else text)
     return text

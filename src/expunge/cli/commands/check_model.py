@@ -5,7 +5,8 @@ from pathlib import Path
 import msgspec
 
 from expunge.cli.output import format_table, print_result
-from expunge.config import Config, ModelConfig, load_config
+from expunge.cluster.founding import load_founding_config
+from expunge.config import ModelConfig
 from expunge.models.conformance import check_model
 
 
@@ -21,7 +22,7 @@ def run_check_model(name: str | None = None, /, *, config: Path | None = None, j
     json
         Print the result as JSON.
     """
-    specification = (load_config(config) if config else Config()).get_specification()
+    specification = load_founding_config(config).get_specification()
     if name not in (None, specification.model.name):
         specification = msgspec.structs.replace(specification, model=ModelConfig(name))
     checks = check_model(specification)

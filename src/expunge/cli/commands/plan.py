@@ -8,7 +8,7 @@ import msgspec
 
 from expunge.cli.output import create_progress, print_result
 from expunge.cli.plan_report import SHAPE_DESCRIPTIONS, Plan, format_plan
-from expunge.config import Config, load_config
+from expunge.cluster.founding import load_founding_config
 from expunge.control.planning import prediction, recommendation
 from expunge.control.planning.chart import draw_wave
 from expunge.control.planning.workload import WAVE_SHAPES, Layout, Placement, Population, WaveShape, Workload
@@ -93,7 +93,7 @@ def run_plan(
     json
         Print the result as JSON.
     """
-    settings = load_config(config) if config else Config()
+    settings = load_founding_config(config)
     for name, value in {"slice-days": slice_days, "record-bytes": record_bytes, "state-bytes": state_bytes}.items():
         if value is not None and not 1 <= value <= 2**50:
             raise InvalidInputError(f"--{name} must be from 1 to 2^50: {value}")

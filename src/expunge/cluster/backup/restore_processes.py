@@ -17,6 +17,7 @@ from expunge.cluster.deployment import (
     read_stored_cluster,
     resolve_local_deployment,
     resolve_node_deployment,
+    store_deployment,
 )
 from expunge.cluster.files import lock_data_directory
 from expunge.cluster.ports import is_listening
@@ -51,7 +52,7 @@ def restore_from_backup(
     if config_path and (nodes := load_cluster_config(config_path).cluster.nodes):
         node_name = stored.node_name if stored and stored.node_name else nodes[0].name
         deployment = resolve_node_deployment(data_directory, config_path, node_name)
-        backup = _open_backup(backup_directory, deployment)
+        backup, deployment = _open_backup(backup_directory, deployment)
         return asyncio.run(_restore_with_running_processes(deployment, backup, accepted_loss, report_progress))
     if stored is None or stored.node_name:
         raise InvalidInputError(
@@ -60,14 +61,16 @@ def restore_from_backup(
         )
     with lock_data_directory(data_directory):
         deployment = dataclasses.replace(resolve_local_deployment(data_directory, config_path), is_restoring=True)
-        backup = _open_backup(backup_directory, deployment)
+        backup, deployment = _open_backup(backup_directory, deployment)
         _check_ledger_directories(deployment, accepted_loss)
         check_machine(deployment.list_processes())
         return asyncio.run(_restore_with_own_processes(deployment, backup, accepted_loss, report_progress))
 
 
-def _open_backup(directory: Path, deployment: Deployment) -> Backup:
+def _open_backup(directory: Path, deployment: Deployment) -> tuple[Backup, Deployment]:
+    """Return the backup, and `deployment` with its omitted keys from the backup."""
     backup = Backup(directory)
+    deployment = deployment.inherit_specification(backup.ledger.identity.specification)
     identity, specification = backup.ledger.identity, deployment.config.get_specification()
     if identity.key_fingerprint != compute_key_fingerprint(bytes.fromhex(deployment.secrets.tombstone_key)):
         raise InvalidInputError("the backup was made by a cluster with another tombstone_key")
@@ -75,7 +78,7 @@ def _open_backup(directory: Path, deployment: Deployment) -> Backup:
         raise InvalidInputError(f"the backup has another specification: {identity.specification}, not {specification}")
     if identity.model_version != (model_version := load_model(specification).version):
         raise InvalidInputError(f"the backup has {identity.model_version=}, and this build has {model_version=}")
-    return backup
+    return backup, deployment
 
 
 def _check_ledger_directories(deployment: Deployment, accepted_loss: LedgerLoss) -> None:
@@ -127,6 +130,7 @@ async def _restore_with_own_processes(
         restoration = await stack.enter_async_context(_open_restoration(settings, backup, accepted_loss))
         # The checks precede the start of the metadata store, which may replace it.
         await restoration.read_ledger()
+        store_deployment(deployment, settings.model_version)
         try:
             store = await stack.enter_async_context(_start_metadata(deployment))
         except (TimeoutError, ExpungeError) as error:

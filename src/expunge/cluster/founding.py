@@ -1,0 +1,90 @@
+"""The values of the `[ensemble]` and `[model]` keys that a configuration omits.
+
+A new cluster gets them from `create_founding_specification`. An existing cluster keeps the values that it was founded
+with, so a node inherits them from its stored specification, from its peers or from a backup.
+"""
+
+import asyncio
+import tomllib
+from collections.abc import Collection
+from contextlib import suppress
+from pathlib import Path
+
+import msgspec
+from msgspec.structs import replace
+
+from expunge.config import Config, EnsembleConfig, ModelConfig, ProcessSettings, TrainingSpecification, load_config
+from expunge.errors import ExpungeError
+from expunge.formats import ClusterIdentity
+from expunge.protocol import ProbeLeader
+from expunge.services.identity import IDENTITY_KEY
+from expunge.storage.metadata_backends import open_metadata_store
+from expunge.transport.rpc import RpcPool
+
+PROBE_TIMEOUT_SECONDS = 1.0
+POLL_INTERVAL_SECONDS = 0.2
+SPECIFICATION_KEYS = (
+    *(f"ensemble.{name}" for name in EnsembleConfig.__struct_fields__),
+    *(f"model.{name}" for name in ModelConfig.__struct_fields__),
+)
+
+
+def create_founding_specification(config: Config) -> TrainingSpecification:
+    """Return the defaults of a new cluster. Only the keys that `config` omits are taken from the result.
+
+    Change a default here, never in `expunge.config`, whose defaults give stored specifications their meaning.
+    """
+    return TrainingSpecification(replace(config.ensemble, user_id_type="auto"), config.model)
+
+
+def list_omitted_keys(config_path: Path | None) -> tuple[str, ...]:
+    """Return the SPECIFICATION_KEYS that the valid configuration at `config_path` does not set."""
+    tables = tomllib.loads(config_path.read_text("utf-8-sig")) if config_path else {}
+    configured_keys = {f"{section}.{name}" for section, table in tables.items() for name in table}
+    return tuple(key for key in SPECIFICATION_KEYS if key not in configured_keys)
+
+
+def fill_omitted_keys(config: Config, omitted_keys: Collection[str], source: TrainingSpecification | None) -> Config:
+    """Return `config` with `omitted_keys` from the `source` of an existing cluster; None stands for a new cluster."""
+    source = source or create_founding_specification(config)
+    for key in omitted_keys:
+        section, name = key.split(".")
+        value = getattr(getattr(source, section), name)
+        config = replace(config, **{section: replace(getattr(config, section), **{name: value})})
+    return config
+
+
+def load_founding_config(config_path: Path | None) -> Config:
+    """Return the configuration that a new cluster would have with the file at `config_path`, or without a file."""
+    config = load_config(config_path) if config_path else Config()
+    return fill_omitted_keys(config, list_omitted_keys(config_path), None)
+
+
+async def fetch_leader_specification(settings: ProcessSettings) -> TrainingSpecification | None:
+    """Return the specification of the cluster's leader, or None if no leader answers."""
+    cluster = settings.config.cluster
+    pool = RpcPool(settings.secrets.internal_token, cluster.tls)
+    try:
+        for node in cluster.get_quorum_nodes():
+            with suppress(ExpungeError):
+                identity = await pool.call(node.host, node.get_port("controller"), ProbeLeader(), PROBE_TIMEOUT_SECONDS)
+                return identity.specification
+        return None
+    finally:
+        await pool.close()
+
+
+async def wait_for_cluster_specification(settings: ProcessSettings) -> TrainingSpecification:
+    """Return the specification that the first leader, or the last restore, recorded."""
+    # No controller with another specification can lead, so a quorum node cannot rely on a leader's answer.
+    store = open_metadata_store(settings) if settings.node in settings.config.cluster.get_quorum_nodes() else None
+    try:
+        while not (specification := await fetch_leader_specification(settings)):
+            with suppress(ExpungeError):
+                if store and (data := (await store.read([IDENTITY_KEY]))[0]):
+                    return msgspec.json.decode(data, type=ClusterIdentity).specification
+            await asyncio.sleep(POLL_INTERVAL_SECONDS)
+        return specification
+    finally:
+        if store:
+            await store.close()
