@@ -21,7 +21,7 @@ def run_expunge(
     return result
 
 
-def get_json_output(*arguments: object, expected_status: int = 0) -> Any:
-    result = run_expunge(*arguments, "--json")
+def get_json_output(*arguments: object, expected_status: int = 0, **options: Any) -> Any:
+    result = run_expunge(*arguments, "--json", **options)
     assert result.returncode == expected_status, result.stdout + result.stderr
     return json.loads(result.stdout)
