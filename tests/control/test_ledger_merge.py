@@ -6,7 +6,7 @@ import pytest
 
 from expunge.control.ledger_merge import compute_head, find_missing_sequence, merge_entries
 from expunge.errors import InvariantError
-from expunge.formats import FORMAT_VERSION, TOMBSTONE_BYTES, LedgerEntry, LedgerErasure, LedgerHead
+from expunge.formats import TOMBSTONE_BYTES, LedgerEntry, LedgerErasure, LedgerHead
 
 MERGE_COMMIT_NUMBER = 1000
 
@@ -16,7 +16,7 @@ def append_entries(entries, parent, first_commit_number, erasure_ids):
     heads = [parent]
     for commit_number, erasure_id in enumerate(erasure_ids, first_commit_number):
         erasures = [LedgerErasure(erasure_id, 0, bytes(TOMBSTONE_BYTES), bytes(2))]
-        entry = LedgerEntry(FORMAT_VERSION, heads[-1].sequence + 1, heads[-1].digest, commit_number, b"", erasures)
+        entry = LedgerEntry(1, heads[-1].sequence + 1, heads[-1].digest, commit_number, b"", erasures)
         heads.append(compute_head(entry))
         entries[heads[-1]] = entry
     return heads[1:]

@@ -15,7 +15,15 @@ from msgspec import msgpack
 from expunge.config import NodeConfig
 from expunge.control.replicas import compute_quorum_size
 from expunge.errors import InvariantError, UnavailableError
-from expunge.formats import ERASURE_STATES, ErasureDetails, ErasureStatus, LedgerEntry, LedgerHead, VersionHistory
+from expunge.formats import (
+    EPOCH_SHIFT,
+    ERASURE_STATES,
+    ErasureDetails,
+    ErasureStatus,
+    LedgerEntry,
+    LedgerHead,
+    VersionHistory,
+)
 from expunge.protocol import Request
 from expunge.storage.ledger_protocol import (
     MAX_PAGE_BYTES,
@@ -38,6 +46,8 @@ _TIMEOUT_SECONDS = 5
 _HEDGE_SECONDS = 0.02
 MARK_KEY = "mark"
 ENTRY_PREFIX = "entry/"
+# The record of a finished erasure. An empty value means that a restore revoked the record.
+FINISHED_ERASURE_PREFIX = "erasure/"
 # An append can wait behind one page of finished erasures, so these pages are small.
 _ERASURES_PER_WRITE = 128
 _MAX_TIME_SECONDS = 1e12
@@ -52,7 +62,7 @@ def _get_entry_key(head: LedgerHead) -> str:
 
 
 def _get_erasure_key(erasure_id: str) -> str:
-    return f"erasure/{erasure_id}"
+    return FINISHED_ERASURE_PREFIX + erasure_id
 
 
 def _get_status_prefix(received_at: float) -> str:
@@ -61,6 +71,22 @@ def _get_status_prefix(received_at: float) -> str:
 
 def _get_version_key(version: int) -> str:
     return f"{VERSION_PREFIX}{max(version, 0):020d}"
+
+
+def compute_erasure_rank(status: ErasureStatus) -> int:
+    """Of two records of one erasure, the one that was enforced in the later epoch wins, and then the later state."""
+    epoch = (status.first_clean_version or 0) >> EPOCH_SHIFT
+    return epoch * len(ERASURE_STATES) + ERASURE_STATES.index(status.get_state())
+
+
+def create_revocation_items(status: ErasureStatus, epoch: int) -> list[LedgerItem]:
+    """Return items that replace the erasure's record from before `epoch`. Its next record replaces them in turn."""
+    keys = [_get_erasure_key(status.id), _get_status_prefix(status.received_at) + status.id]
+    return [create_item(key, epoch * len(ERASURE_STATES), b"") for key in keys]
+
+
+def get_revocation_epoch(item: LedgerItem) -> int:
+    return item.rank // len(ERASURE_STATES)
 
 
 def _merge_items(item_lists: Iterable[list[LedgerItem]]) -> list[LedgerItem]:
@@ -74,7 +100,7 @@ def _paginate_erasures(erasures: Sequence[ErasureDetails]) -> Iterator[list[Ledg
     page_bytes = 0
     for index, details in enumerate(erasures, start=1):
         status = details.status
-        rank = ERASURE_STATES.index(status.get_state())
+        rank = compute_erasure_rank(status)
         page.append(create_item(_get_erasure_key(status.id), rank, msgpack.encode(details)))
         page_bytes += len(page[-1].value)
         page.append(create_item(_get_status_prefix(status.received_at) + status.id, rank, msgpack.encode(status)))
@@ -118,13 +144,13 @@ class Ledger:
         return (items[0].rank, msgpack.decode(items[0].value, type=LedgerHead)) if items else (0, LedgerHead())
 
     async def put_erasures(self, erasures: Sequence[ErasureDetails]) -> None:
-        """Store finished erasures. Of two records with one id, nodes keep the one in the later state."""
+        """Store finished erasures. Of two records with one id, nodes keep the higher `compute_erasure_rank`."""
         for items in _paginate_erasures(erasures):
             await self.merge_items(items)
 
     async def get_erasures(self, ids: Sequence[str]) -> dict[str, ErasureDetails]:
         items = await self._read_items([_get_erasure_key(erasure_id) for erasure_id in dict.fromkeys(ids)])
-        erasures = (msgpack.decode(item.value, type=ErasureDetails) for item in items)
+        erasures = (msgpack.decode(item.value, type=ErasureDetails) for item in items if item.value)
         return {details.status.id: details for details in erasures}
 
     async def list_erasure_statuses(self, start_time: float, end_time: float) -> list[ErasureStatus]:
@@ -140,7 +166,8 @@ class Ledger:
                     return items
                 start = items[-1].key + " "  # The lowest printable successor.
 
-        statuses = (msgpack.decode(item.value, type=ErasureStatus) for item in await self._read_majority(read_node))
+        items = await self._read_majority(read_node)
+        statuses = (msgpack.decode(item.value, type=ErasureStatus) for item in items if item.value)
         return [status for status in statuses if start_time <= status.received_at < end_time]
 
     async def put_versions(self, history: VersionHistory) -> None:
