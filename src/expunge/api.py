@@ -17,9 +17,27 @@ MAX_ARROW_BODY_BYTES = 256 * 1024**2
 ARROW_CONTENT_TYPE = "application/vnd.apache.arrow.stream"
 
 
+Health = Literal["healthy", "degraded", "down"]
+# The health that a problem implies. A notice leaves the cluster healthy.
+Severity = Literal["notice", "degraded", "down"]
+
+
 class ErrorBody(Struct, frozen=True):
     error: str
     code: str
+
+
+class Problem(Struct, frozen=True):
+    code: str
+    message: str
+    severity: Severity
+
+
+class StatusErrorBody(ErrorBody, frozen=True):
+    """The body of `GET /v1/status` when no leader answers it."""
+
+    health: Health
+    problems: list[Problem]
 
 
 class Prediction(Struct, frozen=True):
@@ -78,6 +96,12 @@ class ShardStatus(Struct, frozen=True):
     error: str | None
     # When the last audit finished, scheduled or requested. `has_failed_audit` is its result.
     last_audit_at: datetime | None = None
+    # Why a dropped shard does not vote: "erasure", "first_training", "failed_audit" or "no_model".
+    drop_reason: str | None = None
+    # From 1, among the shards that wait for a slot to retrain for erasures.
+    queue_position: int | None = None
+    # How long `job` has run.
+    job_seconds: float | None = None
 
 
 class NodeStatus(Struct, frozen=True):
@@ -87,6 +111,19 @@ class NodeStatus(Struct, frozen=True):
     predictor_count: int
     missing_copy_count: int
     free_bytes: int
+    # The store refuses new records.
+    is_disk_full: bool = False
+    # False until the store has reported to this leader. The three fields above are then unknown.
+    has_reported: bool = True
+
+
+class WaveProgress(Struct, frozen=True):
+    """Counts of the user ids and record keys that the erasures of a wave name."""
+
+    id_count: int
+    acknowledged_id_count: int
+    # An estimate, while an erasure has been retrained on only some of its shards.
+    retrained_id_count: int
 
 
 class ClusterStatus(Struct, frozen=True):
@@ -113,6 +150,14 @@ class ClusterStatus(Struct, frozen=True):
     predictions_per_second: float = 0
     # Controllers, ledger nodes and etcd members that do not answer, such as "ledger on node-1".
     unreachable_services: tuple[str, ...] = ()
+    # None only from a gateway of a release that computed no verdict.
+    health: Health | None = None
+    problems: list[Problem] = []
+    leader_uptime_seconds: float | None = None
+    # None while no wave is running.
+    wave: WaveProgress | None = None
+    # Until every erasure is retrained and every dropped shard votes again. None if no trainer is up to do that.
+    estimated_recovery_seconds: float | None = None
 
 
 class ActivitySample(Struct, frozen=True):

@@ -22,6 +22,7 @@ from expunge.control.state import (
     get_erasure_key,
     get_result_key,
 )
+from expunge.control.wave import WaveCounters
 from expunge.formats import ErasureDetails, ErasureStatus, LedgerEntry, ShardResult
 
 # An erasure is lone if it and the other small erasures of about the last second name at most this many ids.
@@ -72,6 +73,8 @@ class ErasureTracker:
         self.last_clean_sequence = 0
         # Shards with an erasure above their trained sequence.
         self.untrained_shards: dict[int, Shard] = {}
+        self.start_time = now
+        self.wave = WaveCounters()
         records = load_values(stored, ERASURE_PREFIX, ErasureRecord)
         for record in sorted(records, key=lambda record: record.status.sequence):
             self._track_erasure(record, now, unix_time, is_lone=False)
@@ -118,6 +121,10 @@ class ErasureTracker:
             if shard.record.clean_sequence < status.sequence:
                 shard.unclean.append(erasure)
                 erasure.unclean_count += 1
+        if not is_lone and status.retrained_at is None:
+            if not self.wave.unretrained_erasure_count:
+                self.wave = WaveCounters()
+            self.wave.add_erasure(erasure)
         if erasure.unenforced_count:
             self.unenforced[status.id] = erasure
         elif status.acknowledged_at is None:
@@ -150,9 +157,16 @@ class ErasureTracker:
             if erasure.unenforced_count == 0:
                 del self.unenforced[erasure.record.status.id]
                 self._newly_enforced.append(erasure)
+        is_wave_job = False
         for erasure in _pop_erasures(shard.untrained, shard.record.trained_sequence):
             erasure.untrained_count -= 1
+            if not erasure.is_lone:
+                is_wave_job = True
+                self.wave.count_retrained_shards(erasure, 1)
             self._advance_erasure(erasure, unix_time)
+        if is_wave_job and shard.attempt is not None and shard.attempt.result is not None:
+            self.wave.job_seconds += shard.attempt.finish_time - shard.attempt.start_time
+            self.wave.full_training_seconds += shard.full_training_seconds
         for erasure in _pop_erasures(shard.unclean, shard.record.clean_sequence):
             erasure.unclean_count -= 1
             self._advance_erasure(erasure, unix_time)
@@ -188,6 +202,8 @@ class ErasureTracker:
                 return
             for erasure in self._enforcements.popleft().erasures:
                 self._update_status(erasure, acknowledged_at=max(unix_time, erasure.record.status.received_at))
+                if not erasure.is_lone:
+                    self.wave.acknowledged_id_count += erasure.record.status.id_count
                 self._advance_erasure(erasure, unix_time)
 
     def mark_purged(self, erasure: Erasure, unix_time: float) -> None:
@@ -223,6 +239,8 @@ class ErasureTracker:
         if status.acknowledged_at is None or erasure.untrained_count:
             return
         if status.retrained_at is None:
+            if not erasure.is_lone:
+                self.wave.unretrained_erasure_count -= 1
             self._update_status(
                 erasure,
                 retrained_at=max(unix_time, status.acknowledged_at),

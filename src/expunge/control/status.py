@@ -1,13 +1,18 @@
 """The status that operators see."""
 
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 
-from expunge.api import ClusterStatus, NodeStatus, ShardStatus, convert_time
+from expunge.api import ClusterStatus, NodeStatus, Problem, ShardStatus, WaveProgress, convert_time
+from expunge.control.health import CONTACT_TIMEOUT_SECONDS, add_verdict, create_problem
 from expunge.control.machine import ControlMachine
+from expunge.control.recovery import estimate_recovery_seconds, estimate_recovery_work
+from expunge.control.scheduler import get_erasure_job_rank, get_train_attempt
 from expunge.control.state import Shard
+from expunge.control.wave import WaveCounters
 
-STORE_TIMEOUT_SECONDS = 3
+# Programs that predate `problems` find these in `warnings`.
+WARNING_PROBLEM_CODES = ("audit_failed", "objects_lost")
 
 
 def create_status(
@@ -16,7 +21,9 @@ def create_status(
     erasures = machine.erasures
     batch_numbers = [number for shard in machine.shards if (number := shard.get_untrained_batch_number()) is not None]
     is_retrained = not erasures.unretrained
-    return ClusterStatus(
+    queue_positions = _compute_queue_positions(machine)
+    work = estimate_recovery_work(machine.shards, erasures.wave.get_job_duration_ratio(), machine.now)
+    status = ClusterStatus(
         version=machine.versions.header.version,
         is_settled=is_retrained and not batch_numbers and not any(shard.needs_model for shard in machine.shards),
         leader_node=leader_node,
@@ -36,13 +43,47 @@ def create_status(
         median_commit_seconds=median_commit_seconds,
         warnings=_list_warnings(machine),
         nodes=_list_nodes(machine),
-        shards=[_create_shard_status(shard) for shard in machine.shards],
+        shards=[_create_shard_status(shard, queue_positions.get(shard), machine.now) for shard in machine.shards],
         predictions_per_second=machine.predictors.get_prediction_rate(machine.now),
         unreachable_services=tuple(unreachable_services),
+        leader_uptime_seconds=machine.now - machine.erasures.start_time,
+        wave=_create_wave_progress(erasures.wave),
+        estimated_recovery_seconds=estimate_recovery_seconds(work, len(machine.trainers.trainers)),
     )
+    status = add_verdict(status, _list_leader_problems(machine))
+    status.warnings.extend(problem.message for problem in status.problems if problem.code in WARNING_PROBLEM_CODES)
+    return status
 
 
-def _create_shard_status(shard: Shard) -> ShardStatus:
+def _list_leader_problems(machine: ControlMachine) -> Iterator[Problem]:
+    """Yield the problems that no field of the status implies."""
+    reports = [member.report for member in machine.purge.members.values() if member.report]
+    if lost_keys := sorted({key for report in reports for key in report.lost_keys}):
+        yield create_problem("objects_lost", f"{len(lost_keys)} object(s) have no valid copy, such as {lost_keys[0]}.")
+
+
+def _create_wave_progress(wave: WaveCounters) -> WaveProgress | None:
+    if not wave.unretrained_erasure_count:
+        return None
+    return WaveProgress(wave.id_count, wave.acknowledged_id_count, round(wave.retrained_id_count))
+
+
+def _compute_queue_positions(machine: ControlMachine) -> dict[Shard, int]:
+    shards = [shard for shard in machine.erasures.untrained_shards.values() if not get_train_attempt(shard)]
+    return {shard: position for position, shard in enumerate(sorted(shards, key=get_erasure_job_rank), 1)}
+
+
+def _get_drop_reason(shard: Shard) -> str | None:
+    if shard.is_voting or shard.is_empty:
+        return None
+    if shard.record.has_failed_audit:
+        return "failed_audit"
+    if shard.record.training_count == 0:
+        return "first_training"
+    return "erasure" if shard.record.required_sequence > shard.record.trained_sequence else "no_model"
+
+
+def _create_shard_status(shard: Shard, queue_position: int | None, now: float) -> ShardStatus:
     record = shard.record
     return ShardStatus(
         index=record.index,
@@ -58,20 +99,30 @@ def _create_shard_status(shard: Shard) -> ShardStatus:
         has_failed_audit=record.has_failed_audit,
         error=shard.error,
         last_audit_at=convert_time(record.last_audit_at),
+        drop_reason=_get_drop_reason(shard),
+        queue_position=queue_position,
+        job_seconds=round(now - shard.attempt.start_time, 1) if shard.attempt else None,
     )
 
 
 def _list_nodes(machine: ControlMachine) -> list[NodeStatus]:
     trainer_counts = Counter(trainer.node_name for trainer in machine.trainers.trainers.values())
-    predictor_counts = Counter(registration.record.node_name for registration in machine.predictors.list_registered())
+    predictor_counts = Counter(
+        registration.record.node_name
+        for registration in machine.predictors.list_registered()
+        # A predictor stays registered for half a lease, which can be 30 s.
+        if machine.now - registration.contact_time < CONTACT_TIMEOUT_SECONDS
+    )
     return [
         NodeStatus(
             name,
-            is_store_up=machine.now - member.contact_time < STORE_TIMEOUT_SECONDS,
+            # A store's timeout starts no earlier than this leader's term.
+            is_store_up=machine.now - max(member.contact_time, machine.erasures.start_time) < CONTACT_TIMEOUT_SECONDS,
             trainer_count=trainer_counts[name],
             predictor_count=predictor_counts[name],
             missing_copy_count=member.report.missing_copy_count if member.report else 0,
             free_bytes=member.report.free_bytes if member.report else 0,
+            has_reported=member.report is not None,
         )
         for name, member in sorted(machine.purge.members.items())
     ]
@@ -89,9 +140,4 @@ def _list_warnings(machine: ControlMachine) -> list[str]:
             f"A shard takes {retrain_seconds:.0f} s to retrain from nothing, over half of deadline_seconds"
             f" ({config.erasure.deadline_seconds:g}). A wave can empty the vote; use more shards."
         )
-    if failed_indexes := [shard.record.index for shard in machine.shards if shard.record.has_failed_audit]:
-        warnings.append(f"The last audit failed for shards {failed_indexes}.")
-    reports = [member.report for member in machine.purge.members.values() if member.report]
-    if lost_keys := sorted({key for report in reports for key in report.lost_keys}):
-        warnings.append(f"{len(lost_keys)} object(s) have no valid copy, such as {lost_keys[0]}.")
     return warnings

@@ -1,0 +1,146 @@
+"""The health verdict. The status page, `expunge status`, `--wait-healthy`, the metrics and the alerts only display it.
+
+To add a problem, add its code to PROBLEM_SEVERITIES and to docs/operations.md, and yield `create_problem(...)`: here if
+the fields of `ClusterStatus` imply it, or else in `_list_leader_problems` of `status.py`.
+"""
+
+import itertools
+from collections.abc import Iterable, Iterator, Sequence
+
+from msgspec.structs import replace
+
+from expunge.api import ClusterStatus, Health, Problem, Severity
+from expunge.errors import ExpungeError
+
+# "down": predictions or erasures fail. "degraded": a guarantee or the redundancy is at risk. "notice": no fault.
+PROBLEM_SEVERITIES: dict[str, Severity] = {
+    "no_leader": "down",
+    "metadata_rolled_back": "down",
+    "no_predictors": "down",
+    "no_voters": "down",
+    "overloaded": "degraded",
+    "new_leader": "degraded",
+    "no_trainers": "degraded",
+    "quorum_member_down": "degraded",
+    "store_down": "degraded",
+    "trainers_down": "degraded",
+    "predictors_down": "degraded",
+    "objects_lost": "degraded",
+    "copies_missing": "degraded",
+    "disk_full": "degraded",
+    "deadline_missed": "degraded",
+    "purge_stalled": "degraded",
+    "below_vote_floor": "degraded",
+    "audit_failed": "degraded",
+    "jobs_failing": "degraded",
+    "earlier_deadline_miss": "notice",
+    "no_records": "notice",
+}
+# A process that has not polled the leader for this long counts as down.
+CONTACT_TIMEOUT_SECONDS = 3
+MIN_PURGE_STALL_SECONDS = 1800
+MAX_LISTED_RANGES = 10
+
+
+def create_problem(code: str, message: str) -> Problem:
+    return Problem(code, message, PROBLEM_SEVERITIES[code])
+
+
+def compute_health(problems: Iterable[Problem]) -> Health:
+    severities = {problem.severity for problem in problems}
+    return "down" if "down" in severities else "degraded" if "degraded" in severities else "healthy"
+
+
+def add_verdict(status: ClusterStatus, leader_problems: Iterable[Problem] = ()) -> ClusterStatus:
+    """Return `status` with its `health` and `problems`, the most severe first.
+
+    The leader calls this. So does the reader of a status from a release that computed no verdict.
+    """
+    problems = [
+        *_list_process_problems(status),
+        *_list_storage_problems(status),
+        *_list_erasure_problems(status),
+        *_list_shard_problems(status),
+        *leader_problems,
+    ]
+    problems.sort(key=lambda problem: ("down", "degraded", "notice").index(problem.severity))
+    return replace(status, health=compute_health(problems), problems=problems)
+
+
+def convert_leader_error(error: ExpungeError) -> Problem:
+    """Return the problem of a cluster whose status request failed with `error`."""
+    if error.code in PROBLEM_SEVERITIES:
+        return create_problem(error.code, str(error))
+    return create_problem("no_leader", f"Erasures and ingest have stopped, because {error}.")
+
+
+def format_index_ranges(indexes: Sequence[int]) -> str:
+    """Return ascending `indexes` in the form "0-3, 7", truncated to MAX_LISTED_RANGES ranges."""
+    groups = itertools.groupby(enumerate(indexes), lambda pair: pair[1] - pair[0])
+    runs = [[index for _, index in group] for _, group in groups]
+    text = ", ".join(f"{run[0]}-{run[-1]}" if len(run) > 1 else str(run[0]) for run in runs[:MAX_LISTED_RANGES])
+    omitted_count = sum(map(len, runs[MAX_LISTED_RANGES:]))
+    return f"{text} and {omitted_count:,} more" if omitted_count else text
+
+
+def _list_process_problems(status: ClusterStatus) -> Iterator[Problem]:
+    nodes = status.nodes
+    if names := [node.name for node in nodes if not node.is_store_up]:
+        yield create_problem("store_down", f"No answer from the store on {', '.join(names)}. Purges wait for it.")
+    if status.unreachable_services:
+        yield create_problem("quorum_member_down", f"No answer from: {', '.join(status.unreachable_services)}.")
+    if status.leader_uptime_seconds is not None and status.leader_uptime_seconds < CONTACT_TIMEOUT_SECONDS:
+        # Until one timeout has passed, a missing report proves neither that a process is up nor that it is down.
+        yield create_problem("new_leader", f"{status.leader_node} has just become the leader, and awaits reports.")
+        return
+    # `store_down` already names a node that is down as a whole.
+    live_nodes = [node for node in nodes if node.is_store_up]
+    if not any(node.predictor_count for node in nodes):
+        yield create_problem("no_predictors", "No predictor reports to the leader, so predictions fail.")
+    elif names := [node.name for node in live_nodes if not node.predictor_count]:
+        yield create_problem("predictors_down", f"No predictor reports from {', '.join(names)}.")
+    if not any(node.trainer_count for node in nodes):
+        yield create_problem("no_trainers", "No trainer reports to the leader, so nothing is retrained or purged.")
+    elif names := [node.name for node in live_nodes if not node.trainer_count]:
+        yield create_problem("trainers_down", f"No trainer reports from {', '.join(names)}.")
+
+
+def _list_storage_problems(status: ClusterStatus) -> Iterator[Problem]:
+    if names := [node.name for node in status.nodes if node.is_disk_full]:
+        yield create_problem("disk_full", f"No disk space for new records on {', '.join(names)}.")
+    if counts := [f"{node.missing_copy_count:,} on {node.name}" for node in status.nodes if node.missing_copy_count]:
+        yield create_problem("copies_missing", f"Object copies are missing: {', '.join(counts)}.")
+
+
+def _list_erasure_problems(status: ClusterStatus) -> Iterator[Problem]:
+    if status.oldest_queued_seconds > status.deadline_seconds:
+        yield create_problem(
+            "deadline_missed",
+            f"An erasure has missed its deadline, and is still queued after {status.oldest_queued_seconds:.0f} s.",
+        )
+    if status.oldest_unpurged_seconds > max(2 * status.deadline_seconds, MIN_PURGE_STALL_SECONDS):
+        message = f"An erasure is not purged after {status.oldest_unpurged_seconds / 60:.0f} minutes."
+        if status.purge_blocking_nodes:
+            message += f" Purging waits for {', '.join(status.purge_blocking_nodes)}."
+        yield create_problem("purge_stalled", message)
+
+
+def _list_shard_problems(status: ClusterStatus) -> Iterator[Problem]:
+    nonempty_shards = [shard for shard in status.shards if shard.state != "empty"]
+    # A shard that awaits its first training was never dropped, and a first import can take days.
+    trained_count = sum(shard.training_count > 0 for shard in nonempty_shards)
+    if not nonempty_shards:
+        yield create_problem("no_records", "The cluster has no records. Predictions fail until some are imported.")
+    elif not status.voting_shards:
+        yield create_problem("no_voters", "No shard votes, so predictions fail until one is trained.")
+    elif trained_count and status.voting_shards / trained_count < status.min_voting_share:
+        yield create_problem(
+            "below_vote_floor",
+            f"Only {status.voting_shards:,} of {trained_count:,} shards vote;"
+            f" min_voting_share is {status.min_voting_share:g}.",
+        )
+    if indexes := [shard.index for shard in status.shards if shard.has_failed_audit]:
+        yield create_problem("audit_failed", f"The last audit failed for shard(s) {format_index_ranges(indexes)}.")
+    if failing_shards := [shard for shard in status.shards if shard.error is not None]:
+        ranges = format_index_ranges([shard.index for shard in failing_shards])
+        yield create_problem("jobs_failing", f"The last job failed for shard(s) {ranges}: {failing_shards[0].error}")
