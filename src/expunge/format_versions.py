@@ -37,6 +37,7 @@ SEGMENT_FORMAT = Format(1)
 MANIFEST_FORMAT = Format(1)
 
 LEDGER_ENTRY_FORMAT = Format(1)
+LEDGER_ARCHIVE_FORMAT = Format(1)
 
 # Files that only their own node reads.
 LEDGER_DATABASE_FORMAT = Format(1)

@@ -61,6 +61,25 @@ def _get_entry_key(head: LedgerHead) -> str:
     return _get_entry_prefix(head.sequence) + head.digest.hex()
 
 
+def create_entry_item(entry: LedgerEntry) -> LedgerItem:
+    value = msgpack.encode(entry)
+    return create_item(_get_entry_key(LedgerHead(entry.sequence, compute_digest(value))), 0, value)
+
+
+def decode_entry(item: LedgerItem) -> LedgerEntry:
+    return msgpack.decode(item.value, type=LedgerEntry)
+
+
+def get_entry_head(item: LedgerItem) -> LedgerHead:
+    sequence, digest = item.key.removeprefix(ENTRY_PREFIX).split("/")
+    return LedgerHead(int(sequence), bytes.fromhex(digest))
+
+
+def get_parent_head(item: LedgerItem) -> LedgerHead:
+    entry = decode_entry(item)
+    return LedgerHead(entry.sequence - 1, entry.parent_digest)
+
+
 def _get_erasure_key(erasure_id: str) -> str:
     return FINISHED_ERASURE_PREFIX + erasure_id
 
@@ -95,7 +114,7 @@ def _merge_items(item_lists: Iterable[list[LedgerItem]]) -> list[LedgerItem]:
     return list({item.key: item for item in items}.values())
 
 
-def _paginate_erasures(erasures: Sequence[ErasureDetails]) -> Iterator[list[LedgerItem]]:
+def paginate_erasures(erasures: Sequence[ErasureDetails]) -> Iterator[list[LedgerItem]]:
     page: list[LedgerItem] = []
     page_bytes = 0
     for index, details in enumerate(erasures, start=1):
@@ -120,16 +139,19 @@ class Ledger:
 
     async def append_entry(self, entry: LedgerEntry) -> LedgerHead:
         """Make `entry` durable on a majority, and return the head that names it."""
-        value = msgpack.encode(entry)
-        head = LedgerHead(entry.sequence, compute_digest(value))
-        await self.merge_items([create_item(_get_entry_key(head), 0, value)])
-        return head
+        item = create_entry_item(entry)
+        await self.merge_items([item])
+        return get_entry_head(item)
+
+    async def has_entry(self, head: LedgerHead) -> bool:
+        """Ask a majority for the entry. For a committed one, False proves that the ledger has lost writes."""
+        return bool(await self.read_items([_get_entry_key(head)]))
 
     async def read_entries(self, after: LedgerHead, head: LedgerHead) -> list[LedgerEntry]:
         """Return the entries that follow `after`, through `head`, in ascending order."""
         entries: list[LedgerEntry] = []
         while head.sequence > after.sequence:
-            entries += await self._read_ancestors(after.sequence, head)
+            entries += map(decode_entry, await self.read_ancestors(after.sequence, head))
             head = LedgerHead(entries[-1].sequence - 1, entries[-1].parent_digest)
         if head.sequence == after.sequence and head.digest != after.digest:
             raise InvariantError(f"the ledger has diverged at sequence={after.sequence}")
@@ -140,16 +162,16 @@ class Ledger:
         await self.merge_items([create_item(MARK_KEY, commit_number, msgpack.encode(head))])
 
     async def read_mark(self) -> tuple[int, LedgerHead]:
-        items = await self._read_items([MARK_KEY])
+        items = await self.read_items([MARK_KEY])
         return (items[0].rank, msgpack.decode(items[0].value, type=LedgerHead)) if items else (0, LedgerHead())
 
     async def put_erasures(self, erasures: Sequence[ErasureDetails]) -> None:
         """Store finished erasures. Of two records with one id, nodes keep the higher `compute_erasure_rank`."""
-        for items in _paginate_erasures(erasures):
+        for items in paginate_erasures(erasures):
             await self.merge_items(items)
 
     async def get_erasures(self, ids: Sequence[str]) -> dict[str, ErasureDetails]:
-        items = await self._read_items([_get_erasure_key(erasure_id) for erasure_id in dict.fromkeys(ids)])
+        items = await self.read_items([_get_erasure_key(erasure_id) for erasure_id in dict.fromkeys(ids)])
         erasures = (msgpack.decode(item.value, type=ErasureDetails) for item in items if item.value)
         return {details.status.id: details for details in erasures}
 
@@ -209,17 +231,17 @@ class Ledger:
             detach_task=self._track_background_write,
         )
 
-    async def _read_ancestors(self, after_sequence: int, head: LedgerHead) -> list[LedgerEntry]:
+    async def read_ancestors(self, after_sequence: int, head: LedgerHead) -> list[LedgerItem]:
         """Return one page of the chain, in descending order from `head`."""
         start, end = _get_entry_prefix(after_sequence + 1), get_prefix_end(_get_entry_key(head))
 
-        async def read_node(node: NodeConfig) -> tuple[NodeConfig, list[LedgerEntry]]:
-            entries: list[LedgerEntry] = []
+        async def read_node(node: NodeConfig) -> tuple[NodeConfig, list[LedgerItem]]:
+            entries: list[LedgerItem] = []
             expected = head
             for item in (await self._call(node, ReadItemRange(start, end, is_descending=True))).items:
                 if item.key == _get_entry_key(expected) and compute_digest(item.value) == expected.digest:
-                    entries.append(msgpack.decode(item.value, type=LedgerEntry))
-                    expected = LedgerHead(expected.sequence - 1, entries[-1].parent_digest)
+                    entries.append(item)
+                    expected = get_parent_head(item)
             if not entries:
                 raise UnavailableError(f"{node.name} lacks the ledger entry with sequence={head.sequence}")
             return node, entries
@@ -231,7 +253,7 @@ class Ledger:
         self._nodes = sorted(self._nodes, key=lambda node: node != fastest_node)
         return entries
 
-    async def _read_items(self, keys: list[str]) -> list[LedgerItem]:
+    async def read_items(self, keys: list[str]) -> list[LedgerItem]:
         async def read_node(node: NodeConfig) -> list[LedgerItem]:
             items: list[LedgerItem] = []
             index = 0
