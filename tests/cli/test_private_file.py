@@ -1,3 +1,4 @@
+import os
 import signal
 import subprocess
 import sys
@@ -5,12 +6,15 @@ from pathlib import Path
 
 import pytest
 
+from expunge.cli.private_file import create_private_file
+
 SCRIPT = """
 import signal, sys
 from pathlib import Path
 from expunge.cli.private_file import create_private_file
 signal_number = int(sys.argv[2])
-signal.signal(signal_number, signal.Handlers[sys.argv[3]])
+if signal_number != signal.SIGKILL:
+    signal.signal(signal_number, signal.Handlers[sys.argv[3]])
 with create_private_file(Path(sys.argv[1])) as temporary_path:
     temporary_path.write_text("records")
     signal.raise_signal(signal_number)
@@ -25,6 +29,25 @@ def write_file_and_raise_signal(path: Path, signal_number: int, handler_name: st
 def test_termination_removes_the_temporary_file(tmp_path: Path, signal_number: int) -> None:
     assert write_file_and_raise_signal(tmp_path / "output", signal_number, "SIG_DFL") == -signal_number
     assert list(tmp_path.iterdir()) == []
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="needs O_TMPFILE")
+def test_killed_process_leaves_only_the_previous_file(tmp_path: Path) -> None:
+    (tmp_path / "output").write_text("previous")
+    assert write_file_and_raise_signal(tmp_path / "output", signal.SIGKILL, "SIG_DFL") == -signal.SIGKILL
+    assert [path.read_text() for path in tmp_path.iterdir()] == ["previous"]
+
+
+@pytest.mark.parametrize("has_unnamed_files", [True, False])
+def test_file_is_replaced_and_never_hidden(tmp_path: Path, monkeypatch, has_unnamed_files: bool) -> None:
+    if not has_unnamed_files:
+        monkeypatch.delattr(os, "O_TMPFILE", raising=False)
+    path = tmp_path / "output"
+    path.write_text("previous")
+    with create_private_file(path) as temporary_path:
+        temporary_path.write_text("records")
+        assert list(tmp_path.glob(".*")) == []
+    assert (list(tmp_path.iterdir()), path.read_text(), path.stat().st_mode & 0o777) == ([path], "records", 0o600)
 
 
 def test_ignored_signal_stays_ignored(tmp_path: Path) -> None:

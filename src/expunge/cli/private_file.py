@@ -2,10 +2,10 @@
 
 import os
 import signal
-import tempfile
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
+from secrets import token_hex
 
 from expunge.errors import InvalidInputError
 
@@ -29,21 +29,38 @@ def _remove_on_termination(path: Path) -> Iterator[None]:
             signal.signal(signal_number, signal.SIG_DFL)
 
 
+def _open_unnamed_file(directory: Path) -> int | None:
+    """Return a file that vanishes with this process, or None where there is no O_TMPFILE, as on macOS and NFS."""
+    try:
+        return os.open(directory, os.O_TMPFILE | os.O_RDWR, 0o600) if hasattr(os, "O_TMPFILE") else None
+    except OSError:
+        return None
+
+
 @contextmanager
 def create_private_file(path: Path) -> Iterator[Path]:
     """Yield a temporary file of mode 0600. It replaces `path` if the block succeeds, and is removed otherwise.
 
-    It sets signal handlers, so it must run on the main thread.
+    No erasure reaches a file that SIGKILL leaves. The file therefore has no name until it is complete or, if the file
+    system cannot do that, a visible one. This function sets signal handlers, so it must run on the main thread.
     """
     if path.exists() and not path.is_file():
         raise InvalidInputError(f"{path}: not a regular file")
     path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
-    descriptor, name = tempfile.mkstemp(prefix=f".{path.name}.", dir=path.parent)
-    os.close(descriptor)
-    temporary_path = Path(name)
+    temporary_path = path.with_name(f"{path.name}.{token_hex(4)}.incomplete")
+    descriptor = _open_unnamed_file(path.parent)
     try:
         with _remove_on_termination(temporary_path):
-            yield temporary_path
+            if descriptor is None:
+                temporary_path.touch(0o600, exist_ok=False)
+                yield temporary_path
+            else:
+                descriptor_path = Path(f"/proc/self/fd/{descriptor}")
+                yield descriptor_path
+                # `src_dir_fd` makes Python call linkat, which follows the symbolic link. The absolute path ignores it.
+                os.link(descriptor_path, temporary_path, src_dir_fd=descriptor)
             temporary_path.replace(path)
     finally:
         temporary_path.unlink(missing_ok=True)
+        if descriptor is not None:
+            os.close(descriptor)
