@@ -82,20 +82,21 @@ class ShardCopier:
             commit_checkpoints=lambda manifest: None,
         )
         manifest = read_manifest(snapshot, self)
-        update = SliceUpdate(context, manifest)
-        slices = update.wait_for_entries()
-        checkpoints = _select_clean_checkpoints(context, manifest, slices)
         model = snapshot.model
         if model and len(
             self.tombstones.list_user_hashes(snapshot.shard_index, model.erasure_sequence, snapshot.erasure_sequence)
         ):
             model = None
+        # The model is read before the first write, because a slow destination can outlast the source's pin.
+        copies = self._copy_objects(context, "model", [model.reference] if model else [])
 
+        update = SliceUpdate(context, manifest)
+        slices = update.wait_for_entries()
+        checkpoints = _select_clean_checkpoints(context, manifest, slices)
         old_segments = [segment for entry in slices for segment in entry.list_segments()]
         segments = self._copy_objects(context, "old-segment", old_segments, is_required=True)
         slices = [_replace_segments(entry, segments) for entry in slices]
-        copies = self._copy_objects(context, "checkpoint", [entry.reference for entry in checkpoints])
-        copies |= self._copy_objects(context, "model", [model.reference] if model else [])
+        copies |= self._copy_objects(context, "checkpoint", [entry.reference for entry in checkpoints])
         checkpoints = [
             replace(entry, reference=copies[entry.reference]) for entry in checkpoints if entry.reference in copies
         ]

@@ -15,7 +15,7 @@ def run_backup(*, output: Path, connection: ConnectionOptions = DEFAULT_CONNECTI
     Parameters
     ----------
     output
-        A new or empty directory. The backup is complete once it holds backup.json.
+        A new or empty directory, or that of an interrupted backup. It gets backup.json once it is verified.
     json
         Print the summary as JSON.
     """
@@ -25,7 +25,7 @@ def run_backup(*, output: Path, connection: ConnectionOptions = DEFAULT_CONNECTI
             client, output, lambda count, total: progress.update(task_id, completed=count, total=total)
         )
     text = (
-        f"Wrote {summary.record_count:,} records and {summary.model_count} models to {output}"
+        f"Wrote and verified {summary.record_count:,} records and {summary.model_count} models to {output}"
         f" ({summary.size_bytes / 1e6:,.1f} MB). A restore also needs the cluster's secrets file."
     )
     print_result(summary, text, json)

@@ -1,20 +1,27 @@
 """A backup directory: one archive for each shard, one for the ledger, and a summary that is written last."""
 
+import fcntl
+import itertools
+import os
+import re
 import time
 from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from datetime import UTC, datetime
 from pathlib import Path
 from typing import BinaryIO, TypeVar
 
 import msgspec
+from msgspec.structs import replace
 
 from expunge.client.sync_client import Client
+from expunge.cluster.backup.ledger_copy import LedgerCut
 from expunge.cluster.files import create_private_directory, open_private, read_versioned_json, write_private_file
 from expunge.config import TrainingSpecification
 from expunge.data.parallel import map_in_threads
 from expunge.errors import InvalidInputError, OverloadedError, UnavailableError
 from expunge.format_versions import BACKUP_FORMAT
-from expunge.formats import ShardCopy
+from expunge.formats import ShardCopy, ShardManifest
 from expunge.storage.archives import ArchiveReader, LedgerCopy
 from expunge.storage.durability import sync_descriptor
 from expunge.storage.ledger_protocol import LedgerItem
@@ -24,6 +31,8 @@ LEDGER_FILE_NAME = "ledger.archive"
 # A change of leader releases the pins, so an archive may have to start again.
 MAX_DOWNLOAD_ATTEMPTS = 3
 RETRY_DELAY_SECONDS = 1
+# What a killed backup can leave: archives, and the temporary file of the summary.
+_INCOMPLETE_FILE_NAME = re.compile(r"(shard-\d{4}|ledger)\.archive|\.backup\.json")
 
 Contents = TypeVar("Contents")
 
@@ -47,11 +56,48 @@ def get_shard_file_name(shard_index: int) -> str:
 
 
 def create_backup(client: Client, directory: Path, report_progress: Callable[[int, int], None]) -> BackupSummary:
-    """Download a backup into the new or empty `directory`. `report_progress` gets the finished and total shards."""
-    if directory.exists() and (not directory.is_dir() or any(directory.iterdir())):
-        raise InvalidInputError(f"{directory} exists and is not an empty directory")
-    started_at, shard_count = datetime.now(UTC), client.get_status().total_shards
+    """Download a backup into `directory`, and verify it. `report_progress` gets the finished and total shards."""
+    with _reserve_directory(directory):
+        summary = _download_archives(client, directory, report_progress)
+        # These are the checks of a restore. The summary marks the backup as complete, so it is written after them.
+        Backup(directory, summary)
+        write_private_file(directory / SUMMARY_FILE_NAME, msgspec.json.format(msgspec.json.encode(summary)))
+    return summary
+
+
+@contextmanager
+def _reserve_directory(directory: Path) -> Iterator[None]:
+    """Lock `directory`, and remove an incomplete backup from it before the block, and again if the block fails."""
+    refusal = InvalidInputError(f"{directory} exists and is not an empty directory or an incomplete backup")
+    if directory.exists() and not directory.is_dir():
+        raise refusal
     create_private_directory(directory)
+    descriptor = os.open(directory, os.O_RDONLY)
+    try:
+        try:
+            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise InvalidInputError(f"another backup is writing to {directory}") from None
+        if not all(_INCOMPLETE_FILE_NAME.fullmatch(path.name) for path in directory.iterdir()):
+            raise refusal
+        _remove_incomplete_backup(directory)
+        try:
+            yield
+        finally:
+            _remove_incomplete_backup(directory)
+    finally:
+        os.close(descriptor)
+
+
+def _remove_incomplete_backup(directory: Path) -> None:
+    if not (directory / SUMMARY_FILE_NAME).exists():
+        for path in directory.iterdir():
+            if _INCOMPLETE_FILE_NAME.fullmatch(path.name):
+                path.unlink()
+
+
+def _download_archives(client: Client, directory: Path, report_progress: Callable[[int, int], None]) -> BackupSummary:
+    started_at, shard_count = datetime.now(UTC), client.get_status().total_shards
 
     def download_shard(index: int) -> ArchiveReader[ShardCopy]:
         path = directory / get_shard_file_name(index)
@@ -69,7 +115,7 @@ def create_backup(client: Client, directory: Path, report_progress: Callable[[in
         lambda file: client.download_backup_archive(None, file), directory / LEDGER_FILE_NAME, LedgerCopy
     )
     identity = ledger.contents.identity
-    summary = BackupSummary(
+    return BackupSummary(
         BACKUP_FORMAT.version,
         started_at,
         identity.specification,
@@ -80,14 +126,12 @@ def create_backup(client: Client, directory: Path, report_progress: Callable[[in
         size_bytes + ledger.size,
         digests | {LEDGER_FILE_NAME: ledger.digest.hex()},
     )
-    write_private_file(directory / SUMMARY_FILE_NAME, msgspec.json.format(msgspec.json.encode(summary)))
-    return summary
 
 
 def _download_archive(
     download: Callable[[BinaryIO], None], path: Path, contents_type: type[Contents]
 ) -> ArchiveReader[Contents]:
-    """Write, fsync and verify one archive. Return its closed reader."""
+    """Write and fsync one archive, and verify its index. Return its closed reader."""
     remaining_count = MAX_DOWNLOAD_ATTEMPTS
     while True:
         with open(path, "wb", opener=open_private) as file:
@@ -96,7 +140,6 @@ def _download_archive(
             sync_descriptor(file.fileno())
         try:
             with ArchiveReader(path, contents_type) as archive:
-                archive.verify_parts()
                 return archive
         except (UnavailableError, OverloadedError):
             remaining_count -= 1
@@ -106,11 +149,12 @@ def _download_archive(
 
 
 class Backup:
-    """A backup whose every byte was verified. The constructor raises InvalidInputError otherwise."""
+    """A backup whose bytes, references and ledger were verified. The constructor raises InvalidInputError otherwise."""
 
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, directory: Path, summary: BackupSummary | None = None) -> None:
+        """`summary` stands in for the summary file of a backup that is being written."""
         self._directory = directory
-        self.summary = _read_summary(directory)
+        self.summary = summary or _read_summary(directory)
         self.ledger = self._verify_archive(LEDGER_FILE_NAME, LedgerCopy)
         shard_indexes = range(self.ledger.identity.specification.ensemble.shard_count)
         self.shards = list(
@@ -118,14 +162,37 @@ class Backup:
         )
         if [shard.shard_index for shard in self.shards] != list(shard_indexes):
             raise InvalidInputError(f"the backup is damaged: the shard files in {directory} were renamed")
+        for shard in self.shards:
+            self._verify_references(shard)
+        self._cut = LedgerCut(
+            itertools.chain.from_iterable(self._read_ledger_pages()),
+            [shard.ledger_head for shard in self.shards],
+            self.ledger.identity.key_fingerprint,
+        )
+        erasures = [item for item in self.ledger.unfinished_erasures if item.status.id in self._cut.erasure_ids]
+        self.ledger = replace(self.ledger, unfinished_erasures=erasures)
 
     def open_shard(self, shard_index: int) -> ArchiveReader[ShardCopy]:
         return ArchiveReader(self._directory / get_shard_file_name(shard_index), ShardCopy)
 
     def iterate_ledger_pages(self) -> Iterator[list[LedgerItem]]:
+        """Yield a consistent state of the ledger, as non-empty pages in key order."""
+        for page in self._read_ledger_pages():
+            if items := list(self._cut.select_items(page)):
+                yield items
+
+    def _read_ledger_pages(self) -> Iterator[list[LedgerItem]]:
         with ArchiveReader(self._directory / LEDGER_FILE_NAME, LedgerCopy) as archive:
             for part in archive.parts.values():
                 yield msgspec.msgpack.decode(archive.read_part(part), type=list[LedgerItem])
+
+    def _verify_references(self, shard: ShardCopy) -> None:
+        with self.open_shard(shard.shard_index) as archive:
+            manifest = msgspec.msgpack.decode(archive.start_get(shard.manifest).result(), type=ShardManifest)
+            for reference in manifest.list_references() + ([shard.model.reference] if shard.model else []):
+                part = archive.parts.get(reference.key)
+                if part is None or part.digest != reference.digest:
+                    raise InvalidInputError(f"the backup is damaged: it lacks the object {reference.key}")
 
     def _verify_archive(self, file_name: str, contents_type: type[Contents]) -> Contents:
         with ArchiveReader(self._directory / file_name, contents_type) as archive:

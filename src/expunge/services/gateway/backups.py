@@ -11,7 +11,8 @@ import msgspec
 from starlette.requests import Request
 from starlette.responses import Response, StreamingResponse
 
-from expunge.errors import ExpungeError
+from expunge.control.purge import PIN_TIMEOUT_SECONDS
+from expunge.errors import ExpungeError, ObjectUnavailableError
 from expunge.formats import ErasureDetails, ShardCopy
 from expunge.models.base import Model
 from expunge.models.registry import load_model
@@ -94,7 +95,14 @@ class BackupRoutes:
         async with self._shards.pin_shard(shard_index) as pin:
             tombstones = await self._context.tombstones.load_index(pin.snapshot.ledger_head)
             copier = ShardCopier(self._specification, model, tombstones, objects, writer, attempt_id=pin.id)
-            return await asyncio.get_running_loop().run_in_executor(self._executor, copier.copy_shard, pin.snapshot)
+            loop = asyncio.get_running_loop()
+            try:
+                return await loop.run_in_executor(self._executor, copier.copy_shard, pin.snapshot)
+            except ObjectUnavailableError as error:
+                raise ObjectUnavailableError(
+                    f"cannot copy shard {shard_index}: {error}. Either its stores are down, or the shard changed after"
+                    f" its pin ended; a pin lasts {PIN_TIMEOUT_SECONDS} s, or until the leader changes"
+                ) from error
 
     async def _copy_ledger(self, writer: ArchiveWriter, objects: BlockingObjectAccess) -> LedgerCopy:
         ledger = self._context.ledger
@@ -102,6 +110,7 @@ class BackupRoutes:
         erasures = await self._read_unfinished_erasures()
         marker_key = f"backup/{secrets.token_hex(16)}"
         await ledger.merge_items([create_item(marker_key, 0, b"")])
+        # The pages are from different times. `cluster/backup/ledger_copy.py` selects their consistent part.
         async for items in ledger.iterate_items(""):
             data = msgspec.msgpack.encode(items)
             await asyncio.get_running_loop().run_in_executor(self._executor, writer.start_put, items[0].key, data)
