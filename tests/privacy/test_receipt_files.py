@@ -9,6 +9,7 @@ from pathlib import Path
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 
 from expunge.errors import InvalidInputError
 from expunge.privacy.bodies import ErasureReceipt, Receipt, ShardReceipt, VersionCheck
@@ -44,6 +45,17 @@ def test_page_of_format_version_1_still_verifies():
     """Issued pages stop verifying if the template changes. A new layout needs a new format version."""
     page = (Path(__file__).parent / "receipt_format_1.html").read_bytes()
     assert verify_receipt(page, PUBLIC_KEY) == create_receipt().receipt
+
+
+def create_receipt_without_match():
+    receipt = create_receipt().receipt
+    erasure = replace(receipt.erasures[0], matched_records=0, unmatched_count=1)
+    return SIGNER.sign_receipt(replace(receipt, format_version=2, erasures=[erasure]))
+
+
+def test_page_of_format_version_2_still_verifies():
+    page = (Path(__file__).parent / "receipt_format_2.html").read_bytes()
+    assert verify_receipt(page, PUBLIC_KEY) == create_receipt_without_match().receipt
 
 
 @pytest.mark.parametrize("encode", [encode_json, render_page])

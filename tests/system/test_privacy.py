@@ -2,6 +2,7 @@
 
 import csv
 import os
+import shutil
 import signal
 from collections import Counter
 from datetime import UTC, datetime
@@ -12,6 +13,7 @@ import pytest
 from expunge import Client
 from expunge.cluster.temporary import TemporaryCluster
 from expunge.errors import InvalidInputError, NotFoundError
+from expunge.privacy.receipt_page import verify_receipt
 from tests.support.commands import get_json_output, run_expunge
 from tests.support.in_memory_shard import create_record
 from tests.support.system import (
@@ -154,6 +156,16 @@ def test_saved_receipts_verify_without_a_cluster(cluster, client, run_command, t
     assert not [path for path in cluster.data_directory.rglob("*.log") if "u50" in path.read_text()]
 
 
+def test_receipt_without_a_match_says_so_first(client, run_command, tmp_path):
+    version = client.erase(["misspelled"], wait="purged").first_clean_version
+    path = tmp_path / "receipt.html"
+    text = run_command("receipt", "--user-id", "misspelled", "--check-version", version, "--output", path)
+    assert text.splitlines()[1].startswith("No records matched")
+    for document in (text, path.read_text()):
+        assert "Complete" not in document and "did not include this user" not in document
+    assert verify_receipt(path.read_bytes(), client.get_receipt_key().public_key_pem.encode()).user_id == "misspelled"
+
+
 def test_report_covers_exactly_its_period(client, run_command):
     client.erase(["u60"], wait="purged")
     since = datetime.now(UTC)
@@ -276,3 +288,24 @@ def test_receipt_is_the_same_after_a_restore_from_an_older_backup(start_cluster,
         assert client.get_erasure_report().erasure_count == 1
         receipts = [client.get_receipt(user_id="u0", check_version=version) for version in (old_version, new_version)]
         assert [signed.receipt.version_check.could_include_user for signed in receipts] == [True, False]
+
+
+def test_version_check_compares_no_sequences_across_a_lost_ledger(start_cluster, tmp_path):
+    cluster = start_cluster(create_config(), node_count=1)
+    load_records(cluster)
+    options = ("--data-directory", cluster.data_directory)
+    get_json_output("backup", "--output", tmp_path / "backup", *options)
+    user_ids = [user_id for user_id in RECORD_COUNTS if get_shard_index(user_id) == 0][:2]
+    with cluster.create_client() as client:
+        client.erase(user_ids[:1], wait="purged")
+        # This version has the second user's records, in a model with erasure sequence 1.
+        version = client.wait_until_settled(WAIT_SECONDS).version
+        client.erase(user_ids[1:], wait="purged")
+    cluster.stop()
+    for directory in [cluster.data_directory / "node-0", *cluster.data_directory.glob("*archive*")]:
+        shutil.rmtree(directory)
+    get_json_output("restore", "--backup", tmp_path / "backup", "--allow-lost-ledger", *options)
+    cluster.start()
+    with cluster.create_client() as client:
+        client.erase(user_ids, wait="purged")
+        assert client.get_receipt(user_id=user_ids[1], check_version=version).receipt.version_check.could_include_user

@@ -7,7 +7,8 @@ from msgspec import Meta, Struct
 
 from expunge.formats import ErasureState
 
-RECEIPT_FORMAT_VERSION = 1
+# The versions have the same fields. They differ in the page for an erasure that matched no record.
+RECEIPT_FORMAT_VERSIONS = (1, 2)
 
 # What an erasure names, as far as a receipt shows it. "user" and "records" occur in the receipt of one user.
 ErasureScope = Literal["user", "records", "request"]

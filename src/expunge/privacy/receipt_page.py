@@ -6,6 +6,7 @@ file, so no text or style can be added or changed. Therefore the output for a fo
 
 import html
 import re
+from collections.abc import Sequence
 from datetime import datetime
 from typing import NamedTuple
 
@@ -35,6 +36,10 @@ _STATE_SUMMARIES = {
     "retrained": "In effect: the models were retrained without the data. The purge is not finished.",
     "purged": "Complete: the models were retrained without the data, and the data was purged.",
 }
+_NO_MATCH_SUMMARY = (
+    "No records matched: when this erasure was applied, no record remained under the exact id(s) that it names."
+    " Records under another spelling are not affected."
+)
 # Everything but visible ASCII and inner spaces. A fixed class, because Unicode's categories change between releases.
 _UNUSUAL_CHARACTER = re.compile(r"[^!-~ ]|\A | \Z")
 _INVISIBLE_CHARACTER = re.compile(r"[\x00-\x1f\x7f-\xa0\xad\u061c\u2000-\u200f\u2028-\u202f\u205f-\u206f\ufeff]")
@@ -44,6 +49,11 @@ class Section(NamedTuple):
     title: str
     summary: str
     rows: list[tuple[str, str]]
+
+
+def select_format_version(erasures: Sequence[ErasureReceipt]) -> int:
+    """Return the lowest version that describes `erasures` correctly, so that older releases can verify the receipt."""
+    return 2 if any(erasure.matched_records == 0 for erasure in erasures) else 1
 
 
 def format_time(time: datetime | None) -> str:
@@ -62,7 +72,7 @@ def _list_user_rows(user_id: str) -> list[tuple[str, str]]:
     return rows
 
 
-def _create_erasure_section(erasure: ErasureReceipt) -> Section:
+def _create_erasure_section(erasure: ErasureReceipt, format_version: int) -> Section:
     scopes = {
         "user": "every record of this user, past and future",
         "records": f"{erasure.id_count:,} named record(s) of this user, and no others",
@@ -86,7 +96,9 @@ def _create_erasure_section(erasure: ErasureReceipt) -> Section:
         digest = "not yet known" if shard.matched_records is None else shard.model_digest or "no record remains"
         rows.append((f"Model of shard {shard.index}", digest))
     summary = _STATE_SUMMARIES[erasure.state]
-    if erasure.matched_records == 0:
+    if erasure.matched_records == 0 and format_version >= 2:
+        summary = _NO_MATCH_SUMMARY
+    elif erasure.matched_records == 0:
         summary += " It matched no record: none was stored under this exact id, or an earlier erasure had removed it."
     return Section(f"Erasure {erasure.id}", summary, rows)
 
@@ -94,12 +106,16 @@ def _create_erasure_section(erasure: ErasureReceipt) -> Section:
 def list_sections(receipt: Receipt) -> list[Section]:
     rows = [] if receipt.user_id is None else _list_user_rows(receipt.user_id)
     summary = "" if receipt.erasures else "No erasure names this user."
+    has_no_match = receipt.format_version >= 2 and {erasure.matched_records for erasure in receipt.erasures} == {0}
+    if has_no_match:
+        summary = "No records matched, so none were removed. Check the spelling of the id."
     sections = [Section("", summary, [*rows, ("Issued", format_time(receipt.issued_at))])]
     if check := receipt.version_check:
         finding = "could have included" if check.could_include_user else "did not include"
-        summary = f"Version {check.version} {finding} this user's records. {check.explanation}"
+        subject = "records under this exact id" if has_no_match else "this user's records"
+        summary = f"Version {check.version} {finding} {subject}. {check.explanation}"
         sections.append(Section(f"Check of version {check.version}", summary, []))
-    return sections + [_create_erasure_section(erasure) for erasure in receipt.erasures]
+    return sections + [_create_erasure_section(erasure, receipt.format_version) for erasure in receipt.erasures]
 
 
 def _list_definitions(receipt: Receipt) -> list[str]:

@@ -17,7 +17,7 @@ PURGE_MEANINGS = {
     ),
 }
 NOT_COVERED = (
-    "Backups made before the purge. A restore applies every erasure again.",
+    "Backups made before the purge. A restore applies the erasure again, unless every copy of the ledger is lost.",
     "Exports, files of rejected rows, and the files and systems that the records were imported from.",
     "Scores that were returned before the acknowledgment.",
     "A user's words inside another user's message.",
@@ -30,9 +30,9 @@ _VERSION_FINDINGS: dict[VersionReason, tuple[bool, str]] = {
     "shard_retrained": (False, "The user's shard had already been retrained without the user."),
     "shard_not_voting": (False, "The only shard that can hold the user's records did not vote in it."),
     "before_erasure": (True, "The model of the user's shard was trained before the user's erasure."),
-    "voters_unknown": (True, "Its voters are no longer on record, and no erasure of the whole user precedes it."),
-    "records_only": (True, "Only single records of the user were erased. Any other records of the user remain."),
-    "not_erased": (True, "No erasure names the user."),
+    "voters_unknown": (True, "Its voters are unknown, because it is too old or precedes a restore."),
+    "records_only": (True, "The erasures on record name only single records of the user, and cover no others."),
+    "not_erased": (True, "No erasure on record names the user."),
 }
 
 
@@ -93,7 +93,8 @@ def check_version(
 ) -> VersionCheck:
     """Decide whether `version` could have been trained on any record of a user of shard `shard_index`.
 
-    `voters` is None if they are no longer known. `user_erasures` are the erasures that name the whole user.
+    `voters` is None unless they are known, and their sequences are those of the current ledger.
+    `user_erasures` are the erasures that name the whole user.
     """
     reason: VersionReason
     if any(

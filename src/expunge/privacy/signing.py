@@ -10,7 +10,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey,
 from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat, load_pem_public_key
 
 from expunge.errors import InvalidInputError
-from expunge.privacy.bodies import RECEIPT_FORMAT_VERSION, Receipt, ReceiptKey, SignedReceipt
+from expunge.privacy.bodies import RECEIPT_FORMAT_VERSIONS, Receipt, ReceiptKey, SignedReceipt
 
 
 class InvalidReceiptError(InvalidInputError):
@@ -45,7 +45,7 @@ def verify_json(document: str, public_key_pem: bytes) -> SignedReceipt:
     public_key = _load_public_key(public_key_pem)
     try:
         content = json.loads(document, object_pairs_hook=_create_object)
-        if (format_version := content["receipt"]["format_version"]) != RECEIPT_FORMAT_VERSION:
+        if (format_version := content["receipt"]["format_version"]) not in RECEIPT_FORMAT_VERSIONS:
             raise InvalidReceiptError(f"this release cannot verify a receipt with {format_version=}")
         signed = msgspec.convert(content, SignedReceipt)
         signature, message = bytes.fromhex(signed.signature), encode_canonical_json(content["receipt"])

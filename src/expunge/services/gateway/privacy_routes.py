@@ -18,7 +18,6 @@ from expunge.errors import InvalidInputError, NotFoundError, UnavailableError
 from expunge.formats import ErasureDetails, LedgerErasure
 from expunge.privacy import receipts
 from expunge.privacy.bodies import (
-    RECEIPT_FORMAT_VERSION,
     ErasureReceipt,
     ErasureReport,
     Receipt,
@@ -29,6 +28,7 @@ from expunge.privacy.bodies import (
     UserMatches,
     VersionCheck,
 )
+from expunge.privacy.receipt_page import select_format_version
 from expunge.privacy.reports import create_report
 from expunge.privacy.signing import ReceiptSigner
 from expunge.services.gateway.context import GatewayContext
@@ -90,7 +90,7 @@ class PrivacyRoutes:
         else:
             raise InvalidInputError("give either erasure_id, or user_id and optionally check_version")
         receipt = Receipt(
-            format_version=RECEIPT_FORMAT_VERSION,
+            format_version=select_format_version(erasures),
             key_fingerprint=self._signer.key.key_fingerprint,
             issued_at=datetime.now(UTC),
             user_id=user_id,
@@ -164,7 +164,9 @@ class PrivacyRoutes:
         self, user_id: str, version: int | None
     ) -> tuple[list[ErasureReceipt], VersionCheck | None]:
         # The voters are read first, so that the tombstones include every erasure that the version reflects.
-        voters = None if version is None else await read_voters(self._context, version)
+        # Those of an earlier epoch are no evidence: a restore can renumber the erasures, or join two histories that
+        # used the same version numbers.
+        voters = None if version is None else await read_voters(self._context, version, includes_earlier_epochs=False)
         users, tombstones = hash_users([user_id], self._context), await self._read_tombstones()
         user_hash = users.hashes.tobytes()
         erasures, user_statuses = [], []
