@@ -7,9 +7,7 @@ import shutil
 import socket
 import ssl
 import subprocess
-import threading
 import urllib.parse
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 import psutil
@@ -20,15 +18,12 @@ from expunge.config import NodeConfig
 from expunge.transport.certificates import CertificateAuthority
 from tests.support.commands import get_json_output, run_expunge
 from tests.support.fake_serving import find_free_port
-from tests.support.in_memory_shard import create_record
 from tests.support.machines import DEPLOY_DIRECTORY, NODE_NAMES, MachineCluster
 from tests.support.system import (
-    compute_expected_digests,
     create_records,
-    get_settled_digests,
-    remove_users,
     send_request,
 )
+from tests.support.traffic import run_checked_traffic
 from tests.support.waiting import WAIT_SECONDS, wait_until
 
 pytestmark = pytest.mark.xdist_group("three_machines")
@@ -162,41 +157,11 @@ def test_prometheus_scrapes_every_metric_that_the_rules_use(cluster, tmp_path):
 
 
 def test_rolling_restart_fails_no_request_and_loses_nothing(cluster):
-    is_finished = threading.Event()
-    records, erased_ids, versions = create_records(), [], []
-
-    def repeat_request(send) -> int:
-        with cluster.create_client() as client:
-            request_count = 0
-            while not is_finished.wait(0.02):
-                send(client, request_count)
-                request_count += 1
-            return request_count
-
-    def send_record(client, index):
-        records.append(create_record(f"new{index}", 5))
-        assert client.ingest(records[-1:]).accepted == 1
-
-    def send_erasure(client, index):
-        erased_ids.append(f"u{index % 200}" if index % 5 == 0 else f"unknown{index}")
-        assert client.erase(erased_ids[-1:]).state != "queued"
-
-    def send_prediction(client, index):
-        versions.append(client.predict(["word1 word2"]).version)
-
-    with ThreadPoolExecutor() as executor:
-        futures = [executor.submit(repeat_request, send) for send in (send_record, send_erasure, send_prediction)]
-        try:
-            for name in NODE_NAMES:
-                cluster.stop_node(name)
-                cluster.start_nodes(name)
-                get_json_output("status", "--wait-healthy", "--data-directory", cluster.get_data_directory(name))
-        finally:
-            is_finished.set()
-        assert min(future.result() for future in futures) > len(NODE_NAMES)
-    assert versions == sorted(versions)
-    with cluster.create_client() as client:
-        assert get_settled_digests(client) == compute_expected_digests(remove_users(records, erased_ids))
+    with run_checked_traffic(cluster, create_records()):
+        for name in NODE_NAMES:
+            cluster.stop_node(name)
+            cluster.start_nodes(name)
+            get_json_output("status", "--wait-healthy", "--data-directory", cluster.get_data_directory(name))
     for name in NODE_NAMES:
         assert "is killed" not in cluster.get_journal_path(name).read_text()
         for path in (cluster.get_data_directory(name) / name / "logs").glob("[!e]*.log"):
