@@ -44,6 +44,8 @@ class ShardSnapshot(Message, frozen=True):
     erasure_sequence: int
     ledger_head: LedgerHead
     model: ModelReference | None
+    # The shard failed an audit, so the job drops the checkpoints of `manifest` and trains from nothing.
+    ignores_checkpoints: bool = False
 
 
 class Job(Message, frozen=True):

@@ -3,6 +3,7 @@ import pytest
 from expunge.control.leader_lease import MIN_TAKEOVER_SECONDS
 from expunge.control.lease import Lease
 from expunge.errors import InvariantError
+from expunge.formats import Countdown
 from expunge.services.controller.server import TAKEOVER_SECONDS
 
 
@@ -122,3 +123,35 @@ def test_check_admits_requests_at_its_bound_and_grants_no_lease() -> None:
 
 def test_standbys_wait_for_longer_than_the_leaders_lease() -> None:
     assert TAKEOVER_SECONDS >= MIN_TAKEOVER_SECONDS
+
+
+def renew_each_second(lease: Lease, seconds: range, countdown: Countdown | None) -> None:
+    for now in seconds:
+        lease.finish_sync(lease.start_sync(now), 3, True, now, countdown)
+
+
+def test_renewals_do_not_outlast_a_countdown_that_no_leader_replaces() -> None:
+    lease = create_held_lease()
+    renew_each_second(lease, range(1, 30), Countdown(deadline_at=1e9, remaining_seconds=20))
+    # It was committed after the sync at time 0, and this clock may be 5% slow.
+    assert lease.expires_at == 19
+    assert lease.is_limited_by_countdown()
+
+
+def test_countdown_ends_only_when_the_enforcing_version_is_applied() -> None:
+    lease = create_held_lease()
+    renew_each_second(lease, range(1, 8), Countdown(1e9, 10))
+    lease.finish_sync(lease.start_sync(now=8), 4, True, now=8)
+    assert lease.expires_at == 9.5
+    lease.apply_version(4, now=9)
+    assert lease.expires_at == 13
+
+
+def test_countdown_of_unknown_age_grants_nothing_until_it_is_replaced() -> None:
+    lease = Lease(5)
+    lease.apply_version(3, now=0)
+    lease.begin_registration("first", now=0)
+    renew_each_second(lease, range(2), Countdown(1e9, 800))
+    assert not lease.is_held(now=1)
+    renew_each_second(lease, range(2, 3), Countdown(1e9, 798))
+    assert lease.expires_at == 7

@@ -4,17 +4,22 @@ import asyncio
 import random
 import sys
 import threading
+import time
 from pathlib import Path
 from typing import Any
 
+import numpy as np
 import pytest
 
-from expunge.config import EnsembleConfig
+from expunge.config import EnsembleConfig, ModelConfig
 from expunge.formats import get_registration_key
+from expunge.models.base import unpack_texts
 from expunge.protocol import PollVersion, RegisterPredictor, ReleasePredictor
+from expunge.services.clock import LEASE_CLOCK
 from expunge.services.predictor import scoring
 from expunge.services.predictor.batcher import WaitLimits
 from tests.support.fake_serving import FakeControlPlane, create_config, encode_request, read_response, start_predictor
+from tests.support.model_plugins import ByteModel
 from tests.support.waiting import wait_until_async
 
 
@@ -319,3 +324,24 @@ async def test_model_that_is_corrupted_while_mapped_changes_no_score(
             version = plane.commit_version(changes)
             reply = (await running.predict_texts(["free money"], min_version=version)).parse_json()
             assert reply["scores"] == plane.compute_scores(["free money"])
+
+
+async def test_nan_score_fails_only_its_own_request(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    def compute_logits(model: ByteModel, weights: Any, inputs: Any) -> Any:
+        return np.array([np.nan if text == "overflow" else 0.0 for text in unpack_texts(inputs)])
+
+    monkeypatch.setattr(ByteModel, "compute_logits", compute_logits)
+    config = create_config(model=ModelConfig("tests.support.model_plugins:ByteModel"))
+    async with start_predictor(tmp_path, config) as running, running.connect() as (reader, writer):
+        writer.write(b"".join(encode_request({"texts": [text]}) for text in ("hello", "overflow", "lunch")))
+        assert [(await read_response(reader)).status for _ in range(3)] == [200, 500, 200]
+
+
+async def test_pause_that_stopped_the_monotonic_clock_ends_the_lease(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async with start_predictor(tmp_path) as running:
+        running.plane.is_store_up = False
+        assert (await running.predict_texts(min_version=0)).status == 200
+        monkeypatch.setattr(LEASE_CLOCK, "_read_wall_clock", lambda: time.time() + 31)
+        assert (await running.predict_texts(min_version=0)).status == 503

@@ -60,7 +60,7 @@ class Checker:
         self.counters = Counter()
         # The committed state.
         self.state, self.shards, self.batches, self.statuses, self.versions = {}, {}, {}, {}, {}
-        self.version_numbers = {}
+        self.version_headers = {}
         self.version = self.leader_term = 0
         self.ledger_head = formats.LedgerHead()
         self.is_rolled_back = False
@@ -80,6 +80,8 @@ class Checker:
         self.control_recovery_time = 0.0
         self._deadlines = {}
         self._next_deadline = math.inf
+        # No fault suspends these: when each erasure's users must no longer be served.
+        self._serving_deadlines = {}
 
     def check_invariants(self):
         """Run after every event. A paused predictor counts too, because it could resume now."""
@@ -96,10 +98,11 @@ class Checker:
     def start_prediction(self, min_version):
         """Return the function that checks the answer to a request that is sent now."""
         users, expected_version = self._acknowledged_users, min_version or self.answered_version
-        committed_version = self.version
+        committed_version, sent_time = self.version, self._world.time
 
         def check_answer(version):
             self._check_version_is_clean(version, users)
+            self._check_serving_deadlines(version, sent_time)
             if version < expected_version and not self.is_rolled_back:
                 raise ViolationError("P3", f"answered at {version=} after {expected_version=}: {min_version=}")
             if min_version is None and version < committed_version and not self.is_rolled_back:
@@ -108,6 +111,11 @@ class Checker:
             self.counters["answer with a token" if min_version else "answer without a token"] += 1
 
         return check_answer
+
+    def _check_serving_deadlines(self, version, sent_time):
+        for erasure_id, deadline in self._serving_deadlines.items() if not self.is_rolled_back else ():
+            if sent_time > deadline and self.versions[version].users & self._erasure_users[erasure_id]:
+                raise ViolationError("P6", f"{version=} is served after the deadline of erasure {erasure_id}")
 
     def check_version_bound(self, version_bound):
         if version_bound is not None and not self.is_rolled_back:
@@ -195,19 +203,27 @@ class Checker:
             raise ViolationError("I3", f"the required_sequence of shard {shard.index} fell")
         if shard.model is not None and shard.model.erasure_sequence < shard.required_sequence:
             raise ViolationError("I3", f"{shard.model.reference.key} votes below {shard.required_sequence=}")
+        if shard.needs_full_retrain and shard.model is None:
+            self.counters["dropped after an audit"] += 1
         self.shards[shard.index] = shard
 
     def _record_version(self, serving):
         header = decode_version(serving[formats.VERSION_KEY])
+        self.version_headers[serving[formats.VERSION_KEY]] = header
+        if header.countdown is not None:
+            # A countdown runs from its commit, so a commit that a fault delayed is late by that delay (A8).
+            end_time = self._world.time + header.countdown.remaining_seconds
+            self._serving_deadlines = {key: max(time, end_time) for key, time in self._serving_deadlines.items()}
         pages = dict(self.versions[self.version].pages) if self.versions else {}
         for index in range(len(header.page_versions)):
             if value := serving.get(formats.get_voter_page_key(index)):
                 pages[index] = decode_page(value)
         voters = {index: reference for page in pages.values() for index, reference in page.voters.items()}
         expected_voters = {index: shard.model.reference for index, shard in self.shards.items() if shard.model}
-        if header.version != self.version + 1 or voters != expected_voters:
+        is_unchanged = header.version == self.version and pages == self.versions[self.version].pages
+        if not (is_unchanged or header.version == self.version + 1) or voters != expected_voters:
             raise ViolationError("P3", f"{header.version=} skips a version, or its pages differ from the shards")
-        self.version = self.version_numbers[serving[formats.VERSION_KEY]] = header.version
+        self.version = header.version
         users = frozenset().union(*(self._catalog[reference.key].users for reference in voters.values()))
         self.versions[self.version] = Version(pages, users)
         self._check_version_is_clean(self.version, self._acknowledged_users)
@@ -256,6 +272,7 @@ class Checker:
             # An erasure that reached the leader late still needs the margin to be acknowledged.
             earliest_time = self._world.time + deadline_seconds * DEADLINE_MARGIN_SHARE
             self._deadlines[status.id] = max(status.received_at - UNIX_START_SECONDS + deadline_seconds, earliest_time)
+            self._serving_deadlines[status.id] = self._deadlines[status.id] + MAX_UNIX_OFFSET_SECONDS
         else:
             self._check_status_order(old_status, status)
         users, old_index = self._erasure_users[status.id], get_state_index(old_status) if old_status else 0
@@ -273,7 +290,7 @@ class Checker:
         self._next_deadline = min(self._deadlines.values(), default=math.inf)
 
     def _record_acknowledgment(self, status, users):
-        del self._deadlines[status.id]
+        del self._deadlines[status.id], self._serving_deadlines[status.id]
         commit_number, version, commit_time, metadata_keys = self._enforcements.get(status.id, Enforcement())
         if self._cluster.ledger.marked_commit_number < commit_number:
             raise ViolationError("I4", f"erasure {status.id} is acknowledged before {commit_number=} is in the ledger")

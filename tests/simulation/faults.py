@@ -30,6 +30,7 @@ class FaultInjector:
             self._disconnect_predictor,
             self._delay_and_isolate_predictor,
             self._force_takeover,
+            self._pause_all_controllers,
             self._wipe_disk,
             self._fail_jobs,
         ]
@@ -96,6 +97,13 @@ class FaultInjector:
         if process.name.startswith(CONTROL_NAMES):
             self._suspend_deadline(seconds)
         process.resume_time = max(process.resume_time, self._world.time + seconds)
+
+    def _pause_all_controllers(self, seconds):
+        """There is no leader, possibly for longer than the deadline, while the predictors renew their leases."""
+        for name in self._cluster.names["controller"]:
+            self._pause_process(
+                seconds + self._cluster.config.erasure.deadline_seconds / 2, self._world.processes[name]
+            )
 
     def _wipe_disk(self, seconds):
         """The cluster survives the loss of one disk."""

@@ -114,5 +114,12 @@ PLANTED_BUGS = {
     ),
     "ingest_attempts_never_expire": PlantedBug("P7", IngestTracker, "close_expired_attempts", lambda *arguments: None),
     "no_deadline_fence": PlantedBug("P6", scheduler, "get_fence_age_seconds", lambda config: math.inf),
+    "countdown_ignored": PlantedBug("P6", Lease, "compute_countdown_end", lambda *arguments: math.inf),
+    "countdown_restarts_at_each_sync": PlantedBug(
+        "P6",
+        Lease,
+        "compute_countdown_end",
+        lambda lease, sync, countdown: sync.started_at + countdown.remaining_seconds if countdown else math.inf,
+    ),
     "no_vote_floor": PlantedBug("floor", scheduler, "compute_minimum_voter_counts", lambda *arguments: (0, 0)),
 }

@@ -83,8 +83,11 @@ class Predictor(LeaderCaller):
     def _finish_sync(self, sync, header_value, registration_value):
         if header_value is None:
             return
-        version = self.checker.version_numbers[header_value]
-        self.lease.finish_sync(sync, version, registration_value is not None, self.read_clock())
+        header = self.checker.version_headers[header_value]
+        version = header.version
+        self.lease.finish_sync(sync, version, registration_value is not None, self.read_clock(), header.countdown)
+        if self.lease.is_limited_by_countdown():
+            self.checker.counters["lease limited by a countdown"] = 1
         if registration_value is None and sync.number >= self._first_registered_sync_number:
             self._is_key_missing = self._should_release_missing_id
         if version > self._known_version:

@@ -97,7 +97,8 @@ class Trainer(LeaderCaller):
         self.checker.check_audit(model, records)
         await self._announce_end(job)
         await self.sleep(self.random.random() * 0.5)
-        return protocol.FinishAudit(job.attempt_id, protocol.AuditOutcome(b"", b"", len(records), 0))
+        computed_digest = b"mismatch" if self.random.random() < 0.3 else b""
+        return protocol.FinishAudit(job.attempt_id, protocol.AuditOutcome(b"", computed_digest, len(records), 0))
 
     async def _announce_end(self, job):
         if self.random.random() < 0.5:

@@ -92,6 +92,11 @@ class Dispatcher:
         if now >= self._scan_time + SCAN_INTERVAL_SECONDS * min(1, MAX_SCANNED_SHARDS / len(self._shards)):
             self._scan_shards()
         self._start_jobs()
+        oldest = self._find_oldest_unenforced_erasure()
+        self._versions.set_countdown(scheduler.create_countdown(self._config, oldest, now) if oldest else None)
+
+    def can_drop_voter(self) -> bool:
+        return self._versions.voter_count > self._compute_minimum_voter_counts()[0]
 
     def get_next_retry_time(self) -> float:
         return self._delayed_jobs[0][0] if self._delayed_jobs else math.inf
@@ -112,11 +117,17 @@ class Dispatcher:
 
     def _fence_due_erasures(self) -> None:
         due_time = self._now - scheduler.get_fence_age_seconds(self._config)
+        while (erasure := self._find_oldest_unenforced_erasure()) and erasure.received_time <= due_time:
+            self._apply_fences(scheduler.select_deadline_fences(erasure))
+
+    def _find_oldest_unenforced_erasure(self) -> Erasure | None:
         if not self._erasures.unenforced:
             self._deadlines.clear()
-        while self._deadlines and self._deadlines[0][0] <= due_time:
-            if erasure := self._erasures.unenforced.get(heapq.heappop(self._deadlines)[1]):
-                self._apply_fences(scheduler.select_deadline_fences(erasure))
+        while self._deadlines:
+            if erasure := self._erasures.unenforced.get(self._deadlines[0][1]):
+                return erasure
+            heapq.heappop(self._deadlines)
+        return None
 
     def _compute_minimum_voter_counts(self) -> tuple[int, int]:
         # This is `not shard.is_empty`, without a call for each shard.

@@ -4,6 +4,7 @@ I5: a prediction is computed only within `lease_seconds` of the start of a sync 
     at that sync's version or a later one.
 I7: a request with a version token is answered at that version or later. A request without one waits for a sync or a
     version check that started after it arrived. A check asks the leader (`leader_lease.py`), and grants no lease.
+P6: no lease outlasts the deadline of an erasure that its version does not enforce, even if there is no leader.
 
 A metadata store that was rolled back may still hold a registration, next to a version that has since been erased.
 Therefore a sync grants nothing if it shows a version below one seen before it started, and a registration id is
@@ -17,9 +18,19 @@ It calls `apply_version` when it has loaded a version, and `end_registration` on
 import math
 from typing import NamedTuple
 
+from expunge.control.acknowledgment import MAX_CLOCK_DRIFT
 from expunge.errors import InvariantError
+from expunge.formats import Countdown
 
 NO_VERSION = -1
+
+
+class CountdownReading(NamedTuple):
+    """The countdown that a finished sync found, and when it ends on this predictor's clock."""
+
+    sync_started_at: float = -math.inf
+    countdown: Countdown | None = None
+    ends_at: float = math.inf
 
 
 class Sync(NamedTuple):
@@ -29,6 +40,7 @@ class Sync(NamedTuple):
     started_at: float
     registration_id: str | None
     seen_version: int
+    previous_reading: CountdownReading
 
 
 class Grant(NamedTuple):
@@ -53,6 +65,7 @@ class Lease:
         self.expires_at = -math.inf
         self._lapses_at = -math.inf
         self._grants: list[Grant] = []
+        self._reading = CountdownReading()
 
     def begin_registration(self, registration_id: str, now: float) -> None:
         """Take a new random id before sending it to the leader. It lapses unless a sync renews it within a lease."""
@@ -73,13 +86,18 @@ class Lease:
     def start_sync(self, now: float) -> Sync:
         """Call this before sending the read. `now` starts the lease that the sync may grant."""
         self.started_sync_number += 1
-        return Sync(self.started_sync_number, now, self.registration_id, self.seen_version)
+        return Sync(self.started_sync_number, now, self.registration_id, self.seen_version, self._reading)
 
-    def finish_sync(self, sync: Sync, version: int, is_registered: bool, now: float) -> None:
-        """Record one snapshot: the committed `version`, and whether it held the key of `sync.registration_id`."""
+    def finish_sync(
+        self, sync: Sync, version: int, is_registered: bool, now: float, countdown: Countdown | None = None
+    ) -> None:
+        """Record one snapshot: its `version` and `countdown`, and whether it held the key of `sync.registration_id`."""
         self.observe_version(version)
+        ends_at = self.compute_countdown_end(sync, countdown)
+        if sync.started_at >= self._reading.sync_started_at:
+            self._reading = CountdownReading(sync.started_at, countdown, ends_at)
         if self.is_sync_valid(sync, version, is_registered):
-            self._grants.append(Grant(sync.number, version, self.compute_expiry(sync, now)))
+            self._grants.append(Grant(sync.number, version, min(self.compute_expiry(sync, now), ends_at)))
             self._activate_grants(now)
 
     def finish_check(self, check: Sync, version_bound: int, now: float) -> None:
@@ -117,6 +135,21 @@ class Lease:
     def compute_expiry(self, sync: Sync, finished_at: float) -> float:
         """The snapshot may be as old as the start of `sync`, so `finished_at` must not count."""
         return sync.started_at + self.lease_seconds
+
+    def compute_countdown_end(self, sync: Sync, countdown: Countdown | None) -> float:
+        """Return a time that is not after the end of `countdown`. It does not depend on any wall clock."""
+        previous = sync.previous_reading
+        if countdown is None:
+            return math.inf
+        if countdown == previous.countdown:
+            return previous.ends_at
+        # The previous sync did not find this countdown, so it was committed after that sync had started. The first
+        # sync of a process cannot know a countdown's age, and grants nothing until a leader has replaced it.
+        return previous.sync_started_at + countdown.remaining_seconds * (1 - MAX_CLOCK_DRIFT)
+
+    def is_limited_by_countdown(self) -> bool:
+        """Return whether the last sync granted less than a whole lease, so that the next one is due early."""
+        return self._reading.ends_at < self._reading.sync_started_at + self.lease_seconds
 
     def is_held(self, now: float) -> bool:
         return now < self.expires_at

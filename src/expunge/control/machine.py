@@ -51,7 +51,7 @@ class ControlMachine:
         self.last_attempt_id = self.header.reserved_attempt_id
         self.journal = Journal()
         self.shards = load_shards(stored, config, now)
-        self.versions = VersionTracker(self.journal, stored, self.shards)
+        self.versions = VersionTracker(self.journal, stored, self.shards, config.serving.threshold)
         # A leader whose clock is behind its predecessor's must not extend the deadlines.
         self.erasures = ErasureTracker(self.journal, stored, self.shards, now, max(unix_time, self.header.saved_at))
         self.ingest = IngestTracker(self.journal, stored, self.shards, now)
@@ -117,7 +117,8 @@ class ControlMachine:
                 self._finish_job(request)
             case protocol.FinishAudit():
                 shard, attempt = self.trainers.get_attempt(request.attempt_id)
-                self.transitions.record_audit(shard, attempt.job.attempt_id, request.outcome, self.unix_time)
+                can_drop = self.dispatcher.can_drop_voter()
+                self.transitions.record_audit(shard, attempt.job.attempt_id, request.outcome, can_drop, self.unix_time)
             case protocol.FailJob():
                 shard, attempt = self.trainers.get_attempt(request.attempt_id)
                 self.transitions.record_failure(shard, attempt, request.message, self.now)

@@ -15,8 +15,11 @@ from dataclasses import dataclass
 
 from expunge.config import Config
 from expunge.control.state import Attempt, Erasure, Shard
+from expunge.formats import Countdown
 
 MAX_DEADLINE_MARGIN_SECONDS = 60
+# The predictors' countdown ends this share of the margin before the deadline, because its commit takes time too.
+COUNTDOWN_MARGIN_SHARE = 1 / 8
 # A job is restarted for later erasures within this share of a retrain from nothing after the oldest pending erasure.
 WAVE_RESTART_SHARE = 1 / 3
 LONE_RESTART_SHARE = 1
@@ -66,9 +69,30 @@ class RewriteConditions:
     fresh_interval_seconds: float = 0
 
 
+def _get_margin_seconds(deadline_seconds: float) -> float:
+    return min(MAX_DEADLINE_MARGIN_SECONDS, deadline_seconds / 4)
+
+
 def get_fence_age_seconds(config: Config) -> float:
     deadline_seconds = config.erasure.deadline_seconds
-    return deadline_seconds - min(MAX_DEADLINE_MARGIN_SECONDS, deadline_seconds / 4)
+    return deadline_seconds - _get_margin_seconds(deadline_seconds)
+
+
+def get_max_retrain_seconds(deadline_seconds: float) -> float:
+    """Return the longest retrain from nothing with which a shard can always be swapped before it must be fenced.
+
+    An erasure that arrives just after a job has started may wait for that job, and then for its own.
+    """
+    return (deadline_seconds - _get_margin_seconds(deadline_seconds)) / 2
+
+
+def create_countdown(config: Config, erasure: Erasure, now: float) -> Countdown:
+    """Return how long the predictors may answer from a version that does not enforce `erasure`."""
+    deadline_seconds = config.erasure.deadline_seconds
+    max_age_seconds = deadline_seconds - COUNTDOWN_MARGIN_SHARE * _get_margin_seconds(deadline_seconds)
+    return Countdown(
+        erasure.record.status.received_at + deadline_seconds, erasure.received_time + max_age_seconds - now
+    )
 
 
 def get_train_attempt(shard: Shard) -> Attempt | None:
@@ -214,7 +238,8 @@ def is_audit_possible(shard: Shard, now: float) -> bool:
 
 
 def is_audit_requested(shard: Shard) -> bool:
-    return shard.audit_ticket > shard.audited_attempt_id
+    is_repair_unverified = shard.record.needs_repair_audit and not shard.record.needs_full_retrain
+    return is_repair_unverified or shard.audit_ticket > shard.audited_attempt_id
 
 
 def is_background_audit_due(config: Config, shard: Shard, unix_time: float) -> bool:

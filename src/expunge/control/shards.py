@@ -40,6 +40,7 @@ def create_snapshot(shard: Shard, kind: JobKind, header: HeaderRecord) -> ShardS
         erasure_sequence=header.ledger_head.sequence if kind == "train" else record.trained_sequence,
         ledger_head=header.ledger_head,
         model=record.model,
+        ignores_checkpoints=record.needs_full_retrain,
     )
 
 
@@ -84,6 +85,9 @@ class ShardTransitions:
         record.slice_count = result.slice_count
         record.full_training_seconds = result.full_training_seconds or record.full_training_seconds
         record.training_count += 1
+        record.needs_full_retrain = False
+        if result.model is None:
+            record.has_failed_audit = record.needs_repair_audit = False  # An empty shard is never audited.
         record.last_trained_slice_count = result.trained_slice_count
         record.audited_at = record.audited_at or unix_time
         self._versions.replace_model(shard, result.model)
@@ -124,12 +128,20 @@ class ShardTransitions:
         shard.record.manifest = manifest
         self._save_shard(shard)
 
-    def record_audit(self, shard: Shard, attempt_id: int, outcome: AuditOutcome, unix_time: float) -> None:
+    def record_audit(
+        self, shard: Shard, attempt_id: int, outcome: AuditOutcome, can_drop_voter: bool, unix_time: float
+    ) -> None:
+        """A shard that fails is retrained from nothing. It leaves the vote meanwhile, if `can_drop_voter`."""
         shard.audited_attempt_id = attempt_id
         shard.audit_outcome = outcome
         shard.error = None
         shard.record.audited_at = shard.record.last_audit_at = unix_time
-        shard.record.has_failed_audit = outcome.served_digest != outcome.computed_digest
+        has_failed = outcome.served_digest != outcome.computed_digest
+        # Only the first repair is audited at once: a model that is not deterministic would be retrained for ever.
+        shard.record.needs_repair_audit = has_failed and not shard.record.has_failed_audit
+        shard.record.has_failed_audit = shard.record.needs_full_retrain = has_failed
+        if has_failed and can_drop_voter:
+            self._versions.replace_model(shard, None)
         self._trainers.close_attempt(shard)
         self._save_shard(shard)
 

@@ -63,6 +63,9 @@ class ShardRecord(Struct, array_like=True):
     audited_at: float = 0
     has_failed_audit: bool = False
     last_audit_at: float | None = None
+    # The two steps of the repair after a failed audit.
+    needs_full_retrain: bool = False
+    needs_repair_audit: bool = False
 
 
 class ErasureRecord(Struct, array_like=True):
@@ -177,7 +180,8 @@ class Shard:
 
     @property
     def needs_model(self) -> bool:
-        return self.is_model_lost or (self.record.model is None and self.record.record_count > 0)
+        record = self.record
+        return self.is_model_lost or record.needs_full_retrain or (record.model is None and record.record_count > 0)
 
     def get_untrained_batch_number(self) -> int | None:
         if self.record.untrained_batch_number is not None:

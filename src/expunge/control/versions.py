@@ -3,11 +3,13 @@
 from collections.abc import Mapping
 
 import msgspec
+from msgspec.structs import replace
 
 from expunge.control.journal import Journal, load_values
 from expunge.control.state import Shard
 from expunge.formats import (
     VERSION_KEY,
+    Countdown,
     Message,
     ModelReference,
     VersionHeader,
@@ -22,6 +24,8 @@ MIN_PAGE_SIZE = 16
 # The history moves to the ledger in parts of this many versions.
 HISTORY_PART_SIZE = 256
 VERSION_RECORD_KEY = "version"
+# A predictor that starts while erasures are queued gets its lease from the next countdown.
+COUNTDOWN_INTERVAL_SECONDS = 0.25
 
 
 class VersionStep(Message, frozen=True):
@@ -30,7 +34,12 @@ class VersionStep(Message, frozen=True):
 
 
 class VersionTracker:
-    def __init__(self, journal: Journal, stored: Mapping[str, bytes], shards: list[Shard]) -> None:
+    def __init__(
+        self, journal: Journal, stored: Mapping[str, bytes], shards: list[Shard], threshold: float | None = None
+    ) -> None:
+        """A leader passes its `threshold`. If the stored version has another, a new version replaces it."""
+        self._threshold = threshold
+        self._countdown: Countdown | None = None
         self._journal = journal
         self._shards = shards
         self._page_size = max(MIN_PAGE_SIZE, -(-len(shards) // MAX_PAGE_COUNT))
@@ -49,13 +58,26 @@ class VersionTracker:
             self.voter_count += (model is not None) - shard.is_voting
             shard.record.model = model
 
+    def set_countdown(self, countdown: Countdown | None) -> None:
+        """Commit `countdown` with the header, unless the committed one is for the same deadline and is recent."""
+        previous = self._countdown
+        if (
+            countdown is None
+            or previous is None
+            or countdown.deadline_at != previous.deadline_at
+            or countdown.remaining_seconds <= previous.remaining_seconds - COUNTDOWN_INTERVAL_SECONDS
+        ):
+            self._countdown = countdown
+
     def finish_turn(self) -> None:
         """Make one new version of all the changes of this turn."""
-        if self._replaced:
+        if self._replaced or self._threshold != self.header.threshold:
             version = self.header.version + 1
             self.start_version(version, {shard_index // self._page_size for shard_index in self._replaced})
             self._steps[version], self._replaced = self._replaced, {}
             self._journal.save(f"step/{version}", VersionStep(version, self._steps[version]))
+        elif self._countdown != self.header.countdown:
+            self._save_header(replace(self.header, countdown=self._countdown))
 
     def start_version(self, version: int, changed_pages: set[int]) -> None:
         for page_index in changed_pages:
@@ -64,7 +86,10 @@ class VersionTracker:
         page_versions = [
             version if index in changed_pages else self.header.page_versions[index] for index in self._pages
         ]
-        self.header = VersionHeader(version, page_versions)
+        self._save_header(VersionHeader(version, page_versions, self._threshold, self._countdown))
+
+    def _save_header(self, header: VersionHeader) -> None:
+        self.header = header
         self._journal.publish(VERSION_KEY, self.header)
         self._journal.save(VERSION_RECORD_KEY, self.header)
 

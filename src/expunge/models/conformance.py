@@ -14,6 +14,7 @@ from expunge.config import TrainingSpecification
 from expunge.errors import InvalidInputError
 from expunge.models.base import Array, Inputs, Model, MultiVoterModel, State, count_inputs, pack_texts, select_inputs
 from expunge.models.registry import load_model
+from expunge.models.validation import find_weights_error
 from expunge.models.weights import compute_weights_digest, decode_weights, encode_weights
 
 Slice = tuple[Inputs, Array]
@@ -93,6 +94,8 @@ def _check_state_update(specification: TrainingSpecification) -> None:
         weights_digest != initial_digest, "train_slice did not change the weights: update `state` in place"
     )
     _require_condition(compute_weights_digest(state) == state_digest, "export_weights changed `state`")
+    if error := find_weights_error(model, model.export_weights(state), specification.ensemble.feature_count):
+        raise InvalidInputError(error)
 
 
 def _check_repeated_run(specification: TrainingSpecification) -> None:

@@ -1,7 +1,65 @@
-"""The clock that times the leases of predictors (I5) and of the leader (I7)."""
+"""The clocks that time leases (I5, I7)."""
 
+import contextlib
 import time
+from collections.abc import Callable
 from functools import partial
+from pathlib import Path
 
 # Both clocks count the time that the machine is suspended. macOS has no CLOCK_BOOTTIME.
 read_clock = partial(time.clock_gettime, getattr(time, "CLOCK_BOOTTIME", time.CLOCK_MONOTONIC))
+
+HARDWARE_CLOCK_PATH = Path("/sys/class/rtc/rtc0/since_epoch")
+# Smaller steps are noise: the thread can be preempted between the reads of two clocks, and the hardware clock has a
+# resolution of one second.
+MIN_WALL_CLOCK_STEP_SECONDS = 0.1
+MIN_HARDWARE_CLOCK_STEP_SECONDS = 1.5
+
+
+class LeaseClock:
+    """A monotonic clock that also counts every forward step of the wall clock and of the hardware clock.
+
+    A hypervisor that pauses a virtual machine can stop its monotonic clocks. The pause then shows only as a step of
+    another clock. A step without a pause ends a lease early, which is safe for its holder. Whoever waits for another
+    process's lease to end must use `read_clock` instead.
+    """
+
+    def __init__(
+        self,
+        read_monotonic_clock: Callable[[], float] = read_clock,
+        read_wall_clock: Callable[[], float] = time.time,
+        hardware_clock_path: Path = HARDWARE_CLOCK_PATH,
+    ) -> None:
+        self._read_monotonic_clock = read_monotonic_clock
+        self._read_wall_clock = read_wall_clock
+        self._hardware_clock_path = hardware_clock_path
+        self._wall_clock_offset = read_wall_clock() - read_monotonic_clock()
+        self._hardware_clock_offset = float("inf")
+        self._skipped_seconds = 0.0
+
+    def read_time(self) -> float:
+        wall_time, monotonic_time = self._read_wall_clock(), self._read_monotonic_clock()
+        # A preemption between these reads can only lower the offset, so a higher offset is a real step.
+        step_seconds = wall_time - monotonic_time - self._wall_clock_offset
+        if step_seconds > MIN_WALL_CLOCK_STEP_SECONDS:
+            self._skipped_seconds += step_seconds
+            self._wall_clock_offset += step_seconds
+        elif step_seconds < -MIN_WALL_CLOCK_STEP_SECONDS:
+            # The second read tells a backward step from a preemption.
+            self._wall_clock_offset = min(self._wall_clock_offset, self._read_wall_clock() - monotonic_time)
+        return monotonic_time + self._skipped_seconds
+
+    def read_hardware_clock_offset(self) -> float | None:
+        """Return None if the machine has no hardware clock. The read can block for milliseconds."""
+        with contextlib.suppress(OSError):
+            return int(self._hardware_clock_path.read_bytes()) - self._read_monotonic_clock()
+        return None
+
+    def record_hardware_clock_offset(self, offset: float) -> None:
+        step_seconds, self._hardware_clock_offset = offset - self._hardware_clock_offset, offset
+        if step_seconds > MIN_HARDWARE_CLOCK_STEP_SECONDS:
+            self._skipped_seconds += step_seconds
+
+
+LEASE_CLOCK = LeaseClock()
+read_lease_clock = LEASE_CLOCK.read_time

@@ -23,6 +23,7 @@ from expunge.data.tombstones import compute_user_hashes
 from expunge.formats import ModelReference, ShardManifest
 from expunge.models.base import Weights
 from expunge.models.registry import describe_environment, load_model
+from expunge.models.validation import find_weights_error
 from expunge.models.weights import compute_weights_digest, decode_weights, read_environment
 from expunge.protocol import AuditOutcome
 from expunge.training.batch_reader import read_batch_records
@@ -70,10 +71,15 @@ def audit_shard(context: JobContext) -> AuditOutcome:
             context.report_progress((time.monotonic() - start_time) / position, len(manifest.slices) - position)
 
     served_data = served_read.result()
+    served_weights = decode_weights(served_data)
+    served_digest = compute_weights_digest(served_weights)
+    if error := find_weights_error(model, served_weights, context.specification.ensemble.feature_count):
+        # The first release published such weights. They fail even if training reproduces them.
+        return AuditOutcome(served_digest, b"", record_count, served.erasure_sequence, error)
     trained_environment, environment = read_environment(served_data), describe_environment(model)
     is_same_environment = trained_environment == environment
     return AuditOutcome(
-        served_digest=compute_weights_digest(decode_weights(served_data)),
+        served_digest=served_digest,
         computed_digest=compute_weights_digest(model.export_weights(state)) if record_count else b"",
         record_count=record_count,
         erasure_sequence=served.erasure_sequence,

@@ -6,10 +6,11 @@ from collections.abc import Sequence
 
 import msgspec
 
-from expunge.errors import ExpungeError
+from expunge.errors import ExpungeError, InvalidInputError
 from expunge.formats import CheckpointEntry, ModelReference, ShardManifest
 from expunge.models.base import State
 from expunge.models.registry import describe_environment
+from expunge.models.validation import find_weights_error
 from expunge.models.weights import compute_weights_digest, encode_weights
 from expunge.protocol import FinishAudit, FinishShardJob
 from expunge.training.audit import audit_shard
@@ -33,6 +34,8 @@ def run_job(context: JobContext) -> FinishShardJob | FinishAudit:
     if context.job.kind == "audit":
         return FinishAudit(context.job.attempt_id, audit_shard(context))
     manifest = read_manifest(context.job.snapshot, context.objects)
+    if context.job.snapshot.ignores_checkpoints:
+        manifest = msgspec.structs.replace(manifest, checkpoints=[])
     update = SliceUpdate(context, manifest)
     if context.job.kind == "rewrite":
         return _write_manifest(context, manifest, update, manifest.checkpoints)
@@ -59,6 +62,10 @@ def _train_shard(context: JobContext, manifest: ShardManifest, update: SliceUpda
     model_write, weights_digest = None, b""
     if record_counts:
         weights = model.export_weights(state)
+        if error := find_weights_error(model, weights, context.specification.ensemble.feature_count):
+            # A committed checkpoint may hold the invalid state, so the next attempt must not resume from one.
+            _commit_checkpoints(context, manifest, "manifest-reset", [])
+            raise InvalidInputError(f"the model was not published: {error}")
         model_write = context.start_put("model", encode_weights(weights, describe_environment(model)))
         weights_digest = compute_weights_digest(weights)
     results = context.tombstones.create_results(
@@ -123,16 +130,18 @@ def _train_slices(
         is_slow = max(slice_seconds, context.min_slice_seconds) >= _DURABLE_SLICE_SECONDS
         chain.append_checkpoint(state, is_durable=should_commit or is_slow, precedes_last_slice=later_count == 1)
         if should_commit:
-            _commit_progress(context, manifest, chain)
+            _commit_checkpoints(context, manifest, f"manifest-{chain.position}", chain.wait_for_entries())
             last_commit_time = time.monotonic()
     return training_seconds
 
 
-def _commit_progress(context: JobContext, manifest: ShardManifest, chain: CheckpointChain) -> None:
-    """Commit the new checkpoints with the old slices, so that a later attempt repeats the fold but not the training."""
-    data = encode_manifest(msgspec.structs.replace(manifest, checkpoints=chain.wait_for_entries()))
+def _commit_checkpoints(
+    context: JobContext, manifest: ShardManifest, name: str, checkpoints: list[CheckpointEntry]
+) -> None:
+    """Commit `checkpoints` with the old slices, so that a later attempt repeats the fold but not the training."""
+    data = encode_manifest(msgspec.structs.replace(manifest, checkpoints=checkpoints))
     try:
-        context.commit_checkpoints(context.start_put(f"manifest-{chain.position}", data).result())
+        context.commit_checkpoints(context.start_put(name, data).result())
     except ExpungeError as error:
         logger.warning("attempt %d continues without committing its checkpoints: %s", context.job.attempt_id, error)
 

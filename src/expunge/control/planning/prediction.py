@@ -7,6 +7,7 @@ from msgspec import Struct
 from expunge.control.planning.recommendation import MIN_WAVE_VOTING_SHARE, compute_ordinary_slot_count
 from expunge.control.planning.simulation import Simulation, Timeline
 from expunge.control.planning.workload import SECONDS_PER_DAY, Layout, Population, WaveShape, Workload
+from expunge.control.scheduler import get_max_retrain_seconds
 
 # The simulated part of an ordinary day lasts this many retrains from nothing, and at least an hour.
 ORDINARY_RETRAIN_COUNT = 8
@@ -78,10 +79,11 @@ def list_problems(
 ) -> list[str]:
     """Return the reasons for which the layout cannot keep the promises."""
     workload, layout, problems = population.workload, population.layout, []
-    if (retrain_seconds := population.get_longest_retrain_seconds()) > workload.deadline_seconds / 2:
+    max_seconds = get_max_retrain_seconds(workload.deadline_seconds)
+    if (retrain_seconds := population.get_longest_retrain_seconds()) > max_seconds:
         problems.append(
             f"A shard takes up to {retrain_seconds:,.0f} s to retrain from nothing, over half of the deadline"
-            f" ({workload.deadline_seconds:g} s), so steady erasures can keep it out of the vote. Use more shards."
+            f" less its margin ({max_seconds:g} s), so steady erasures can keep it out of the vote. Use more shards."
         )
     if (slot_count := compute_ordinary_slot_count(workload, layout.shard_count)) >= layout.slot_count:
         problems.append(

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from expunge.config import Config, EnsembleConfig, ErasureConfig
 from expunge.control.planning.workload import SECONDS_PER_DAY, Layout, Placement, Population, Workload
-from expunge.control.scheduler import get_fence_age_seconds
+from expunge.control.scheduler import get_fence_age_seconds, get_max_retrain_seconds
 
 MIN_SHARD_COUNT = 16
 MAX_SHARD_COUNT = 4096
@@ -79,10 +79,11 @@ def recommend_id_block_size(user_count: int, shard_count: int) -> int:
 
 
 def split_large_shards(workload: Workload, layout: Layout, seed: int) -> Layout:
-    """Double the shards until the largest retrains within half the deadline. `id_block` makes their sizes uneven."""
+    """Double the shards until the largest retrains within the limit. `id_block` makes their sizes uneven."""
+    max_seconds = get_max_retrain_seconds(workload.deadline_seconds)
     while (
         2 * layout.shard_count <= MAX_SHARD_COUNT
-        and Population(workload, layout, seed).get_longest_retrain_seconds() > workload.deadline_seconds / 2
+        and Population(workload, layout, seed).get_longest_retrain_seconds() > max_seconds
     ):
         shard_count = 2 * layout.shard_count
         block_size = min(layout.id_block_size, recommend_id_block_size(workload.user_count, shard_count))

@@ -6,6 +6,7 @@ choice of the ensemble, so a batch uses exactly one version.
 
 import asyncio
 import bisect
+import math
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
@@ -14,7 +15,7 @@ from expunge.config import Config
 from expunge.control.lease import Lease
 from expunge.errors import ExpungeError, NoCleanModelError, OverloadedError, UnavailableError
 from expunge.models.ensemble import Ensemble
-from expunge.services.clock import read_clock
+from expunge.services.clock import read_lease_clock
 from expunge.services.predictor.connections import HttpConnection
 from expunge.services.predictor.metrics import PredictorMetrics
 from expunge.services.predictor.scoring import Scorer
@@ -34,6 +35,7 @@ class ServedVersion(NamedTuple):
     version: int
     voting_shards: int
     total_shards: int
+    threshold: float
 
 
 # Returns the HTTP response for one request's scores and labels, or raises ExpungeError.
@@ -109,7 +111,7 @@ class PredictionBatcher:
         """Queue validated `inputs`. The request is answered in a later step of the event loop."""
         group = self._new_groups.get(min_version)
         if group is None:
-            group = self._new_groups[min_version] = RequestGroup(min_version, read_clock())
+            group = self._new_groups[min_version] = RequestGroup(min_version, read_lease_clock())
             self._schedule_flush()
         group.requests.append((connection, index, len(inputs), encoder))
         group.inputs.extend(inputs)
@@ -128,7 +130,7 @@ class PredictionBatcher:
 
     def _flush(self) -> None:
         self._is_flush_scheduled = False
-        lease, now = self._lease, read_clock()
+        lease, now = self._lease, read_lease_clock()
         groups = list(self._new_groups.values())
         self._new_groups.clear()
         for group in groups:
@@ -159,7 +161,7 @@ class PredictionBatcher:
 
     def _request_overdue_sync(self) -> None:
         """Start a sync for the oldest waiting group that has had none, or run again when it is overdue."""
-        self._sync_timer, groups, now = None, self._waiting_groups, read_clock()
+        self._sync_timer, groups, now = None, self._waiting_groups, read_lease_clock()
         index = bisect.bisect_left(groups, self._sync_requested_at, key=lambda group: group.deferred_at)
         if index == len(groups):
             return
@@ -191,7 +193,10 @@ class PredictionBatcher:
 
     def _answer_groups(self, groups: list[RequestGroup]) -> None:
         ensemble, config = self._loader.ensemble, self._config
-        served = ServedVersion(self._lease.applied_version, ensemble.voter_count, config.ensemble.shard_count)
+        threshold = self._loader.get_threshold(config.serving.threshold)
+        served = ServedVersion(
+            self._lease.applied_version, ensemble.voter_count, config.ensemble.shard_count, threshold
+        )
         if not served.voting_shards:
             self._refuse_groups(groups, NoCleanModelError(f"no shard votes in version {served.version}"))
             return
@@ -219,7 +224,8 @@ class PredictionBatcher:
         if isinstance(scores, ExpungeError):
             self._refuse_groups(groups, scores)
             return
-        threshold = self._config.serving.threshold
+        threshold = served.threshold
+        has_nan = math.isnan(sum(scores))
         labels = [1 if score >= threshold else 0 for score in scores]
         end = 0
         for group in groups:
@@ -227,11 +233,13 @@ class PredictionBatcher:
             for connection, index, input_count, encoder in group.requests:
                 start, end = end, end + input_count
                 try:
+                    if has_nan and math.isnan(sum(scores[start:end])):
+                        raise ExpungeError("the model returned NaN for an input")
                     connection.send_response(index, encoder(served, scores[start:end], labels[start:end]))
                 except ExpungeError as error:
                     connection.send_error(index, error)
                     answered_count -= 1
-            self._metrics.count_answers(answered_count, len(group.inputs), read_clock() - group.arrived_at)
+            self._metrics.count_answers(answered_count, len(group.inputs), read_lease_clock() - group.arrived_at)
 
     def _refuse_groups(self, groups: list[RequestGroup], error: ExpungeError) -> None:
         for group in groups:

@@ -32,7 +32,7 @@ encode_json = msgspec.json.Encoder().encode
 
 
 def encode_prediction(served: ServedVersion, scores: list[float], labels: list[int]) -> bytes:
-    version, voting_shards, total_shards = served
+    version, voting_shards, total_shards, _ = served
     body = encode_json(Prediction(version, scores, labels, voting_shards, total_shards))
     return RESPONSE_TEMPLATE % (len(body), version, body)
 

@@ -13,7 +13,7 @@ from expunge.config import NodeConfig
 from expunge.control.lease import Lease
 from expunge.errors import ExpungeError
 from expunge.protocol import PollVersion, RegisterPredictor, ReleasePredictor
-from expunge.services.clock import read_clock
+from expunge.services.clock import read_lease_clock
 from expunge.services.leader_client import LeaderClient
 from expunge.services.predictor.synchronizer import Synchronizer
 from expunge.services.predictor.versions import VersionLoader
@@ -62,11 +62,13 @@ class Registration:
         while True:
             await self._load_current_version()
             registration_id = secrets.token_hex(16)
-            self._lease.begin_registration(registration_id, read_clock())
+            self._lease.begin_registration(registration_id, read_lease_clock())
             is_registered = await self._send_registration(registration_id)
             if is_registered:
                 self._start_polling(registration_id)
                 await self._renew_until_lost()
+                if self._lease.is_limited_by_countdown():
+                    logger.error("an erasure is at its deadline, so predictions stop until a leader enforces it")
                 logger.warning("the lease lapsed or the registration was removed; registering again")
             await self.release()
             if not is_registered:
@@ -106,11 +108,16 @@ class Registration:
         lease = self._lease
         self._first_sync_number = lease.started_sync_number + 1
         self._key_missed.clear()
-        while not lease.has_lapsed(read_clock()) and not self._key_missed.is_set():
+        while not lease.has_lapsed(read_lease_clock()) and not self._key_missed.is_set():
             self._synchronizer.request_sync()
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(lease.lease_seconds / RENEWALS_PER_LEASE):
                     await self._key_missed.wait()
+
+    def renew_shortened_lease(self) -> None:
+        """Call this periodically. A lease that a countdown has shortened may end before its regular renewal."""
+        if self._current_poll is not None and self._lease.is_limited_by_countdown():
+            self._synchronizer.request_sync()
 
     def _check_registration_key(self) -> None:
         if self._synchronizer.unregistered_number >= self._first_sync_number:

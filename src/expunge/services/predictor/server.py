@@ -7,20 +7,18 @@ import resource
 from collections.abc import Sequence
 from pathlib import Path
 
-import numpy as np
-
 from expunge.config import NodeConfig, ProcessSettings, TrainingSpecification
 from expunge.control.lease import Lease
 from expunge.errors import InvalidInputError
 from expunge.models.ensemble import create_ensemble
 from expunge.models.registry import load_model
+from expunge.models.validation import create_probe_input
 from expunge.models.weights import decode_weights, encode_weights
 from expunge.services.authorization import Authorizer
-from expunge.services.clock import read_clock
+from expunge.services.clock import LEASE_CLOCK, read_clock, read_lease_clock
 from expunge.services.leader_client import LeaderClient
 from expunge.services.predictor.batcher import PredictionBatcher, WaitLimits
 from expunge.services.predictor.connections import HttpLimits, HttpServer
-from expunge.services.predictor.inputs import pack_inputs
 from expunge.services.predictor.listener import Listener
 from expunge.services.predictor.metrics import PredictorMetrics
 from expunge.services.predictor.registration import Registration
@@ -71,9 +69,15 @@ def compile_scoring_kernels(specification: TrainingSpecification) -> None:
     model = load_model(specification)
     weights = decode_weights(encode_weights(model.export_weights(model.create_state())))
     ensemble = create_ensemble(specification).replace_voters({0: weights})
-    feature_count = specification.ensemble.feature_count
-    ensemble.compute_scores(pack_inputs([np.zeros(feature_count) if feature_count else "text"]))
+    ensemble.compute_scores(create_probe_input(specification.ensemble.feature_count))
     ensemble.replace_voters({0: weights}).replace_voters({0: None})
+
+
+async def follow_hardware_clock() -> None:
+    """Return at once if the machine has no hardware clock."""
+    while (offset := await asyncio.to_thread(LEASE_CLOCK.read_hardware_clock_offset)) is not None:
+        LEASE_CLOCK.record_hardware_clock_offset(offset)
+        await asyncio.sleep(MAINTENANCE_INTERVAL_SECONDS)
 
 
 class Predictor:
@@ -123,6 +127,7 @@ class Predictor:
                 self._tasks.create_task(self._registration.run())
                 self._tasks.create_task(self._checker.run_checks())
                 self._tasks.create_task(self._run_maintenance())
+                self._tasks.create_task(follow_hardware_clock())
                 await stop.wait()
                 await self._drain_connections(listener)
                 self._synchronizer.stop()
@@ -138,7 +143,7 @@ class Predictor:
             self._publish_metrics()
 
     def is_serving(self) -> bool:
-        return not self._http.is_draining and self._lease.is_held(read_clock())
+        return not self._http.is_draining and self._lease.is_held(read_lease_clock())
 
     def has_voters(self) -> bool:
         return self._loader.ensemble.voter_count > 0
@@ -164,7 +169,8 @@ class Predictor:
             voting_shards=self._loader.ensemble.voter_count,
             connections=len(self._http.connections),
             waiting_requests=self._batcher.waiting_request_count,
-            expires_at=self._lease.expires_at,
+            # Other processes read this, and each has its own lease clock.
+            expires_at=self._lease.expires_at - read_lease_clock() + read_clock(),
         )
 
     async def _run_maintenance(self) -> None:
@@ -173,6 +179,7 @@ class Predictor:
             # The nominal interval, so that a pause of this process does not count against its clients.
             self._http.enforce_timeouts(MAINTENANCE_INTERVAL_SECONDS)
             self._batcher.check_waiting_requests()
+            self._registration.renew_shortened_lease()
             self._registration.predictions_per_second = self._metrics.sample_prediction_rate()
             self._publish_metrics()
             await self._loader.release_unused_models()

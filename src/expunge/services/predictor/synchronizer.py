@@ -9,7 +9,7 @@ import msgspec
 from expunge.control.lease import Lease, Sync
 from expunge.errors import UnavailableError
 from expunge.formats import VERSION_KEY, VersionHeader, VoterPage, get_registration_key, get_voter_page_key
-from expunge.services.clock import read_clock
+from expunge.services.clock import read_lease_clock
 from expunge.services.predictor.versions import EMPTY_PAGE, VersionLoader
 from expunge.storage.metadata import MetadataStore
 
@@ -81,7 +81,7 @@ class Synchronizer:
         if self._is_stopped or self._finished_number >= self._requested_number:
             return
         hedge_seconds = min(self._unanswered_count * HEDGE_DELAY_SECONDS, MAX_HEDGE_DELAY_SECONDS)
-        now = read_clock()
+        now = read_lease_clock()
         delay_seconds = self._last_started_at + max(self._min_interval_seconds, hedge_seconds) - now
         if delay_seconds > 0:
             # uvloop rounds a delay to whole milliseconds, and would spin on one that rounds to 0.
@@ -119,7 +119,7 @@ class Synchronizer:
         is_registered = any(value is not None for value in registrations)
         if not is_registered:
             self.unregistered_number = max(self.unregistered_number, sync.number)
-        self._lease.finish_sync(sync, header.version, is_registered, read_clock())
+        self._lease.finish_sync(sync, header.version, is_registered, read_lease_clock(), header.countdown)
         if self._loader.add_version(header, {}):
             return
         if not await self._read_pages(self._loader.list_changed_pages(header)):

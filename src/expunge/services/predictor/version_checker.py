@@ -7,7 +7,7 @@ from collections.abc import Callable
 from expunge.control.lease import Lease
 from expunge.errors import ExpungeError
 from expunge.protocol import GetVersionBound
-from expunge.services.clock import read_clock
+from expunge.services.clock import read_lease_clock
 from expunge.services.leader_client import LeaderClient
 
 logger = logging.getLogger(__name__)
@@ -39,19 +39,19 @@ class VersionChecker:
         while True:
             await self._requested.wait()
             self._requested.clear()
-            next_time = read_clock() + self.interval_seconds
+            next_time = read_lease_clock() + self.interval_seconds
             await self._run_check()
-            if (delay_seconds := next_time - read_clock()) > 0:
+            if (delay_seconds := next_time - read_lease_clock()) > 0:
                 await asyncio.sleep(delay_seconds)
 
     async def _run_check(self) -> None:
-        check = self._lease.start_sync(read_clock())
+        check = self._lease.start_sync(read_lease_clock())
         try:
             version_bound = await self._leader.call(GetVersionBound(), CHECK_TIMEOUT_SECONDS)
         except ExpungeError as error:
             logger.debug("a version check failed: %s", error)
             return
         if version_bound is not None:
-            self._lease.finish_check(check, version_bound, read_clock())
+            self._lease.finish_check(check, version_bound, read_lease_clock())
             for listener in self.finish_listeners:
                 listener()

@@ -20,7 +20,7 @@ from expunge.formats import ObjectReference, VersionHeader, VoterPage
 from expunge.models.base import Weights
 from expunge.models.ensemble import Ensemble
 from expunge.models.weights import decode_weights
-from expunge.services.clock import read_clock
+from expunge.services.clock import read_lease_clock
 from expunge.storage.objects import ObjectStore, compute_digest
 
 logger = logging.getLogger(__name__)
@@ -41,6 +41,7 @@ class CommittedVersion:
     version: int
     page_versions: dict[int, int] = field(default_factory=dict)
     pages: dict[int, VoterPage] = field(default_factory=dict)
+    threshold: float | None = None
     missing_keys: set[str] = field(default_factory=set)
 
     def find_changes(self, earlier: "CommittedVersion") -> dict[int, ObjectReference | None]:
@@ -107,6 +108,10 @@ class VersionLoader:
     def get_known_version(self) -> int:
         return self._latest.version
 
+    def get_threshold(self, default: float) -> float:
+        """Return the threshold of the applied version, or `default` if a leader of the first release committed it."""
+        return default if self._applied.threshold is None else self._applied.threshold
+
     def get_confirmed_version(self) -> int:
         return min(self._pinned_versions, default=self._applied.version)
 
@@ -133,7 +138,9 @@ class VersionLoader:
         if any(index not in pages for index in changed_indexes):
             return False
         all_pages = self._latest.pages | {index: pages[index] for index in changed_indexes}
-        self._latest = CommittedVersion(header.version, dict(enumerate(header.page_versions)), all_pages)
+        self._latest = CommittedVersion(
+            header.version, dict(enumerate(header.page_versions)), all_pages, header.threshold
+        )
         self._load_version(self._latest)
         if len(self._pending) == MAX_PENDING_VERSION_COUNT:
             del self._pending[MAX_PENDING_VERSION_COUNT // 2]
@@ -146,7 +153,7 @@ class VersionLoader:
         if prefetch_number == self.known_prefetch_number:
             return
         self.known_prefetch_number = prefetch_number
-        deadline = read_clock() + PREFETCH_RETENTION_SECONDS
+        deadline = read_lease_clock() + PREFETCH_RETENTION_SECONDS
         self._prefetch_deadlines.update((reference.key, deadline) for reference in references)
         missing_keys = self._start_loads(references)
         self._missing_prefetch_keys |= missing_keys
@@ -158,7 +165,7 @@ class VersionLoader:
         if not self._may_hold_unused_models and not self._prefetch_deadlines:
             return
         self._may_hold_unused_models = False
-        now = read_clock()
+        now = read_lease_clock()
         self._prefetch_deadlines = {key: time for key, time in self._prefetch_deadlines.items() if time > now}
         versions = [self._applied, *self._pending, *filter(None, [self._swapping])]
         pages = {id(page): page for version in versions for page in version.pages.values()}
@@ -257,7 +264,7 @@ class VersionLoader:
             self._restart_swap(target, corrupt_keys)
             return
         self._applied, self.ensemble = self._base = target, ensemble
-        self._lease.apply_version(target.version, read_clock())
+        self._lease.apply_version(target.version, read_lease_clock())
         self._may_hold_unused_models = True
         self._notify_progress()
 

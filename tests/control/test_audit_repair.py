@@ -1,0 +1,49 @@
+"""A shard that fails its audit is repaired while the cluster runs."""
+
+import pytest
+
+from expunge import protocol
+from tests.support.control import TICK_SECONDS, ControlDriver
+
+
+def finish_jobs(driver, is_audit_match):
+    outcome = protocol.AuditOutcome(b"served", b"served" if is_audit_match else b"computed", 100, 0)
+    jobs = driver.list_jobs()
+    driver.run_turn(
+        *(
+            protocol.FinishAudit(job.attempt_id, outcome) if job.kind == "audit" else driver.create_result(job)
+            for job in jobs
+        )
+    )
+    driver.advance_time(TICK_SECONDS)
+
+
+def test_failed_shard_leaves_the_vote_retrains_from_nothing_and_is_audited_again():
+    driver = ControlDriver()
+    driver.run_turn(protocol.RequestAudit(3))
+    driver.advance_time(TICK_SECONDS)
+    finish_jobs(driver, is_audit_match=False)
+    assert driver.list_dropped_shards() == [3]
+    driver.replace_leader()
+    driver.advance_time(TICK_SECONDS)
+    assert [(job.kind, job.snapshot.ignores_checkpoints) for job in driver.list_jobs()] == [("train", True)]
+    driver.finish_jobs()
+    driver.advance_time(TICK_SECONDS)
+    assert driver.list_dropped_shards() == []
+    assert driver.machine.shards[3].record.has_failed_audit
+    finish_jobs(driver, is_audit_match=True)
+    assert not driver.machine.shards[3].record.has_failed_audit
+    driver.erase(3)
+    assert [job.snapshot.ignores_checkpoints for job in driver.list_jobs()] == [False]
+
+
+@pytest.mark.parametrize(("shard_count", "min_voting_share", "expected_count"), [(8, 0.75, 6), (8, 0, 1), (1, 0, 1)])
+def test_model_that_fails_every_audit_keeps_the_floor_and_settles(shard_count, min_voting_share, expected_count):
+    driver = ControlDriver(shard_count, trainer_count=8, min_voting_share=min_voting_share)
+    driver.run_turn(*map(protocol.RequestAudit, range(shard_count)))
+    voter_counts = []
+    for _ in range(20):
+        finish_jobs(driver, is_audit_match=False)
+        voter_counts.append(driver.machine.versions.voter_count)
+    assert (min(voter_counts), voter_counts[-1], driver.list_jobs()) == (expected_count, shard_count, [])
+    assert all(shard.record.has_failed_audit and shard.record.training_count == 3 for shard in driver.machine.shards)
