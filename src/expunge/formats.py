@@ -190,6 +190,10 @@ class ErasureStatus(Message, frozen=True):
     purged_at: float | None = None
     matched_records: int = 0
     unmatched_count: int = 0
+    # The `[erasure] deadline_seconds` at admission. None if release 0.1.0 finished the erasure.
+    deadline_seconds: float | None = None
+    # The caller's own time of the request. It does not move the deadline.
+    requested_at: float | None = None
 
     def get_state(self) -> ErasureState:
         if self.acknowledged_at is None:

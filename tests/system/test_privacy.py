@@ -222,6 +222,8 @@ def test_receipts_and_reports_show_an_overdue_erasure_and_survive_a_restart(star
         cluster.signal_processes(signal.SIGCONT, node="node-2", role="predictor")
         erasure.wait_until("purged", WAIT_SECONDS)
         expected = client.get_receipt(user_id="u0").receipt.erasures
+    # A later, longer deadline does not apply to the erasure.
+    cluster.config_text = create_config()
     cluster.start()
     description = cluster.read_description()
     with Client(description.gateway_urls[1:], description.erase_token) as client:

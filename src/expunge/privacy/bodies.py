@@ -86,7 +86,9 @@ class SignedReceipt(StrictBody, frozen=True):
 
 
 class ReceiptKey(Struct, frozen=True):
+    # The key that signs now, followed by the cluster's other keys if `receipt_key` was ever rotated.
     public_key_pem: str
+    # Of the key that signs now.
     key_fingerprint: str
 
 
@@ -120,6 +122,18 @@ class DeadlineMiss(Struct, frozen=True):
     # None while the erasure is queued; `waited_seconds` then runs to the time of the report.
     acknowledged_at: datetime | None
     waited_seconds: float
+    # The deadline that this erasure had. None from a gateway of release 0.1.0.
+    deadline_seconds: float | None = None
+
+
+class RequestTimes(Struct, frozen=True):
+    """An erasure whose caller gave its own time of the request."""
+
+    id: str
+    requested_at: datetime
+    received_at: datetime
+    acknowledged_at: datetime | None
+    purged_at: datetime | None
 
 
 class NoMatch(Struct, frozen=True):
@@ -141,6 +155,7 @@ class ErasureReport(Struct, frozen=True):
     created_at: datetime
     since: datetime | None
     until: datetime | None
+    # The current setting. Each erasure is judged by the one at its receipt.
     deadline_seconds: float
     erasure_count: int
     id_count: int
@@ -153,3 +168,4 @@ class ErasureReport(Struct, frozen=True):
     audit_interval_seconds: float
     # One for each shard that has records.
     audits: list[ShardAudit]
+    request_times: tuple[RequestTimes, ...] = ()

@@ -6,7 +6,7 @@ from datetime import UTC, datetime
 
 from expunge.api import ClusterStatus, ShardStatus, convert_time
 from expunge.formats import ErasureStatus
-from expunge.privacy.bodies import DeadlineMiss, ErasureReport, NoMatch, ShardAudit, StageDurations
+from expunge.privacy.bodies import DeadlineMiss, ErasureReport, NoMatch, RequestTimes, ShardAudit, StageDurations
 
 
 def create_report(
@@ -19,14 +19,18 @@ def create_report(
 ) -> ErasureReport:
     """Summarize `statuses`, which are the distinct erasures of the period."""
     statuses = sorted(statuses, key=lambda status: status.received_at)
-    misses, no_matches = [], []
+    misses, no_matches, request_times = [], [], []
     for status in statuses:
         waited_seconds = (status.acknowledged_at or unix_time) - status.received_at
-        if waited_seconds > cluster.deadline_seconds:
-            received_at = datetime.fromtimestamp(status.received_at, UTC)
-            misses.append(DeadlineMiss(status.id, received_at, convert_time(status.acknowledged_at), waited_seconds))
+        deadline_seconds = status.deadline_seconds or cluster.deadline_seconds
+        received_at = datetime.fromtimestamp(status.received_at, UTC)
+        acknowledged_at = convert_time(status.acknowledged_at)
+        if waited_seconds > deadline_seconds:
+            misses.append(DeadlineMiss(status.id, received_at, acknowledged_at, waited_seconds, deadline_seconds))
+        if requested_at := convert_time(status.requested_at):
+            purged_at = convert_time(status.purged_at)
+            request_times.append(RequestTimes(status.id, requested_at, received_at, acknowledged_at, purged_at))
         if status.unmatched_count:
-            received_at = datetime.fromtimestamp(status.received_at, UTC)
             no_matches.append(NoMatch(status.id, received_at, status.id_count, status.unmatched_count))
     return ErasureReport(
         created_at=datetime.fromtimestamp(unix_time, UTC),
@@ -43,6 +47,7 @@ def create_report(
         no_matches=no_matches,
         audit_interval_seconds=audit_interval_seconds,
         audits=[describe_audit(shard) for shard in cluster.shards if shard.state != "empty"],
+        request_times=tuple(request_times),
     )
 
 

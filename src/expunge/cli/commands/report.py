@@ -1,5 +1,6 @@
 """`expunge report`."""
 
+import heapq
 import re
 from collections import Counter
 from datetime import UTC, datetime, timedelta
@@ -7,9 +8,10 @@ from datetime import UTC, datetime, timedelta
 from expunge.cli.connection import DEFAULT_CONNECTION, ConnectionOptions, open_client
 from expunge.cli.output import format_table, print_result
 from expunge.errors import InvalidInputError
-from expunge.privacy.bodies import ErasureReport
+from expunge.privacy.bodies import ErasureReport, RequestTimes
 
 MAX_AUDIT_TABLE_ROWS = 32
+MAX_REQUEST_TABLE_ROWS = 100
 
 
 def parse_time(text: str | None, flag: str, is_end: bool) -> datetime | None:
@@ -62,17 +64,38 @@ def format_summary(report: ErasureReport) -> str:
 
 
 def format_misses(report: ErasureReport) -> str:
-    title = f"Not acknowledged within the deadline of {report.deadline_seconds:g} s: {len(report.deadline_misses):,}"
+    title = f"Not acknowledged within the deadline (now {report.deadline_seconds:g} s): {len(report.deadline_misses):,}"
     rows = [
         (
             miss.id,
             format_time(miss.received_at),
             format_time(miss.acknowledged_at, "STILL QUEUED"),
             format_seconds(miss.waited_seconds),
+            f"{miss.deadline_seconds or report.deadline_seconds:g} s",
         )
         for miss in report.deadline_misses
     ]
-    return f"{title}\n{format_table([('ERASURE', 'RECEIVED', 'ACKNOWLEDGED', 'WAITED'), *rows])}" if rows else title
+    header = ("ERASURE", "RECEIVED", "ACKNOWLEDGED", "WAITED", "DEADLINE")
+    return f"{title}\n{format_table([header, *rows])}" if rows else title
+
+
+def format_request_times(report: ErasureReport) -> str:
+    def compute_days(item: RequestTimes) -> float:
+        return ((item.purged_at or report.created_at) - item.requested_at) / timedelta(days=1)
+
+    title = f"Erasures with the caller's own time of the request: {len(report.request_times):,}"
+    if len(report.request_times) > MAX_REQUEST_TABLE_ROWS:
+        title += f". These {MAX_REQUEST_TABLE_ROWS} took longest, and --json lists all"
+    rows = [
+        (
+            item.id,
+            *map(format_time, (item.requested_at, item.received_at, item.acknowledged_at, item.purged_at)),
+            f"{compute_days(item):.1f}",
+        )
+        for item in heapq.nlargest(MAX_REQUEST_TABLE_ROWS, report.request_times, compute_days)
+    ]
+    header = ("ERASURE", "REQUESTED", "RECEIVED", "ACKNOWLEDGED", "PURGED", "DAYS")
+    return f"{title}\n{format_table([header, *rows])}" if rows else ""
 
 
 def format_no_matches(report: ErasureReport) -> str:
@@ -123,5 +146,11 @@ def run_report(
     period = parse_time(since, "--since", is_end=False), parse_time(until, "--until", is_end=True)
     with open_client(connection) as client:
         report = client.get_erasure_report(*period)
-    sections = [format_summary(report), format_misses(report), format_no_matches(report), format_audits(report)]
-    print_result(report, "\n\n".join(sections), json)
+    sections = [
+        format_summary(report),
+        format_misses(report),
+        format_request_times(report),
+        format_no_matches(report),
+        format_audits(report),
+    ]
+    print_result(report, "\n\n".join(filter(None, sections)), json)
