@@ -185,6 +185,19 @@ class ShardReferences(Message, frozen=True):
     model: ObjectReference | None
 
 
+class UnreadData(Message, frozen=True):
+    """The segments and batches that a restore could not read. They may be the only copy of their records.
+
+    A store keeps them, and confirms no sweep while it does, until another restore merges or discards them.
+    """
+
+    # They have lower attempt ids than this.
+    epoch_start: int
+    # On any other disk, the restore has read nothing.
+    read_disk_ids: frozenset[str]
+    damaged_keys: frozenset[str]
+
+
 class SweepView(Message, frozen=True):
     """All references at one commit. An unreferenced object is garbage for ever unless its attempt is open."""
 
@@ -198,6 +211,7 @@ class SweepView(Message, frozen=True):
     batches: list[ObjectReference]
     nodes: list[NodeConfig]
     protocol_version: int = 1
+    unread_data: UnreadData | None = None
 
 
 class PollSweep(Request[SweepView], frozen=True):

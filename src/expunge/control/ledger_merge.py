@@ -43,7 +43,7 @@ def merge_entries(
     were requested, and the caller was told that they may have been applied.
     """
     base_head = base_head or LedgerHead()
-    if base_head != LedgerHead() and base_head not in _find_descendants(entries, LedgerHead()):
+    if not is_chain_complete(entries, base_head):
         raise InvariantError(f"the entries do not form a chain through {base_head.sequence=}")
 
     def get_write_order(head: LedgerHead) -> tuple[int, int, bytes]:
@@ -87,6 +87,11 @@ def find_missing_sequence(
                 head = _get_parent(entries[head])
             named_heads.add(head)
     return min((head.sequence for head in named_heads - entries.keys() - {LedgerHead()}), default=None)
+
+
+def is_chain_complete(entries: Mapping[LedgerHead, LedgerEntry], head: LedgerHead) -> bool:
+    """Return whether `entries` has every entry from sequence 1 through `head`."""
+    return head == LedgerHead() or head in _find_descendants(entries, LedgerHead())
 
 
 def compute_head(entry: LedgerEntry) -> LedgerHead:

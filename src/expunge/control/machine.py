@@ -19,11 +19,11 @@ from expunge.control.acknowledgment import PredictorRegistry
 from expunge.control.dispatcher import Dispatcher
 from expunge.control.erasures import ErasureTracker
 from expunge.control.ingest import IngestTracker
-from expunge.control.journal import Changes, Journal
+from expunge.control.journal import Changes, Journal, load_values
 from expunge.control.publication import ModelPublisher
 from expunge.control.purge import PurgeTracker
 from expunge.control.shards import ShardTransitions, create_snapshot, load_shards
-from expunge.control.state import HEADER_KEY, HeaderRecord, Shard
+from expunge.control.state import HEADER_KEY, UNREAD_DATA_KEY, HeaderRecord, Shard
 from expunge.control.trainers import TrainerPool
 from expunge.control.versions import VersionTracker
 from expunge.errors import InvariantError, NotFoundError
@@ -57,6 +57,7 @@ class ControlMachine:
         self.ingest = IngestTracker(self.journal, stored, self.shards, now)
         self.predictors = PredictorRegistry(self.journal, stored, config.serving.lease_seconds, now)
         self.purge = PurgeTracker(self.journal, stored, config.cluster.nodes, leader_term)
+        self.unread_data = next(load_values(stored, UNREAD_DATA_KEY, protocol.UnreadData), None)
         self.trainers = TrainerPool()
         self.transitions = ShardTransitions(self.journal, self.versions, self.erasures, self.ingest, self.trainers)
         self.publisher = ModelPublisher(self.trainers, self.predictors, self.transitions, leader_term)
@@ -260,4 +261,5 @@ class ControlMachine:
             list({batch.object.reference for batch in batches}),
             self.purge.list_nodes(),
             self.header.protocol_version,
+            self.unread_data,
         )

@@ -28,6 +28,8 @@ HEADER_KEY = "header"
 SHARD_PREFIX = "shard/"
 ERASURE_PREFIX = "erasure/"
 RESULT_PREFIX = "result/"
+# Only a restore writes this key.
+UNREAD_DATA_KEY = "unread-data"
 
 
 class HeaderRecord(Struct, array_like=True):

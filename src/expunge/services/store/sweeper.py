@@ -8,8 +8,9 @@ import asyncio
 import contextlib
 import logging
 
+from expunge.data.object_kinds import get_object_kind
 from expunge.errors import UnavailableError
-from expunge.formats import is_model_key
+from expunge.formats import is_model_key, parse_object_key
 from expunge.services.store.bucket_directory import BucketDirectory
 from expunge.services.store.concurrency import run_for_each
 from expunge.services.store.directory import ObjectDirectory
@@ -24,8 +25,14 @@ _MANIFEST_TIMEOUT_SECONDS = 3
 
 class Sweeper:
     def __init__(
-        self, directory: ObjectDirectory | BucketDirectory, references: References, objects: ObjectStore
+        self,
+        directory: ObjectDirectory | BucketDirectory,
+        references: References,
+        objects: ObjectStore,
+        disk_id: str | None = None,
     ) -> None:
+        """`disk_id` is None for a bucket, without which no restore succeeds."""
+        self._disk_id = disk_id
         self._directory = directory
         self._references = references
         self._objects = objects
@@ -44,6 +51,12 @@ class Sweeper:
         await self._directory.wait_for_operations(lambda key: not self._references.is_known_live(key))
         groups = [group for group in self._directory.sizes if self._clean_states.get(group) != self._get_state(group)]
         garbage_keys = {group: keys for group in groups if (keys := self._find_garbage_keys(group))}
+        unread_groups = {group for group, keys in garbage_keys.items() if any(map(self._is_unread, keys))}
+        if unread_groups - self._blocked_positions.keys():
+            logger.error(
+                "keeping records that a restore could not read, in %s: run `expunge restore --from-disks`",
+                sorted(unread_groups)[:10],
+            )
         # A node caches the models of all shards, and reads the manifests only of those for which it holds more.
         groups = [group for group, keys in garbage_keys.items() if not all(map(is_model_key, keys))]
         groups.sort(key=lambda group: self._blocked_positions.get(group, self._position))
@@ -51,10 +64,11 @@ class Sweeper:
             async with asyncio.timeout(_MANIFEST_TIMEOUT_SECONDS):
                 await run_for_each(self._read_manifests, groups, _WORKER_COUNT)
         blocked_groups = {group for group in groups if self._references.get_group(group).unread_manifests}
+        blocked_groups |= unread_groups
 
         async def delete_garbage(group: str) -> None:
             try:
-                keys = self._find_garbage_keys(group)
+                keys = [key for key in self._find_garbage_keys(group) if not self._is_unread(key)]
                 if self._references.get_group(group).unread_manifests:
                     keys = list(filter(is_model_key, keys))
                 if keys:
@@ -81,6 +95,18 @@ class Sweeper:
         if not unreferenced_keys:
             self._clean_states[group] = self._get_state(group)
         return [key for key in unreferenced_keys if not self._references.is_attempt_open(key)]
+
+    def _is_unread(self, key: str) -> bool:
+        """Return whether `key` holds records that the last restore could not read."""
+        if (unread := self._references.view.unread_data) is None:
+            return False
+        _, attempt_id = parse_object_key(key)
+        is_disk_unread = self._disk_id is not None and self._disk_id not in unread.read_disk_ids
+        return (
+            attempt_id < unread.epoch_start
+            and (is_disk_unread or key in unread.damaged_keys)
+            and get_object_kind(key).holds_records
+        )
 
     async def _read_manifests(self, group: str) -> None:
         try:

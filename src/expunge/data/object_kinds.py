@@ -1,0 +1,30 @@
+"""What an object holds, by its key alone. A restore from the disks has no references that could tell."""
+
+import enum
+
+from expunge.formats import BATCH_GROUP, is_model_key, parse_object_key
+
+
+class ObjectKind(enum.Enum):
+    BATCH = enum.auto()
+    SEGMENT = enum.auto()
+    MANIFEST = enum.auto()
+    CHECKPOINT = enum.auto()
+    MODEL = enum.auto()
+
+    @property
+    def holds_records(self) -> bool:
+        """Objects of the other kinds can be recomputed."""
+        return self in (ObjectKind.BATCH, ObjectKind.SEGMENT)
+
+
+def get_object_kind(key: str) -> ObjectKind:
+    """An unknown name counts as a segment, so that a restore keeps such an object if it cannot decode it."""
+    group, _ = parse_object_key(key)
+    if group == BATCH_GROUP:
+        return ObjectKind.BATCH
+    if is_model_key(key):
+        return ObjectKind.MODEL
+    if "-checkpoint" in key:
+        return ObjectKind.CHECKPOINT
+    return ObjectKind.MANIFEST if "-manifest" in key else ObjectKind.SEGMENT
