@@ -142,8 +142,7 @@ def test_every_shard_returns_and_purges_under_a_stream_that_never_stops():
     assert min(shard.record.training_count for shard in simulation.machine.shards) >= 2
     assert simulation.get_lowest_voter_count() > 0
     assert max(simulation.lone.acknowledgment_seconds) <= WORKLOAD.deadline_seconds
-    oldest_time = min(erasure.received_time for erasure in simulation.machine.erasures.unfinished.values())
-    assert simulation.now - oldest_time < 1.2 * WORK_SECONDS
+    assert simulation.machine.erasures.unpurged.get_oldest_seconds(simulation.now) < 1.2 * WORK_SECONDS
 
 
 def test_fresh_records_and_purges_continue_during_a_wave():

@@ -9,15 +9,12 @@ from msgspec.structs import replace
 
 from expunge import formats, protocol
 from expunge.config import NodeConfig, ProcessSettings
-from expunge.errors import NotLeaderError, OverloadedError, UnavailableError
+from expunge.errors import NotLeaderError
 from expunge.services import leader_client
-from expunge.services.controller import turns
-from expunge.services.controller.leadership import Leadership
 from expunge.services.gateway.erasure_requests import ErasureTargets
 from expunge.services.gateway.erasures import ErasureService
 from expunge.services.identity import create_identity
 from expunge.services.leader_client import LeaderClient
-from expunge.storage.commit_log import CommitLog, Position
 from tests.support.fake_serving import SECRETS, create_config
 from tests.support.waiting import WAIT_SECONDS
 
@@ -70,20 +67,3 @@ async def test_takeover_is_noticed_before_the_probe_of_the_frozen_leader_ends(se
 
     leader = LeaderClient(SimpleNamespace(call=call_controller), settings)
     assert await asyncio.wait_for(leader.call(protocol.GetLedgerHead()), WAIT_SECONDS) == "host-1"
-
-
-@pytest.mark.parametrize(
-    ("message", "expected_error"),
-    [
-        (protocol.SubmitErasures([]), OverloadedError),
-        (protocol.OpenIngest(), OverloadedError),
-        (protocol.PollJobs("trainer", "node-0", []), UnavailableError),
-        (protocol.FailJob(1, ""), UnavailableError),
-        (protocol.PollSweep(None, "disk"), UnavailableError),
-    ],
-)
-async def test_full_queue_refuses_new_work_and_makes_other_calls_retry(settings, monkeypatch, message, expected_error):
-    monkeypatch.setattr(turns, "MAX_QUEUED_EVENTS", 0)
-    leadership = Leadership(settings, CommitLog(None, Position(b"node-0/", 1)), None, None)
-    with pytest.raises(expected_error):
-        leadership.handle_request(message)

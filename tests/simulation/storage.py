@@ -3,9 +3,9 @@
 from dataclasses import dataclass, field
 
 from expunge.errors import ExpungeError, UnavailableError
-from expunge.formats import TOMBSTONE_BYTES, LedgerHead, ObjectReference, parse_object_key
+from expunge.formats import TOMBSTONE_BYTES, ErasureDetails, LedgerHead, ObjectReference, parse_object_key
 from expunge.storage.commit_log import COMMIT_NUMBER_KEY
-from tests.simulation.kernel import Process
+from tests.simulation.kernel import Future, Process
 
 CALL_TIMEOUT_SECONDS = 0.5
 
@@ -48,6 +48,8 @@ class MetadataClient:
     def __init__(self, process):
         self._process = process
         self.changes = None
+        # Set when the term ends. As with a cancelled asyncio task, its commit is not repeated.
+        self.is_cancelled = False
 
     @property
     def _server(self):
@@ -60,6 +62,8 @@ class MetadataClient:
         return _raise_error(await self._process.call(self._server.read_range, (start, end), CALL_TIMEOUT_SECONDS))
 
     async def compare_and_write(self, expected, writes, deleted_ranges=()):
+        if self.is_cancelled:
+            await Future()
         transaction = (expected, writes, deleted_ranges, self.changes)
         return _raise_error(await self._process.call(self._server.compare_and_write, transaction, CALL_TIMEOUT_SECONDS))
 
@@ -114,6 +118,28 @@ class LedgerServer(Process):
 
     def _get_parent(self, head):
         return LedgerHead(head.sequence - 1, self.entries[head].parent_digest)
+
+
+class LedgerClient:
+    def __init__(self, process):
+        self._process = process
+        self._server = process.cluster.ledger
+
+    async def append_entry(self, entry):
+        return await self._call_server(self._server.append_entry, entry)
+
+    async def write_mark(self, commit_number, head):
+        await self._call_server(self._server.write_mark, commit_number)
+
+    async def put_erasures(self, erasures):
+        await self._call_server(self._server.put_erasures, erasures)
+
+    async def get_erasures(self, erasure_ids):
+        statuses = await self._call_server(self._server.get_erasures, erasure_ids)
+        return {key: ErasureDetails(status, []) for key, status in statuses.items()}
+
+    async def _call_server(self, handler, request):
+        return _raise_error(await self._process.call(handler, request, CALL_TIMEOUT_SECONDS))
 
 
 @dataclass(slots=True)

@@ -1,4 +1,4 @@
-"""Runs ControlMachine in simulated time, under given erasure requests, lone erasures and live ingest.
+"""Drives the real Leader in simulated time, under given erasure requests, lone erasures and live ingest.
 
 Commits, ledger writes and sweeps take no time, and no predictor holds a lease, so an acknowledgment follows its fence
 by one turn. The real cluster adds milliseconds to that, or one lease if a predictor has just failed.
@@ -7,19 +7,22 @@ by one turn. The real cluster adds milliseconds to that, or one lease if a predi
 import bisect
 import math
 from collections import deque
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
+from functools import partial
+from typing import Any
 
 from msgspec import Struct
 
 from expunge import formats, protocol
 from expunge.config import ClusterConfig, Config, EnsembleConfig, ErasureConfig, NodeConfig, TrainingConfig
+from expunge.control import admission, events
+from expunge.control.leader import Leader
 from expunge.control.machine import ControlMachine
 from expunge.control.planning.trainers import REFERENCE, SimulatedTrainers
 from expunge.control.planning.workload import SECONDS_PER_DAY, Population, Request
 from expunge.control.state import encode_shard_indexes
 from expunge.errors import InvariantError, OverloadedError
-from expunge.format_versions import LEDGER_ENTRY_FORMAT
 
 NODE = NodeConfig("node")
 FAILOVER_SECONDS = 3
@@ -59,6 +62,11 @@ class RequestLog:
     purge_seconds: list[float] = field(default_factory=list)
 
 
+def _raise_refusal(reply: object) -> None:
+    if isinstance(reply, OverloadedError):
+        raise reply
+
+
 class Simulation:
     """Starts at time 0 with a settled cluster."""
 
@@ -87,7 +95,6 @@ class Simulation:
         self._batch_time = population.draw_interval_seconds(self._batch_rate)
         self._stored = self.trainers.create_trained_state()
         self._commit_number = 0
-        self._has_unacknowledged_fence = False
         self._start_leader()
         self.nonempty_count = self.machine.versions.voter_count
         # The time and the new value of each change of the voter count.
@@ -113,25 +120,48 @@ class Simulation:
         """Advance to the next event, and run one turn of the leader."""
         machine = self.machine
         self.now = self._get_next_turn_time()
-        machine.start_turn(self.now, self.now)
+        # Heartbeats change nothing durable, and holding a long poll for each slot would dominate the run time.
         for poll in self.trainers.polls.values():
             machine.trainers.record_poll(poll, self.now)
-        machine.handle_request(protocol.PollSweep(NODE, NODE.name, machine.leader_term, machine.purge.round + 1))
-        for report in self.trainers.finish_jobs(machine):
-            machine.handle_request(report)
-        self._admit_requests()
-        self._ingest_batches()
-        machine.erasures.forget_erasures(list(machine.erasures.purged))
-        for key, value in machine.finish_turn().state.items():
+        self._send_request(protocol.PollSweep(NODE, NODE.name, machine.leader_term, machine.purge.round + 1))
+        for report in self.trainers.finish_jobs(machine, self.now):
+            self._send_request(report)
+        self._submit_requests()
+        self._open_ingests()
+        self._send_event(events.Tick())
+        self.trainers.follow_assignments(machine)
+        self._record_changes()
+
+    def _send_request(self, request: protocol.Request[Any], handle_reply: Callable[[Any], None] | None = None) -> None:
+        self._send_event(events.RequestReceived(request, handle_reply))
+
+    def _send_event(self, event: events.Event) -> None:
+        """Pass `event` to the leader, and execute the resulting commands at once."""
+        for command in self._leader.handle_event(event, events.ClockReading(self.now, self.now, self.now)):
+            match command:
+                case events.SendReply() if command.caller is not None:
+                    command.caller(command.result)
+                case events.Commit():
+                    self._commit_changes(command)
+                case events.AppendEntry():
+                    self._send_event(events.EntryAppended(formats.LedgerHead(command.entry.sequence)))
+                case events.WriteWatermark():
+                    self._send_event(events.WatermarkWritten(command.commit_number))
+                case events.ReadFinishedErasures():
+                    self._send_event(events.FinishedErasuresRead(command.lookup_id, {}))  # No request is repeated.
+                case events.StoreFinishedErasures():
+                    self._send_event(events.FinishedErasuresStored([item.status.id for item in command.erasures]))
+                case events.StoreVersionHistory():
+                    self._send_event(events.VersionHistoryStored(command.history.version))
+
+    def _commit_changes(self, command: events.Commit) -> None:
+        for key, value in command.changes.state.items():
             if value is None:
                 self._stored.pop(key, None)
             else:
                 self._stored[key] = value
         self._commit_number += 1
-        self._has_unacknowledged_fence = machine.erasures.handle_commit(self._commit_number, self.now)
-        machine.handle_mark(self._commit_number)
-        self.trainers.follow_assignments(machine)
-        self._record_changes()
+        self._send_event(events.Committed(self._commit_number))
 
     def get_lowest_voter_count(self) -> int:
         return min(voter_count for _, voter_count in self.voter_changes)
@@ -161,25 +191,32 @@ class Simulation:
     def _start_leader(self) -> None:
         self._commit_number += 1
         self.machine = ControlMachine(self._config, self._stored, self._commit_number, self.now, self.now)
+        self._leader = Leader(self.machine, key_fingerprint=b"")
         self._feed_cursor = 0
 
     def _get_next_turn_time(self) -> float:
+        has_unacknowledged_fence = len(self.machine.erasures.unacknowledged) > len(self.machine.erasures.unenforced)
         background_time = min(self._lone_time, self._batch_time, self.now + self._idle_seconds)
         event_time = min(
             self._requests[0].time if self._requests else math.inf,
             self.trainers.get_next_finish_time(),
             self.machine.dispatcher.get_next_retry_time(),
-            self.now if self._has_unacknowledged_fence else math.inf,
+            self.now if has_unacknowledged_fence else math.inf,
             max(background_time, self.now * (1 + MIN_BACKGROUND_STEP_SHARE)),
         )
         return max(event_time, self.now + self._turn_seconds)
 
-    def _admit_requests(self) -> None:
+    def _submit_requests(self) -> None:
+        """Submit the requests that are due. Those that the leader would refuse wait, as a client's retries do."""
+        if len(self.machine.erasures.unfinished) >= admission.MAX_UNFINISHED_ERASURES:
+            return
         requests = []
         while self._requests and self._requests[0].time <= self.now:
             requests.append(self._requests.popleft())
         lone_rate = self.population.workload.erasures_per_day / SECONDS_PER_DAY
-        while self._lone_time <= self.now:
+        tombstone_count = sum(len(request.targets) for request in requests)
+        while self._lone_time <= self.now and tombstone_count < admission.MAX_QUEUED_TOMBSTONES:
+            tombstone_count += 1
             requests.append(Request(self.now, [self.population.draw_user()], is_wave=False))
             self._lone_time += self.population.draw_interval_seconds(lone_rate)
         if not requests:
@@ -193,25 +230,28 @@ class Simulation:
                 self.trainers.shards[shard_index].unread_erasures.append((sequence, first_slice))
             tombstones = bytes(formats.TOMBSTONE_BYTES * len(request.targets))
             shard_indexes = encode_shard_indexes([shard_index for shard_index, _ in request.targets])
-            erasures.append(formats.LedgerErasure(erasure_id, request.time, tombstones, shard_indexes))
-        entry = formats.LedgerEntry(LEDGER_ENTRY_FORMAT.version, sequence, b"", self._commit_number, b"", erasures)
-        self.machine.admit_entry(entry, formats.LedgerHead(sequence))
+            erasures.append(protocol.ErasureRequest(erasure_id, self.now - request.time, tombstones, shard_indexes))
+        self._send_request(protocol.SubmitErasures(erasures), _raise_refusal)
 
-    def _ingest_batches(self) -> None:
+    def _open_ingests(self) -> None:
         while self._batch_time <= self.now:
             self._batch_time += self.population.draw_interval_seconds(self._batch_rate)
             record_count = min(round(self.population.workload.records_per_second / self._batch_rate), MAX_BATCH_RECORDS)
             shard_indexes = sorted({self.population.draw_user()[0] for _ in range(record_count)})
-            try:
-                attempt = self.machine.handle_request(protocol.OpenIngest())
-            except OverloadedError:
-                self.refused_batch_count += 1
-                continue
-            batch = formats.BatchObject(REFERENCE, 0, b"")
-            request = protocol.CommitBatch(attempt.attempt_id, batch, encode_shard_indexes(shard_indexes), False)
-            self.machine.handle_request(request)
+            self._send_request(protocol.OpenIngest(), partial(self._commit_batch, shard_indexes))
+
+    def _commit_batch(self, shard_indexes: list[int], attempt: protocol.IngestAttempt | OverloadedError) -> None:
+        if isinstance(attempt, OverloadedError):
+            self.refused_batch_count += 1
+            return
+
+        def record_batch(batch_number: int) -> None:
             for shard_index in shard_indexes:
                 self.trainers.shards[shard_index].has_unread_records = True
+
+        batch = formats.BatchObject(REFERENCE, 0, b"")
+        request = protocol.CommitBatch(attempt.attempt_id, batch, encode_shard_indexes(shard_indexes), is_bulk=False)
+        self._send_request(request, record_batch)
 
     def _record_changes(self) -> None:
         if self.machine.versions.voter_count != self.voter_changes[-1][1]:

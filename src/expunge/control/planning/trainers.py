@@ -69,9 +69,9 @@ class SimulatedTrainers:
             heapq.heappop(self._finish_times)
         return self._finish_times[0][0] if self._finish_times else math.inf
 
-    def finish_jobs(self, machine: ControlMachine) -> Iterator[protocol.FinishShardJob]:
-        """Yield the reports of the jobs that have finished by `machine.now`."""
-        while self.get_next_finish_time() <= machine.now:
+    def finish_jobs(self, machine: ControlMachine, now: float) -> Iterator[protocol.FinishShardJob]:
+        """Yield the reports of the jobs that have finished by `now`."""
+        while self.get_next_finish_time() <= now:
             running = self.running_jobs.pop(heapq.heappop(self._finish_times)[1])
             job, snapshot = running.job, running.job.snapshot
             if job.kind == "rewrite":

@@ -1,34 +1,31 @@
-"""One term of one leader: its requests, and the tasks that connect the state machine to the ledger."""
+"""The asyncio driver of one term: it passes events to `Leader`, and executes the commands that come back."""
 
 import asyncio
 import contextlib
-import itertools
+import statistics
 import time
-from collections.abc import Callable
+from collections import deque
+from collections.abc import Coroutine
 from typing import Any
 
 import msgspec
 
 from expunge import protocol
 from expunge.config import ProcessSettings
+from expunge.control import events
+from expunge.control.leader import Leader
 from expunge.control.machine import ControlMachine
-from expunge.control.polls import POLL_TYPES
 from expunge.control.status import create_status
-from expunge.errors import UnavailableError
+from expunge.errors import ExpungeError, NotLeaderError, UnavailableError
+from expunge.services.clock import read_clock
 from expunge.services.controller.activity import ActivityMonitor
-from expunge.services.controller.admission import ErasureAdmission
+from expunge.services.controller.ledger_commands import execute_ledger_command
 from expunge.services.controller.quorum_probe import QuorumProbe
-from expunge.services.controller.turns import TurnLoop
 from expunge.services.identity import create_identity
 from expunge.storage.commit_log import CommitLog, LeadershipLostError
 from expunge.storage.ledger import Ledger
 
-# A leader that cannot reach the ledger for this long stops leading, so that a standby can take over.
-LEDGER_TIMEOUT_SECONDS = 5
-RETRY_DELAY_SECONDS = 0.05
-ARCHIVE_INTERVAL_SECONDS = 0.5
-MAX_ARCHIVED_ERASURES = 2000
-MAX_DEFERRED_ERASURES = 50_000
+TICK_SECONDS = 0.02
 COMPACTION_INTERVAL_SECONDS = 5
 SAMPLE_INTERVAL_SECONDS = 1
 
@@ -39,113 +36,113 @@ class Leadership:
         self._node_name = settings.node.name
         self._ledger = ledger
         self._log = log
-        self.machine = ControlMachine(
-            settings.config, log.state, log.position.commit_number, time.monotonic(), time.time()
-        )
-        self.turns = TurnLoop(self.machine, log)
-        fingerprint = create_identity(settings).key_fingerprint
-        self._admission = ErasureAdmission(self.machine, self.turns, log, ledger, fingerprint)
-        self._monitor = ActivityMonitor(self.machine)
+        machine = ControlMachine(settings.config, log.state, log.position.commit_number, time.monotonic(), time.time())
+        self.leader = Leader(machine, create_identity(settings).key_fingerprint)
+        self._monitor = ActivityMonitor(machine)
+        self._commit_durations: deque[float] = deque([0.0], maxlen=201)
+        self._tick_due = asyncio.Event()
+        self._tasks: set[asyncio.Task[None]] = set()
+        # Done once the term is over. Its exception is the reason.
+        self._term_end: asyncio.Future[None] = asyncio.get_running_loop().create_future()
 
     async def run_term(self) -> None:
-        """Lead until LeadershipLostError, which arrives in an ExceptionGroup."""
+        """Lead until LeadershipLostError."""
+        for coroutine in (self._send_ticks(), self._compact_metadata(), self._sample_activity()):
+            self._start_task(coroutine)
         try:
-            async with asyncio.TaskGroup() as tasks:
-                tasks.create_task(self.turns.run_turns())
-                tasks.create_task(self._admission.admit_erasures())
-                tasks.create_task(self._write_marks())
-                tasks.create_task(self._archive_history())
-                tasks.create_task(self._compact_metadata())
-                tasks.create_task(self._sample_activity())
+            await self._term_end
         finally:
-            self.turns.fail_requests()
-            self._admission.fail_requests()
+            for task in self._tasks:
+                task.cancel()
+            for reply in self.leader.end_term():
+                _send_reply(reply)
+            await asyncio.gather(*self._tasks, return_exceptions=True)
 
     def handle_request(self, request: protocol.Request[Any]) -> asyncio.Future[Any]:
-        self.turns.check_capacity(request)
-        if isinstance(request, POLL_TYPES):
-            return self.turns.submit_poll(request)
-        if isinstance(request, protocol.SubmitErasures):
-            return self._admission.submit_erasures(request)
-        if isinstance(request, protocol.GetActivity):
-            return self.turns.submit_event(lambda: self._monitor.activity)
-        if query := self._create_query(request):
-            return self.turns.submit_event(query, is_linearizable=True)
-        return self.turns.submit_event(lambda: self.machine.handle_request(request))
+        if self._term_end.done():
+            raise NotLeaderError("this controller has stopped leading")
+        reply = asyncio.get_running_loop().create_future()
+        if isinstance(request, protocol.GetClusterStatus):
+            self._handle_event(events.QueryReceived(self._encode_status, reply, is_linearizable=True))
+        elif isinstance(request, protocol.GetActivity):
+            self._handle_event(events.QueryReceived(lambda: self._monitor.activity, reply, is_linearizable=False))
+        else:
+            self._handle_event(events.RequestReceived(request, reply))
+        return reply
 
-    def _create_query(self, request: protocol.Request[Any]) -> Callable[[], object] | None:
-        machine = self.machine
-        match request:
-            case protocol.GetClusterStatus():
-                return lambda: msgspec.json.encode(
-                    create_status(
-                        machine,
-                        self._node_name,
-                        self.turns.get_median_commit_seconds(),
-                        self._probe.list_unreachable_services(),
-                    )
-                )
-            case protocol.GetErasures():
-                return lambda: machine.erasures.list_statuses(request.ids)
-            case protocol.GetErasureDetails():
-                return lambda: machine.erasures.get_details(request.id)
-            case protocol.GetLedgerHead():
-                return lambda: machine.header.ledger_head
-            case protocol.GetVersionHistory():
-                return machine.versions.get_history
-        return None
+    def _handle_event(self, event: events.Event) -> None:
+        if self._term_end.done():
+            return
+        clock = events.ClockReading(time.monotonic(), time.time(), lease_time=read_clock())
+        for command in self.leader.handle_event(event, clock):
+            match command:
+                case events.SendReply():
+                    _send_reply(command)
+                case events.Commit():
+                    self._start_task(self._commit_changes(command))
+                case events.StepDown():
+                    self._end_term(LeadershipLostError(command.reason))
+                case _:
+                    self._start_task(self._call_ledger(command))
+        if self.leader.needs_iteration:
+            self._tick_due.set()
 
-    async def _write_marks(self) -> None:
+    async def _commit_changes(self, command: events.Commit) -> None:
+        start_time = time.monotonic()
+        await self._log.commit(command.changes)
+        self._commit_durations.append(time.monotonic() - start_time)
+        self._handle_event(events.Committed(self._log.position.commit_number))
+
+    async def _call_ledger(self, command: events.LedgerCommand) -> None:
+        self._handle_event(await execute_ledger_command(self._ledger, command))
+
+    async def _send_ticks(self) -> None:
         while True:
-            await self.turns.mark_required.wait()
-            deadline = time.monotonic() + LEDGER_TIMEOUT_SECONDS
-            while (mark := self.machine.required_mark)[0] > self.machine.marked_commit_number:
-                try:
-                    await self._ledger.write_mark(*mark)
-                except UnavailableError as error:
-                    if time.monotonic() > deadline:
-                        raise LeadershipLostError(f"the ledger is unavailable: {error}") from error
-                    await asyncio.sleep(RETRY_DELAY_SECONDS)
-                else:
-                    self.machine.handle_mark(mark[0])
-                    self.turns.request_turn()
-                    deadline = time.monotonic() + LEDGER_TIMEOUT_SECONDS
-            self.turns.mark_required.clear()
-
-    async def _archive_history(self) -> None:
-        while True:
-            await asyncio.sleep(ARCHIVE_INTERVAL_SECONDS)
-            with contextlib.suppress(UnavailableError):
-                await self._archive_versions()
-                while self._should_archive_erasures():
-                    await self._archive_erasures()
-
-    def _should_archive_erasures(self) -> bool:
-        """Archiving competes with a wave for the ledger and the event loop, so it waits while it can."""
-        erasures = self.machine.erasures
-        return len(erasures.purged) >= (MAX_DEFERRED_ERASURES if len(erasures.unenforced) > 1 else 1)
-
-    async def _archive_versions(self) -> None:
-        versions = self.machine.versions
-        if versions.has_history_to_archive():
-            history = await self.turns.submit_event(versions.get_history)
-            await self._ledger.put_versions(history)
-            await self.turns.submit_event(lambda: versions.forget_history(history.version))
-
-    async def _archive_erasures(self) -> None:
-        erasures = self.machine.erasures
-        ids = list(itertools.islice(erasures.purged, MAX_ARCHIVED_ERASURES))
-        details = await self.turns.submit_event(lambda: [item for key in ids if (item := erasures.get_details(key))])
-        await self._ledger.put_erasures(details)
-        await self.turns.submit_event(lambda: erasures.forget_erasures(ids))
+            timer = asyncio.get_running_loop().call_later(TICK_SECONDS, self._tick_due.set)
+            await self._tick_due.wait()
+            self._tick_due.clear()
+            timer.cancel()
+            self._handle_event(events.Tick())
 
     async def _sample_activity(self) -> None:
         while True:
             await asyncio.sleep(SAMPLE_INTERVAL_SECONDS)
-            self._monitor.take_sample(self._admission.admitted_count)
+            self._monitor.take_sample(self.leader.admission.admitted_count)
 
     async def _compact_metadata(self) -> None:
         while True:
             await asyncio.sleep(COMPACTION_INTERVAL_SECONDS)
             with contextlib.suppress(UnavailableError):
                 await self._log.store.compact()
+
+    def _encode_status(self) -> bytes:
+        median_commit_seconds = statistics.median(self._commit_durations)
+        unreachable_services = self._probe.list_unreachable_services()
+        return msgspec.json.encode(
+            create_status(self.leader.machine, self._node_name, median_commit_seconds, unreachable_services)
+        )
+
+    def _start_task(self, coroutine: Coroutine[Any, Any, None]) -> None:
+        """Run `coroutine` until the term ends. Its failure ends the term."""
+        task = asyncio.create_task(coroutine)
+        self._tasks.add(task)
+        task.add_done_callback(self._finish_task)
+
+    def _finish_task(self, task: asyncio.Task[None]) -> None:
+        self._tasks.discard(task)
+        if not task.cancelled() and (error := task.exception()):
+            self._end_term(error)
+
+    def _end_term(self, error: BaseException) -> None:
+        if not self._term_end.done():
+            self._term_end.set_exception(error)
+
+
+def _send_reply(reply: events.SendReply) -> None:
+    future: asyncio.Future[Any] = reply.caller
+    if future.done():
+        return  # The RPC server has closed, and cancelled it.
+    if isinstance(reply.result, ExpungeError):
+        future.set_exception(reply.result)
+    else:
+        future.set_result(reply.result)

@@ -13,7 +13,6 @@ from expunge import formats, protocol
 from expunge.config import ProcessSettings
 from expunge.control.leader_lease import MIN_TAKEOVER_SECONDS
 from expunge.errors import NotLeaderError, RolledBackError, UnavailableError
-from expunge.services.clock import read_clock
 from expunge.services.controller.leadership import Leadership
 from expunge.services.controller.quorum_probe import QuorumProbe
 from expunge.services.identity import IDENTITY_KEY, check_identity, create_identity
@@ -47,12 +46,9 @@ class Controller:
         return self._get_leadership().handle_request(request)
 
     async def answer_probe(self, request: protocol.ProbeLeader) -> formats.ClusterIdentity:
-        if time.monotonic() > self._get_leadership().turns.commit_time + TAKEOVER_SECONDS:
+        if time.monotonic() > self._get_leadership().leader.last_commit_time + TAKEOVER_SECONDS:
             raise NotLeaderError(f"{self._settings.node.name} cannot commit to the metadata store")
         return self._identity
-
-    async def get_version_bound(self, request: protocol.GetVersionBound) -> int | None:
-        return self._get_leadership().turns.lease.get_version_bound(read_clock())
 
     def _get_leadership(self) -> Leadership:
         if self._leadership is not None:
@@ -136,7 +132,6 @@ async def run_controller(settings: ProcessSettings, stop: asyncio.Event) -> None
         if request_type.__module__ == protocol.__name__
     }
     handlers[protocol.ProbeLeader] = controller.answer_probe
-    handlers[protocol.GetVersionBound] = controller.get_version_bound
     server = RpcServer(token, tls, handlers)
     await server.start(settings.node.host, settings.node.get_port("controller"))
     async with asyncio.TaskGroup() as tasks:

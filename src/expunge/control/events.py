@@ -1,0 +1,152 @@
+"""The interface between `Leader` and its driver: events go in, and commands come out.
+
+A driver starts the commands in their order, may run them concurrently, and reports each result as an event. It makes no
+decision: what must be durable before what is stated in `leader.py` alone.
+"""
+
+from collections.abc import Callable
+from typing import Any, NamedTuple
+
+from msgspec import Struct
+
+from expunge.control.journal import Changes
+from expunge.formats import ErasureDetails, LedgerEntry, LedgerHead, VersionHistory
+from expunge.protocol import Request
+
+# The driver's handle for one request. The leader only passes it back in SendReply.
+Caller = Any
+
+
+class ClockReading(NamedTuple):
+    """The clocks, read after an event has occurred and before the resulting commands start."""
+
+    # Times the waits for other processes' leases, so it must never jump ahead.
+    monotonic_time: float
+    unix_time: float
+    # Times the leader's own lease, so it must never stop, even while the machine is suspended.
+    lease_time: float
+
+
+# Commands
+
+
+class SendReply(Struct, frozen=True):
+    caller: Caller
+    # The reply to the request, or the ExpungeError to raise in its place.
+    result: Any
+
+
+class Commit(Struct, frozen=True):
+    """Apply `changes` to the metadata store, and report Committed. If that fails, discard the leader."""
+
+    changes: Changes
+
+
+class StepDown(Struct, frozen=True):
+    """Discard the leader, so that a standby takes over."""
+
+    reason: str
+
+
+class AppendEntry(Struct, frozen=True):
+    """Make `entry` durable in the ledger, and report EntryAppended."""
+
+    entry: LedgerEntry
+
+
+class WriteWatermark(Struct, frozen=True):
+    """Make it durable in the ledger that `commit_number` has landed with `ledger_head`, and report WatermarkWritten."""
+
+    commit_number: int
+    ledger_head: LedgerHead
+
+
+class ReadFinishedErasures(Struct, frozen=True):
+    """Look `erasure_ids` up in the ledger, and report FinishedErasuresRead."""
+
+    lookup_id: int
+    erasure_ids: list[str]
+
+
+class StoreFinishedErasures(Struct, frozen=True):
+    """Make `erasures` durable in the ledger, and report FinishedErasuresStored."""
+
+    erasures: list[ErasureDetails]
+
+
+class StoreVersionHistory(Struct, frozen=True):
+    """Make `history` durable in the ledger, and report VersionHistoryStored."""
+
+    history: VersionHistory
+
+
+# These are idempotent. If one fails, the driver reports LedgerCommandFailed, and the leader issues it again.
+LedgerCommand = AppendEntry | WriteWatermark | ReadFinishedErasures | StoreFinishedErasures | StoreVersionHistory
+Command = SendReply | Commit | StepDown | LedgerCommand
+
+
+# Events
+
+
+class Tick(Struct, frozen=True):
+    """Runs an iteration. The driver sends one periodically, and soon after `Leader.needs_iteration` becomes true."""
+
+
+class RequestReceived(Struct, frozen=True):
+    request: Request[Any]
+    caller: Caller
+
+
+class QueryReceived(Struct, frozen=True):
+    """The driver's own read of the machine. `read_state` runs in the next iteration, and its result is the reply."""
+
+    read_state: Callable[[], object]
+    caller: Caller
+    # If true, the iteration commits even without changes, which proves that the reply comes from the current leader.
+    is_linearizable: bool
+
+
+class Committed(Struct, frozen=True):
+    commit_number: int
+
+
+class EntryAppended(Struct, frozen=True):
+    head: LedgerHead
+
+
+class WatermarkWritten(Struct, frozen=True):
+    commit_number: int
+
+
+class FinishedErasuresRead(Struct, frozen=True):
+    lookup_id: int
+    erasures: dict[str, ErasureDetails]
+
+
+class FinishedErasuresStored(Struct, frozen=True):
+    erasure_ids: list[str]
+
+
+class VersionHistoryStored(Struct, frozen=True):
+    version: int
+
+
+class LedgerCommandFailed(Struct, frozen=True):
+    """Too few ledger nodes answered. A write may have landed all the same."""
+
+    command: LedgerCommand
+    message: str
+
+
+Event = (
+    Tick
+    | RequestReceived
+    | QueryReceived
+    | Committed
+    | EntryAppended
+    | WatermarkWritten
+    | FinishedErasuresRead
+    | FinishedErasuresStored
+    | VersionHistoryStored
+    | LedgerCommandFailed
+)

@@ -1,0 +1,253 @@
+"""One term of one leader: the order of ledger appends, commits, watermarks and replies. It performs no I/O.
+
+The controller process, the simulation and the planner all drive this class through `events.py`. It works in iterations:
+apply the waiting requests to the machine, commit the changes in one transaction, then release the replies.
+
+Ordering requirements:
+1. An entry is durable in the ledger before the commit that admits it (I4; `admission.py`).
+2. A reply is sent only after the commit of the iteration that computed it, and a poll is answered only from committed
+   state. A caller therefore never sees a state that a new leader would lack (P1).
+3. One commit is in progress at a time, and no request is applied meanwhile.
+4. A commit watermark is written only after its commit has landed, and the machine learns of it only after the ledger
+   has confirmed it. Acknowledgments and sweeps wait for that, so a rollback of the metadata store cannot undo them
+   unnoticed (I4).
+5. The leader's lease counts from before its commit was sent, because a standby's timeout may start at any time after
+   that (I7).
+"""
+
+import math
+from collections import deque
+from collections.abc import Callable
+from dataclasses import dataclass
+from functools import partial
+from typing import Any
+
+from expunge import protocol
+from expunge.control import events
+from expunge.control.admission import ErasureAdmission
+from expunge.control.events import Caller, ClockReading, Command, Event, LedgerCommand, SendReply
+from expunge.control.history import HistoryOffloader
+from expunge.control.leader_lease import LeaderLease
+from expunge.control.machine import ControlMachine
+from expunge.control.polls import POLL_TYPES, answer_poll
+from expunge.errors import ExpungeError, InvariantError, NotLeaderError, OverloadedError, UnavailableError
+
+# The leader commits at least this often, which is how the standbys know that it is alive.
+HEARTBEAT_SECONDS = 0.25
+POLL_SECONDS = 0.5
+MAX_UNANSWERED_REQUESTS = 20_000
+# A leader that cannot write its watermark for this long steps down, since a standby may still reach the ledger.
+LEDGER_TIMEOUT_SECONDS = 5
+RETRY_DELAY_SECONDS = 0.05
+
+
+@dataclass(slots=True)
+class _PendingRequest:
+    caller: Caller
+    apply: Callable[[], Any]
+    # If true, the iteration commits even without changes, which proves that the reply comes from the current leader.
+    is_linearizable: bool = False
+    # A long poll is held after the commit until it has something to report, or until `expiry_time`.
+    poll: protocol.Request[Any] | None = None
+    expiry_time: float = math.inf
+    result: Any = None
+
+
+class Leader:
+    def __init__(self, machine: ControlMachine, key_fingerprint: bytes) -> None:
+        self.machine = machine
+        self.lease = LeaderLease(machine.versions)
+        self._commands: list[Command] = []
+        self.admission = ErasureAdmission(machine, key_fingerprint, self._commands)
+        self._history = HistoryOffloader(machine, self._commands)
+        # A request is in these before its iteration, during the commit, and afterwards if it is a poll.
+        self._queued_requests: list[_PendingRequest] = []
+        self._applied_requests: list[_PendingRequest] = []
+        self._held_polls: list[_PendingRequest] = []
+        self._commit_number = machine.leader_term
+        # The clocks before the commit in progress was sent, or None between commits.
+        self._commit_start: ClockReading | None = None
+        # When the last commit that has landed was sent.
+        self.last_commit_time = machine.now
+        # When the watermark write in progress times out, or None between writes.
+        self._watermark_deadline: float | None = None
+        self._has_new_watermark = False
+        # Failed commands, each with the time of its next attempt.
+        self._retries: deque[tuple[float, LedgerCommand]] = deque()
+
+    @property
+    def needs_iteration(self) -> bool:
+        """Whether a Tick would find work now, so that the driver should not wait for the periodic one."""
+        if self._commit_start is not None:
+            return False
+        has_input = bool(self._queued_requests) or self._has_new_watermark
+        return has_input or self.admission.needs_iteration or self._history.needs_iteration
+
+    def handle_event(self, event: Event, clock: ClockReading) -> list[Command]:
+        match event:
+            case events.RequestReceived():
+                self._handle_request(event.request, event.caller, clock)
+            case events.Tick():
+                self._handle_tick(clock)
+            case events.Committed():
+                self._handle_commit(event.commit_number, clock)
+            case events.WatermarkWritten():
+                self._handle_watermark(event.commit_number, clock.monotonic_time)
+            case events.QueryReceived():
+                self._queue_request(_PendingRequest(event.caller, event.read_state, event.is_linearizable))
+            case events.FinishedErasuresRead():
+                self.admission.handle_lookup(event)
+            case events.EntryAppended():
+                self.admission.handle_append(event.head)
+            case events.FinishedErasuresStored() | events.VersionHistoryStored():
+                self._history.handle_confirmation(event)
+            case events.LedgerCommandFailed():
+                self._handle_ledger_failure(event, clock.monotonic_time)
+        commands = self._commands.copy()
+        self._commands.clear()
+        return commands
+
+    def end_term(self) -> list[SendReply]:
+        """Return a refusal for each unanswered request. The driver sends no more events."""
+        requests = self._queued_requests + self._applied_requests + self._held_polls
+        callers = [request.caller for request in requests] + self.admission.list_callers()
+        return [SendReply(caller, NotLeaderError("this controller has stopped leading")) for caller in callers]
+
+    # Requests
+
+    def _handle_request(self, request: protocol.Request[Any], caller: Caller, clock: ClockReading) -> None:
+        apply_request = partial(self.machine.handle_request, request)
+        if isinstance(request, POLL_TYPES):
+            expiry_time = clock.monotonic_time + POLL_SECONDS
+            self._queue_request(_PendingRequest(caller, apply_request, poll=request, expiry_time=expiry_time))
+        elif isinstance(request, protocol.GetVersionBound):
+            self._commands.append(SendReply(caller, self.lease.get_version_bound(clock.lease_time)))
+        elif isinstance(request, protocol.SubmitErasures | protocol.OpenIngest) and self._is_full():
+            # Clients must slow new work down. Other requests get UnavailableError, which LeaderClient retries.
+            self._refuse_request(caller, OverloadedError)
+        elif isinstance(request, protocol.SubmitErasures):
+            try:
+                self.admission.submit_erasures(request, caller, clock.unix_time)
+            except OverloadedError as error:
+                self._commands.append(SendReply(caller, error))
+        elif read_state := self._create_query(request):
+            self._queue_request(_PendingRequest(caller, read_state, is_linearizable=True))
+        else:
+            self._queue_request(_PendingRequest(caller, apply_request))
+
+    def _create_query(self, request: protocol.Request[Any]) -> Callable[[], object] | None:
+        """Return the function that answers `request` if that only reads the state, or else None."""
+        machine = self.machine
+        match request:
+            case protocol.GetErasures():
+                return partial(machine.erasures.list_statuses, request.ids)
+            case protocol.GetErasureDetails():
+                return partial(machine.erasures.get_details, request.id)
+            case protocol.GetLedgerHead():
+                return lambda: machine.header.ledger_head
+            case protocol.GetVersionHistory():
+                return machine.versions.get_history
+        return None
+
+    def _is_full(self) -> bool:
+        return len(self._queued_requests) + len(self._held_polls) >= MAX_UNANSWERED_REQUESTS
+
+    def _queue_request(self, request: _PendingRequest) -> None:
+        if self._is_full():
+            self._refuse_request(request.caller, UnavailableError)
+        else:
+            self._queued_requests.append(request)
+
+    def _refuse_request(self, caller: Caller, error_type: type[ExpungeError]) -> None:
+        error = error_type(f"the leader has {MAX_UNANSWERED_REQUESTS} unanswered requests")
+        self._commands.append(SendReply(caller, error))
+
+    # Iterations
+
+    def _handle_tick(self, clock: ClockReading) -> None:
+        while self._retries and self._retries[0][0] <= clock.monotonic_time:
+            _, command = self._retries.popleft()
+            self._commands.append(command)
+        if self._commit_start is None:
+            self._start_iteration(clock)
+
+    def _start_iteration(self, clock: ClockReading) -> None:
+        self.machine.start_turn(clock.monotonic_time, clock.unix_time)
+        self._has_new_watermark = False
+        self._applied_requests, self._queued_requests = self._queued_requests, []
+        must_commit = clock.monotonic_time >= self.last_commit_time + HEARTBEAT_SECONDS
+        for request in self._applied_requests:
+            must_commit |= request.is_linearizable
+            try:
+                request.result = request.apply()
+            except InvariantError:
+                raise
+            except ExpungeError as error:
+                request.result = error
+        must_commit |= self.admission.admit_group()
+        self._history.forget_stored_history()
+        changes = self.machine.finish_turn()
+        if changes or must_commit:
+            self._commit_start = clock
+            self._commands.append(events.Commit(changes))
+        else:
+            self._finish_iteration(clock.monotonic_time)
+
+    def _handle_commit(self, commit_number: int, clock: ClockReading) -> None:
+        if self._commit_start is None:
+            raise InvariantError(f"no commit is in progress: {commit_number=}")
+        self.lease.renew_lease(self._commit_start.lease_time)
+        self.last_commit_time = self._commit_start.monotonic_time
+        self._commit_number, self._commit_start = commit_number, None
+        self._finish_iteration(clock.monotonic_time)
+
+    def _finish_iteration(self, now: float) -> None:
+        """Act on the machine's state, which now equals the committed one."""
+        self.machine.handle_commit(self._commit_number, now)
+        self._write_watermark(now)
+        self._release_replies(now)
+        self.admission.handle_commit(self._commit_number)
+        self._history.start_write(now)
+
+    def _release_replies(self, now: float) -> None:
+        for request in self._applied_requests:
+            if request.poll is None or isinstance(request.result, ExpungeError):
+                self._commands.append(SendReply(request.caller, request.result))
+            else:
+                self._held_polls.append(request)
+        self._applied_requests = []
+        self._held_polls = [request for request in self._held_polls if not self._answer_poll(request, now)]
+
+    def _answer_poll(self, request: _PendingRequest, now: float) -> bool:
+        """Answer the poll if it has expired or has something to report, and return whether it was answered."""
+        assert request.poll is not None
+        is_expired = now >= request.expiry_time
+        try:
+            result = answer_poll(self.machine, request.poll, is_expired, now)
+        except UnavailableError as error:
+            result = error
+        if result is None and not is_expired:
+            return False
+        self._commands.append(SendReply(request.caller, result))
+        return True
+
+    # The ledger
+
+    def _write_watermark(self, now: float) -> None:
+        """One write is in progress at a time. The next covers all the commits that have landed meanwhile."""
+        commit_number, ledger_head = self.machine.required_mark
+        if self._watermark_deadline is None and commit_number > self.machine.marked_commit_number:
+            self._watermark_deadline = now + LEDGER_TIMEOUT_SECONDS
+            self._commands.append(events.WriteWatermark(commit_number, ledger_head))
+
+    def _handle_watermark(self, commit_number: int, now: float) -> None:
+        self.machine.handle_mark(commit_number)
+        self._watermark_deadline, self._has_new_watermark = None, True
+        self._write_watermark(now)
+
+    def _handle_ledger_failure(self, event: events.LedgerCommandFailed, now: float) -> None:
+        """Repeat the command unchanged, so that one leader never leaves two entries with one sequence."""
+        if self._watermark_deadline is not None and now > self._watermark_deadline:
+            self._commands.append(events.StepDown(f"the ledger is unavailable: {event.message}"))
+        else:
+            self._retries.append((now + RETRY_DELAY_SECONDS, event.command))
