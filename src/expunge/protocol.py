@@ -262,6 +262,8 @@ class ErasureRequest(Message, frozen=True):
     waited_seconds: float
     tombstones: bytes
     shard_indexes: bytes
+    # The caller's own time of the request.
+    requested_at: float | None = None
 
 
 class SubmitErasures(Request[list[ErasureStatus]], frozen=True):

@@ -42,8 +42,15 @@ class Enforcement:
 
 class ErasureTracker:
     def __init__(
-        self, journal: Journal, stored: Mapping[str, bytes], shards: list[Shard], now: float, unix_time: float
+        self,
+        journal: Journal,
+        stored: Mapping[str, bytes],
+        shards: list[Shard],
+        deadline_seconds: float,
+        now: float,
+        unix_time: float,
     ) -> None:
+        self._deadline_seconds = deadline_seconds
         self._journal = journal
         self._shards = shards
         self._admitted: list[Erasure] = []
@@ -77,6 +84,8 @@ class ErasureTracker:
         self.wave = WaveCounters()
         records = load_values(stored, ERASURE_PREFIX, ErasureRecord)
         for record in sorted(records, key=lambda record: record.status.sequence):
+            if record.status.deadline_seconds is None:  # A restore or release 0.1.0 created the record.
+                record.status = replace(record.status, deadline_seconds=deadline_seconds)
             self._track_erasure(record, now, unix_time, is_lone=False)
         # A restore removes records, and counts them, before any train job. These are the indexes of its results.
         self._restored_indexes: dict[tuple[str, int], int] = {}
@@ -86,13 +95,20 @@ class ErasureTracker:
                 self._restored_indexes[result.erasure_id, result.shard_index] = len(erasure.results)
             erasure.results.append(result)
 
-    def admit_entry(self, entry: LedgerEntry, now: float, unix_time: float) -> None:
+    def admit_entry(
+        self, entry: LedgerEntry, requested_times: Mapping[str, float | None], now: float, unix_time: float
+    ) -> None:
         records = [create_erasure_record(erasure, entry.sequence) for erasure in entry.erasures]
         id_counts = [record.status.id_count for record in records]
         self._recent_id_count *= math.exp(self._last_admission_time - now)
         self._recent_id_count += sum(id_count for id_count in id_counts if id_count <= MAX_LONE_ID_COUNT)
         self._last_admission_time = now
         for record in records:
+            record.status = replace(
+                record.status,
+                deadline_seconds=self._deadline_seconds,
+                requested_at=requested_times.get(record.status.id),
+            )
             self._journal.save(get_erasure_key(record.status.id), record)
             is_lone = max(record.status.id_count, self._recent_id_count) <= MAX_LONE_ID_COUNT
             self._track_erasure(record, now, unix_time, is_lone)

@@ -53,7 +53,14 @@ class ControlMachine:
         self.shards = load_shards(stored, config, now)
         self.versions = VersionTracker(self.journal, stored, self.shards, config.serving.threshold)
         # A leader whose clock is behind its predecessor's must not extend the deadlines.
-        self.erasures = ErasureTracker(self.journal, stored, self.shards, now, max(unix_time, self.header.saved_at))
+        self.erasures = ErasureTracker(
+            self.journal,
+            stored,
+            self.shards,
+            config.erasure.deadline_seconds,
+            now,
+            max(unix_time, self.header.saved_at),
+        )
         self.ingest = IngestTracker(self.journal, stored, self.shards, now)
         self.predictors = PredictorRegistry(self.journal, stored, config.serving.lease_seconds, now)
         self.purge = PurgeTracker(self.journal, stored, config.cluster.nodes, leader_term)
@@ -81,13 +88,18 @@ class ControlMachine:
 
     # Events
 
-    def admit_entry(self, entry: LedgerEntry, head: LedgerHead) -> None:
-        """Queue the erasures of `entry`, which is already durable in the ledger as `head`."""
+    def admit_entry(
+        self, entry: LedgerEntry, head: LedgerHead, requested_times: Mapping[str, float | None] | None = None
+    ) -> None:
+        """Queue the erasures of `entry`, which is already durable in the ledger as `head`.
+
+        `requested_times` maps the id of an erasure to the `requested_at` of its caller.
+        """
         if LedgerHead(entry.sequence - 1, entry.parent_digest) != self.header.ledger_head:
             raise InvariantError(f"the entry does not extend the ledger: {entry.sequence=}, {self.header.ledger_head=}")
         self.header.ledger_head = head
         self._save_header()
-        self.erasures.admit_entry(entry, self.now, self.unix_time)
+        self.erasures.admit_entry(entry, requested_times or {}, self.now, self.unix_time)
 
     def handle_mark(self, commit_number: int) -> None:
         self.marked_commit_number = max(self.marked_commit_number, commit_number)
