@@ -2,6 +2,42 @@
 # docs/operations.md says what each alert means and what to do.
 
 groups:
+  # Every problem of the health verdict raises an alert: one of these, or the one below that covers its code.
+  - name: expunge-health
+    rules:
+      - alert: ExpungeDown
+        expr: max without (instance, level) (expunge_problem{level="down", code!~"no_leader|no_voters"}) == 1
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: The cluster is down with the problem {{ $labels.code }}; run `expunge status`.
+
+      - alert: ExpungeDegraded
+        expr: |
+          max without (instance, level) (expunge_problem{
+            level="degraded",
+            code!~"no_trainers|objects_lost|deadline_missed|purge_stalled|audit_failed|jobs_failing",
+            code!~"below_vote_floor|quorum_member_down|store_down|copies_missing"
+          }) == 1
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: The cluster is degraded with the problem {{ $labels.code }}; run `expunge status`.
+
+      - alert: ExpungeNoTrainers
+        expr: max without (instance, level) (expunge_problem{code="no_trainers"}) == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: No trainer reports to the leader, so dropped shards do not return to the vote.
+
+      - alert: ExpungeObjectsLost
+        expr: max without (instance, level) (expunge_problem{code="objects_lost"}) == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: Objects have no valid copy on any node; run `expunge status`.
+
   - name: expunge-erasure
     rules:
       - alert: ExpungeErasureNearDeadline
@@ -14,6 +50,7 @@ groups:
         expr: |
           max without (instance) (expunge_oldest_queued_erasure_seconds - expunge_erasure_deadline_seconds) > 0
           or max without (instance) (increase(expunge_erasure_deadline_misses_total[15m])) > 0
+          or max without (instance, code, level) (expunge_problem{code="deadline_missed"}) == 1
         labels: { severity: critical }
         annotations:
           summary: An erasure was not acknowledged within its deadline.
@@ -43,7 +80,9 @@ groups:
   - name: expunge-serving
     rules:
       - alert: ExpungeVotersBelowFloor
-        expr: max without (instance) (expunge_voting_shards / expunge_nonempty_shards < expunge_min_voting_share)
+        expr: |
+          max without (instance) (expunge_voting_shards / expunge_nonempty_shards < expunge_min_voting_share)
+          unless max without (instance, code, level) (expunge_problem{code=~"below_vote_floor|no_voters"}) == 0
         for: 2m
         labels: { severity: warning }
         annotations:

@@ -115,6 +115,9 @@ class NodeStatus(Struct, frozen=True):
     is_disk_full: bool = False
     # False until the store has reported to this leader. The three fields above are then unknown.
     has_reported: bool = True
+    # Processes that the node is configured to run, and that do not report although its store does.
+    missing_trainer_count: int = 0
+    missing_predictor_count: int = 0
 
 
 class WaveProgress(Struct, frozen=True):

@@ -1,5 +1,6 @@
 from expunge.api import ClusterStatus, NodeStatus, ShardStatus
 from expunge.cli.commands.status import format_status
+from expunge.control.health import add_verdict
 
 
 def create_shard_status(index: int) -> ShardStatus:
@@ -42,8 +43,15 @@ def test_1024_shards_fit_on_one_screen() -> None:
         nodes=[NodeStatus(f"node-{index}", index < 2, 2, 1, 0, 2**30) for index in range(3)],
         shards=[create_shard_status(index) for index in range(1024)],
     )
+    status = add_verdict(status)
     text = format_status(status, lists_all_shards=False)
     assert len(text.splitlines()) < 40
-    for expected in ("x dropped (20)", "shards 3-5, 900: the last audit failed", "purging waits for node-2", "DOWN"):
+    for expected in (
+        "x dropped (20)",
+        "degraded",
+        "audit failed for shard(s) 3-5, 900",
+        "purging waits for node-2",
+        "DOWN",
+    ):
         assert expected in text
     assert len(format_status(status, lists_all_shards=True).splitlines()) > 1024

@@ -152,6 +152,37 @@ tests:
           - { labels: '{alertname="ExpungeCopiesMissing"}', value: 1 }
           - { labels: '{alertname="ExpungeDiskLow"}', value: 1 }
 
+  - name: problems of the health verdict, of which a notice and a change of leader raise no alert
+    interval: 1m
+    input_series:
+      - { series: 'expunge_problem{instance="a", code="no_predictors", level="down"}', values: 1x5 }
+      - { series: 'expunge_problem{instance="b", code="no_predictors", level="down"}', values: 1x5 }
+      - { series: 'expunge_problem{instance="a", code="no_trainers", level="degraded"}', values: 1x5 }
+      - { series: 'expunge_problem{instance="a", code="objects_lost", level="degraded"}', values: 1x5 }
+      - { series: 'expunge_problem{instance="a", code="disk_full", level="degraded"}', values: 1x5 }
+      - { series: 'expunge_problem{instance="a", code="deadline_missed", level="degraded"}', values: 1x5 }
+      - { series: 'expunge_problem{instance="a", code="new_leader", level="degraded"}', values: 0 0 0 1 0 0 }
+      - { series: 'expunge_problem{instance="a", code="no_records", level="notice"}', values: 1x5 }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 3m
+        exp_samples:
+          - { labels: '{alertname="ExpungeDown"}', value: 1 }
+          - { labels: '{alertname="ExpungeDegraded"}', value: 1 }
+          - { labels: '{alertname="ExpungeNoTrainers"}', value: 1 }
+          - { labels: '{alertname="ExpungeObjectsLost"}', value: 1 }
+          - { labels: '{alertname="ExpungeErasureDeadlineMissed"}', value: 1 }
+
+  - name: a long first import
+    interval: 1m
+    input_series:
+      - { series: 'expunge_voting_shards{instance="a"}', values: 2x10 }
+      - { series: 'expunge_nonempty_shards{instance="a"}', values: 16x10 }
+      - { series: 'expunge_min_voting_share{instance="a"}', values: 0.75x10 }
+      - { series: 'expunge_problem{instance="a", code="below_vote_floor", level="degraded"}', values: 0x10 }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 10m, exp_samples: [] }
+
   - name: certificates that expire in 29 and in 31 days
     interval: 1m
     input_series:

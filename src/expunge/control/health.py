@@ -9,7 +9,7 @@ from collections.abc import Iterable, Iterator, Sequence
 
 from msgspec.structs import replace
 
-from expunge.api import ClusterStatus, Health, Problem, Severity
+from expunge.api import ClusterStatus, Health, Problem, Severity, StatusErrorBody
 from expunge.errors import ExpungeError
 
 # "down": predictions or erasures fail. "degraded": a guarantee or the redundancy is at risk. "notice": no fault.
@@ -67,11 +67,13 @@ def add_verdict(status: ClusterStatus, leader_problems: Iterable[Problem] = ()) 
     return replace(status, health=compute_health(problems), problems=problems)
 
 
-def convert_leader_error(error: ExpungeError) -> Problem:
-    """Return the problem of a cluster whose status request failed with `error`."""
+def create_status_error(error: ExpungeError) -> StatusErrorBody:
+    """Return the verdict on a cluster whose status request failed with `error`."""
     if error.code in PROBLEM_SEVERITIES:
-        return create_problem(error.code, str(error))
-    return create_problem("no_leader", f"Erasures and ingest have stopped, because {error}.")
+        problem = create_problem(error.code, str(error))
+    else:
+        problem = create_problem("no_leader", f"Erasures and ingest fail, because {error}.")
+    return StatusErrorBody(str(error), error.code, compute_health([problem]), [problem])
 
 
 def format_index_ranges(indexes: Sequence[int]) -> str:
@@ -93,23 +95,25 @@ def _list_process_problems(status: ClusterStatus) -> Iterator[Problem]:
         # Until one timeout has passed, a missing report proves neither that a process is up nor that it is down.
         yield create_problem("new_leader", f"{status.leader_node} has just become the leader, and awaits reports.")
         return
-    # `store_down` already names a node that is down as a whole.
-    live_nodes = [node for node in nodes if node.is_store_up]
     if not any(node.predictor_count for node in nodes):
         yield create_problem("no_predictors", "No predictor reports to the leader, so predictions fail.")
-    elif names := [node.name for node in live_nodes if not node.predictor_count]:
-        yield create_problem("predictors_down", f"No predictor reports from {', '.join(names)}.")
+    elif counts := _format_node_counts((node.name, node.missing_predictor_count) for node in nodes):
+        yield create_problem("predictors_down", f"Predictors do not report: {counts}.")
     if not any(node.trainer_count for node in nodes):
         yield create_problem("no_trainers", "No trainer reports to the leader, so nothing is retrained or purged.")
-    elif names := [node.name for node in live_nodes if not node.trainer_count]:
-        yield create_problem("trainers_down", f"No trainer reports from {', '.join(names)}.")
+    elif counts := _format_node_counts((node.name, node.missing_trainer_count) for node in nodes):
+        yield create_problem("trainers_down", f"Trainers do not report: {counts}.")
+
+
+def _format_node_counts(counts: Iterable[tuple[str, int]]) -> str:
+    return ", ".join(f"{count:,} on {node_name}" for node_name, count in counts if count)
 
 
 def _list_storage_problems(status: ClusterStatus) -> Iterator[Problem]:
     if names := [node.name for node in status.nodes if node.is_disk_full]:
         yield create_problem("disk_full", f"No disk space for new records on {', '.join(names)}.")
-    if counts := [f"{node.missing_copy_count:,} on {node.name}" for node in status.nodes if node.missing_copy_count]:
-        yield create_problem("copies_missing", f"Object copies are missing: {', '.join(counts)}.")
+    if counts := _format_node_counts((node.name, node.missing_copy_count) for node in status.nodes):
+        yield create_problem("copies_missing", f"Object copies are missing: {counts}.")
 
 
 def _list_erasure_problems(status: ClusterStatus) -> Iterator[Problem]:

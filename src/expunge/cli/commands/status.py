@@ -1,29 +1,38 @@
 """`expunge status`."""
 
-import itertools
 import time
-from collections import defaultdict
 from collections.abc import Iterator, Sequence
+from typing import Annotated
 
-from expunge.api import ClusterStatus, ShardStatus
+from cyclopts import Parameter
+
+from expunge.api import ClusterStatus, Problem, ShardStatus, StatusErrorBody, WaveProgress
 from expunge.cli.connection import DEFAULT_CONNECTION, ConnectionOptions, open_client
-from expunge.cli.output import format_table, print_result
+from expunge.cli.output import format_table, print_error, print_result
 from expunge.client.sync_client import Client
-from expunge.errors import UnavailableError
+from expunge.control.health import (
+    CONTACT_TIMEOUT_SECONDS,
+    PROBLEM_SEVERITIES,
+    add_verdict,
+    compute_health,
+    create_status_error,
+)
+from expunge.errors import InvalidInputError, OverloadedError, UnavailableError
 
 MAX_SHARD_TABLE_ROWS = 32
 GRID_WIDTH = 64
 # Longer than the leader takes to notice a silent process, so that a node that has just stopped does not pass.
-MIN_HEALTHY_SECONDS = 4
+MIN_HEALTHY_SECONDS = CONTACT_TIMEOUT_SECONDS + 1
 HEALTH_POLL_SECONDS = 0.5
 GRID_SYMBOLS = {"voting": "#", "dropped": "x", "empty": "."}
 
 
-def format_index_ranges(indexes: Sequence[int]) -> str:
-    """Return ascending `indexes` in the form "0-3, 7"."""
-    groups = itertools.groupby(enumerate(indexes), lambda pair: pair[1] - pair[0])
-    runs = [[index for _, index in group] for _, group in groups]
-    return ", ".join(f"{run[0]}-{run[-1]}" if len(run) > 1 else str(run[0]) for run in runs)
+def format_wave(wave: WaveProgress, recovery_seconds: float | None) -> str:
+    estimate = "no trainer is up" if recovery_seconds is None else f"about {recovery_seconds:,.0f} s remain"
+    return (
+        f"{wave.id_count:,} ids: {wave.acknowledged_id_count:,} acknowledged,"
+        f" about {wave.retrained_id_count:,} retrained; {estimate}"
+    )
 
 
 def format_summary(status: ClusterStatus) -> str:
@@ -35,12 +44,14 @@ def format_summary(status: ClusterStatus) -> str:
         unpurged += f" (oldest {status.oldest_unpurged_seconds:.0f} s)"
     return format_table(
         [
+            ("Health", status.health),
             ("Version", f"{status.version} ({'settled' if status.is_settled else 'not settled'})"),
             ("Leader", status.leader_node),
             ("Voting", f"{status.voting_shards:,} of {status.total_shards:,} shards"),
             ("Predictions", f"{status.predictions_per_second:,.0f} a second"),
             ("Records", f"{status.record_count:,}"),
             ("Erasures", f"{queued}, {unpurged}"),
+            *([("Wave", format_wave(status.wave, status.estimated_recovery_seconds))] if status.wave else []),
         ]
     )
 
@@ -49,11 +60,11 @@ def format_nodes(status: ClusterStatus) -> str:
     rows = [
         (
             node.name,
-            "up" if node.is_store_up else "DOWN",
+            "DOWN" if not node.is_store_up else "up" if node.has_reported else "-",
             node.trainer_count,
             node.predictor_count,
             node.missing_copy_count,
-            f"{node.free_bytes / 1024**3:,.1f} GiB",
+            f"{node.free_bytes / 1024**3:,.1f} GiB" if node.has_reported else "-",
         )
         for node in status.nodes
     ]
@@ -88,26 +99,25 @@ def format_shard_grid(shards: Sequence[ShardStatus]) -> str:
     return "\n".join([f"Shards: {legend}; running jobs: {sum(shard.job is not None for shard in shards)}", *lines])
 
 
+def format_problems(problems: Sequence[Problem]) -> str:
+    return "\n".join(
+        f"{'Notice' if problem.severity == 'notice' else 'Problem'} ({problem.code}): {problem.message}"
+        for problem in problems
+    )
+
+
 def list_warnings(status: ClusterStatus) -> Iterator[str]:
-    yield from status.warnings
-    if status.unreachable_services:
-        yield f"no answer from: {', '.join(status.unreachable_services)}"
+    messages = {problem.message for problem in status.problems}
+    yield from (warning for warning in status.warnings if warning not in messages)
     if status.purge_blocking_nodes:
         yield f"purging waits for {', '.join(status.purge_blocking_nodes)}"
-    shard_indexes_by_error = defaultdict(list)
-    for shard in status.shards:
-        if shard.has_failed_audit:
-            shard_indexes_by_error["the last audit failed"].append(shard.index)
-        if shard.error:
-            shard_indexes_by_error[shard.error].append(shard.index)
-    for error, indexes in shard_indexes_by_error.items():
-        yield f"shards {format_index_ranges(indexes)}: {error}"
 
 
 def format_status(status: ClusterStatus, lists_all_shards: bool) -> str:
     is_table = lists_all_shards or len(status.shards) <= MAX_SHARD_TABLE_ROWS
     sections = [
         format_summary(status),
+        format_problems(status.problems),
         format_nodes(status),
         format_shard_table(status.shards) if is_table else format_shard_grid(status.shards),
         "\n".join(f"Warning: {warning}" for warning in list_warnings(status)),
@@ -115,28 +125,33 @@ def format_status(status: ClusterStatus, lists_all_shards: bool) -> str:
     return "\n\n".join(section for section in sections if section)
 
 
-def list_health_problems(status: ClusterStatus) -> list[str]:
-    """Return what makes it unsafe to stop a node."""
-    return [
-        *(f"no answer from the {service}" for service in status.unreachable_services),
-        *(f"no answer from the store on {node.name}" for node in status.nodes if not node.is_store_up),
-        *(f"{node.name} lacks {node.missing_copy_count} copies" for node in status.nodes if node.missing_copy_count),
-    ]
+def print_status_error(body: StatusErrorBody, as_json: bool) -> None:
+    print_result(body, f"Health  {body.health} ({body.problems[0].code})", as_json)
+    if not as_json:
+        print_error(body.error, body.code, as_json)
 
 
-def wait_until_healthy(client: Client, timeout_seconds: float) -> ClusterStatus:
+def get_status(client: Client) -> ClusterStatus:
+    status = client.get_status()
+    # Before a rolling upgrade has reached the gateway or the leader, neither computes a verdict.
+    return status if status.health else add_verdict(status)
+
+
+def wait_until_healthy(client: Client, timeout_seconds: float, ignored_codes: Sequence[str] = ()) -> ClusterStatus:
     start_time = problem_time = time.monotonic()
     while True:
         try:
-            status = client.get_status()
-            problems = list_health_problems(status)
-        except UnavailableError as error:
-            problems = [str(error)]
+            status = get_status(client)
+            problems = [problem for problem in status.problems if problem.code not in ignored_codes]
+        except (UnavailableError, OverloadedError) as error:
+            problems = create_status_error(error).problems
         now = time.monotonic()
-        if problems:
+        if compute_health(problems) != "healthy":
             problem_time = now
             if now - start_time >= timeout_seconds:
-                raise UnavailableError(f"the cluster is not healthy after {timeout_seconds:g} s: {'; '.join(problems)}")
+                raise UnavailableError(
+                    f"the cluster is not healthy after {timeout_seconds:g} s: {format_problems(problems)}"
+                )
         elif now - problem_time >= MIN_HEALTHY_SECONDS:
             return status
         time.sleep(HEALTH_POLL_SECONDS)
@@ -147,9 +162,10 @@ def run_status(
     shards: bool = False,
     wait_healthy: bool = False,
     wait_seconds: float = 600,
+    ignore: Annotated[Sequence[str], Parameter(negative=())] = (),
     connection: ConnectionOptions = DEFAULT_CONNECTION,
     json: bool = False,
-) -> None:
+) -> int:
     """Show the state of the cluster.
 
     Parameters
@@ -157,12 +173,26 @@ def run_status(
     shards
         Print one row for each shard, even if there are more than 32.
     wait_healthy
-        First wait until every store, controller, ledger node and etcd member answers, and no copy is missing.
+        First wait until the cluster is healthy, so that a node may be stopped.
     wait_seconds
         How long --wait-healthy waits before it fails.
+    ignore
+        A problem code that --wait-healthy does not wait for, such as one that the restart is meant to fix. Repeatable.
     json
         Print the body of GET /v1/status.
     """
+    if unknown_codes := sorted(set(ignore) - PROBLEM_SEVERITIES.keys()):
+        raise InvalidInputError(f"--ignore got {unknown_codes}; the codes are {', '.join(sorted(PROBLEM_SEVERITIES))}")
+    if ignore and not wait_healthy:
+        raise InvalidInputError("--ignore needs --wait-healthy")
     with open_client(connection) as client:
-        status = wait_until_healthy(client, wait_seconds) if wait_healthy else client.get_status()
+        if wait_healthy:
+            status = wait_until_healthy(client, wait_seconds, ignore)
+        else:
+            try:
+                status = get_status(client)
+            except (UnavailableError, OverloadedError) as error:
+                print_status_error(create_status_error(error), json)
+                return 1
     print_result(status, format_status(status, shards), json)
+    return 0

@@ -4,10 +4,10 @@ Every label value comes from the route table, the list of nodes or a constant. N
 """
 
 import asyncio
-import contextlib
 from collections.abc import Iterator
 from itertools import accumulate
 from pathlib import Path
+from typing import get_args
 
 import msgspec
 from cryptography import x509
@@ -24,10 +24,12 @@ from prometheus_client.registry import Collector
 from starlette.requests import Request
 from starlette.responses import Response
 
-from expunge.api import ClusterStatus
+from expunge.api import ClusterStatus, Health, StatusErrorBody
 from expunge.config import TlsConfig
+from expunge.control.health import PROBLEM_SEVERITIES, create_status_error
 from expunge.errors import OverloadedError, UnavailableError
-from expunge.protocol import ACKNOWLEDGMENT_BOUNDS_SECONDS, ClusterActivity, GetActivity, GetClusterStatus
+from expunge.protocol import ACKNOWLEDGMENT_BOUNDS_SECONDS, ClusterActivity, GetActivity
+from expunge.services.gateway.status import read_status_json
 from expunge.services.leader_client import LeaderClient
 
 # Longer than a takeover, so that a change of leader does not fail a scrape.
@@ -57,21 +59,41 @@ class GatewayMetrics(Collector):
 
     async def get_metrics(self, request: Request) -> Response:
         """Return the metrics in Prometheus's text format."""
-        cluster_metrics = []
-        with contextlib.suppress(UnavailableError, OverloadedError):
+        try:
             status_data, activity = await asyncio.gather(
-                self._leader.call(GetClusterStatus(), STATUS_TIMEOUT_SECONDS),
+                read_status_json(self._leader, STATUS_TIMEOUT_SECONDS),
                 self._leader.call(GetActivity(), STATUS_TIMEOUT_SECONDS),
             )
+        except (UnavailableError, OverloadedError) as error:
+            self._cluster_metrics = list(_collect_verdict(create_status_error(error)))
+        else:
             status = msgspec.json.decode(status_data, type=ClusterStatus)
-            cluster_metrics = [*_collect_status(status), *_collect_nodes(status), *_collect_activity(activity)]
-        self._cluster_metrics = cluster_metrics
+            self._cluster_metrics = [
+                *_collect_verdict(status),
+                *_collect_status(status),
+                *_collect_nodes(status),
+                *_collect_activity(activity),
+            ]
         return Response(generate_latest(self._registry), media_type=CONTENT_TYPE_LATEST)
 
     def collect(self) -> Iterator[Metric]:
-        has_leader = bool(self._cluster_metrics)
-        yield GaugeMetricFamily("expunge_leader_up", "Whether a leader answered this scrape.", has_leader)
         yield from self._cluster_metrics
+
+
+def _collect_verdict(status: ClusterStatus | StatusErrorBody) -> Iterator[Metric]:
+    has_leader = isinstance(status, ClusterStatus)
+    yield GaugeMetricFamily("expunge_leader_up", "Whether a leader answered this scrape.", has_leader)
+    health = GaugeMetricFamily("expunge_health", "1 for the cluster's health, and 0 for the others.", labels=["health"])
+    for value in get_args(Health):
+        health.add_metric([value], value == status.health)
+    yield health
+    problems = GaugeMetricFamily("expunge_problem", "Whether the status has this problem.", labels=["code", "level"])
+    codes = {problem.code for problem in status.problems}
+    # A leader of a later release may report a code that this gateway does not know.
+    severities = PROBLEM_SEVERITIES | {problem.code: problem.severity for problem in status.problems}
+    for code, severity in severities.items():
+        problems.add_metric([code, severity], code in codes)
+    yield problems
 
 
 def _collect_status(status: ClusterStatus) -> Iterator[Metric]:
@@ -99,6 +121,12 @@ def _collect_status(status: ClusterStatus) -> Iterator[Metric]:
     }
     for name, (description, value) in gauges.items():
         yield GaugeMetricFamily(f"expunge_{name}", description, value)
+    if status.estimated_recovery_seconds is not None:
+        yield GaugeMetricFamily(
+            "expunge_estimated_recovery_seconds",
+            "Expected time until every erasure is retrained.",
+            status.estimated_recovery_seconds,
+        )
 
 
 def _collect_nodes(status: ClusterStatus) -> Iterator[Metric]:
@@ -112,7 +140,8 @@ def _collect_nodes(status: ClusterStatus) -> Iterator[Metric]:
     for name, (description, attribute) in gauges.items():
         family = GaugeMetricFamily(f"expunge_node_{name}", description, labels=["node"])
         for node in status.nodes:
-            family.add_metric([node.name], getattr(node, attribute))
+            if node.has_reported or attribute != "free_bytes":
+                family.add_metric([node.name], getattr(node, attribute))
         yield family
 
 

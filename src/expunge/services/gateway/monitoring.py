@@ -21,7 +21,7 @@ PAGE_MEDIA_TYPES = {
     "index.html": "text/html",
     "icon.svg": "image/svg+xml",
     "status.css": "text/css",
-    **dict.fromkeys(("status.js", "charts.js", "format.js", "shards.js"), "text/javascript"),
+    **dict.fromkeys(("status.js", "charts.js", "format.js", "shards.js", "wave.js"), "text/javascript"),
 }
 PAGE_HEADERS = {
     "Content-Security-Policy": (

@@ -22,6 +22,7 @@ from expunge.services.gateway.http import Endpoint, create_json_response, decode
 from expunge.services.gateway.ingest import MIN_THREAD_BYTES, Ingestor
 from expunge.services.gateway.privacy_routes import PrivacyRoutes
 from expunge.services.gateway.shards import ShardService
+from expunge.services.gateway.status import StatusQuery, create_status_response
 from expunge.services.gateway.versions import read_voters
 from expunge.services.openapi import Contract
 
@@ -60,7 +61,7 @@ class CoreRoutes:
             Endpoint("POST", "/v1/records", "ingest", self.ingest_records, _INGEST_CONTRACT),
             Endpoint("GET", "/v1/specification", "ingest", self.get_specification, Contract(TrainingSpecification)),
             Endpoint("GET", "/v1/predictors", "predict", self.list_predictors, Contract(api.PredictorList)),
-            Endpoint("GET", "/v1/status", "monitor", self.get_status, Contract(api.ClusterStatus)),
+            Endpoint("GET", "/v1/status", "monitor", self.get_status, Contract(api.ClusterStatus, query=StatusQuery)),
             Endpoint("GET", "/v1/versions/{version:int}", "admin", self.get_version, Contract(api.VersionInfo)),
             Endpoint(
                 "GET", "/v1/shards/{index:int}/records", "admin", self.export_shard, Contract(api.ARROW_CONTENT_TYPE)
@@ -115,8 +116,8 @@ class CoreRoutes:
         )
 
     async def get_status(self, request: Request) -> Response:
-        """Return the state of the cluster and of each shard."""
-        return Response(await self._context.leader.call(protocol.GetClusterStatus()), media_type="application/json")
+        """Return the cluster's health and state. Without a leader, the 503 body also has `health` and `problems`."""
+        return await create_status_response(self._context.leader, decode_query(request, StatusQuery))
 
     async def get_version(self, request: Request) -> Response:
         """List the voters of one of the last 100,000 versions."""

@@ -3,31 +3,46 @@
 import { drawChart } from "./charts.js";
 import { createElement, formatCount, formatDuration, formatTime, getElement } from "./format.js";
 import { ShardGrid } from "./shards.js";
+import { showWave } from "./wave.js";
 
 const TOKEN_KEY = "expunge-token";
-const REQUEST_TIMEOUT_MILLISECONDS = 4000;
+const REQUEST_TIMEOUT_SECONDS = 4;
+// Longer than a takeover, so that a change of leader is not shown as an outage.
+const LEADER_TIMEOUT_SECONDS = 5;
 // The leader encodes every shard for each poll, so a larger cluster is polled less often.
 const SHARDS_PER_POLL_SECOND = 1024;
 const HISTORY_SECONDS = 3600;
 const MIN_PERIOD_SECONDS = 30;
-const MAX_LISTED_INDEXES = 10;
+const HIDDEN_POLL_SECONDS = 5;
+const SEVERITY_CLASS_NAMES = { down: "failed", degraded: "degraded", notice: "pending" };
+const TOKEN_MESSAGES = {
+  401: "That is not a valid token for this cluster. Check that you copied all of it, and from this cluster's file.",
+  403: "That token belongs to this cluster, but cannot view its status. Enter monitor_token instead.",
+};
 
-class TokenError extends Error {}
+class ReplyError extends Error {
+  constructor(statusCode, body) {
+    super(body?.error ?? `HTTP status ${statusCode}`);
+    Object.assign(this, { statusCode, body });
+  }
+}
 
 const grid = new ShardGrid();
 let lastStatus = null;
 let lastStatusTime = 0;
+let refreshCount = 0;
 let activity = { unix_time: 0, samples: [] };
 
-async function fetchJson(path, token) {
+// `waitSeconds` is how long the route may block.
+async function fetchJson(path, token, waitSeconds = 0) {
   const response = await fetch(path, {
     headers: { Authorization: `Bearer ${token}` },
     cache: "no-store",
-    signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLISECONDS),
+    signal: AbortSignal.timeout(1000 * (REQUEST_TIMEOUT_SECONDS + waitSeconds)),
   });
   if (response.ok) return response.json();
-  const { error } = await response.json();
-  throw [401, 403].includes(response.status) ? new TokenError(error) : new Error(error);
+  // A proxy's error page is not JSON.
+  throw new ReplyError(response.status, await response.json().catch(() => null));
 }
 
 function countNonemptyShards(status) {
@@ -39,30 +54,38 @@ function getVoteFloor(status) {
   return Math.max(0, Math.ceil(status.min_voting_share * countNonemptyShards(status) - 1e-9));
 }
 
-function listProblems(status) {
-  const failingShards = status.shards.filter((shard) => shard.error);
-  const failingIndexes = failingShards.slice(0, MAX_LISTED_INDEXES).map((shard) => shard.index);
-  const silentNodes = status.nodes.filter((node) => !node.is_store_up).map((node) => node.name);
-  const silentServices = [...silentNodes.map((name) => `store on ${name}`), ...status.unreachable_services];
-  const problems = [
-    status.oldest_queued_seconds > status.deadline_seconds && "An erasure has missed its deadline.",
-    status.voting_shards < getVoteFloor(status) && `Fewer shards vote than the floor of ${getVoteFloor(status)}.`,
-    silentServices.length && `No answer from: ${silentServices.join(", ")}.`,
-    status.shards.some((shard) => shard.has_failed_audit) && "A served model differs from its audit.",
-    failingShards.length &&
-      `The last job failed on ${failingShards.length} shard(s), such as ${failingIndexes.join(", ")}: ${failingShards[0].error}`,
-  ];
-  return problems.filter(Boolean);
+// The verdict is the server's. A healthy cluster's label also says what it is doing.
+function getStateLabel(status) {
+  if (status.health === "down") return ["Down", "failed"];
+  if (status.health === "degraded") return ["Degraded", "degraded"];
+  if (status.problems.some((problem) => problem.code === "no_records")) return ["Empty", "empty"];
+  return status.is_settled ? ["Settled", "voting"] : ["Training", "retraining"];
 }
 
 function showState(label, className, problems, warnings) {
   const state = getElement("state");
   if (state.textContent !== label) Object.assign(state, { textContent: label, className });
   document.title = label ? `${label} · Expunge` : "Expunge status";
-  getElement("warnings").replaceChildren(
-    ...problems.map((text) => createElement("li", text, "failed")),
-    ...warnings.map((text) => createElement("li", text, "pending")),
-  );
+  const otherWarnings = warnings.filter((text) => !problems.some((problem) => problem.message === text));
+  const items = [
+    ...problems.map((problem) => createElement("li", problem.message, SEVERITY_CLASS_NAMES[problem.severity])),
+    ...otherWarnings.map((text) => createElement("li", text, "pending")),
+  ];
+  // Replacing equal items would clear the text that the user is selecting.
+  const list = getElement("warnings");
+  if (list.textContent !== items.map((item) => item.textContent).join("")) list.replaceChildren(...items);
+}
+
+function showFailure(error) {
+  document.body.classList.add("stale");
+  const warnings = lastStatus ? [`The values below are from ${formatTime(lastStatusTime)} UTC.`] : [];
+  if (error.body?.problems) {
+    const hasNoLeader = error.body.problems.some((problem) => problem.code === "no_leader");
+    return showState(...(hasNoLeader ? ["No leader", "failed"] : getStateLabel(error.body)), error.body.problems, warnings);
+  }
+  const reason = error.name === "TimeoutError" ? "the request timed out" : error.message;
+  const message = `This gateway does not answer (${reason}). Open another node's page.`;
+  showState("No gateway", "failed", [{ message, severity: "down" }], warnings);
 }
 
 function showErasures(status) {
@@ -82,28 +105,31 @@ function showErasures(status) {
 
 function createNodeRow(node, leaderName) {
   const row = createElement("tr");
+  const createCell = (text, isFaulty) => createElement("td", text, isFaulty ? "down" : "");
+  row.append(createCell(node.name === leaderName ? `${node.name} (leader)` : node.name));
+  if (node.is_store_up && !node.has_reported) {
+    row.append(Object.assign(createCell("not yet reported to the new leader"), { colSpan: 5 }));
+    return row;
+  }
   row.append(
-    createElement("td", node.name === leaderName ? `${node.name} (leader)` : node.name),
-    createElement("td", node.is_store_up ? "up" : "DOWN", node.is_store_up ? "" : "down"),
-    createElement("td", node.trainer_count),
-    createElement("td", node.predictor_count),
-    createElement("td", formatCount(node.missing_copy_count), node.missing_copy_count ? "down" : ""),
-    createElement("td", node.is_store_up ? `${(node.free_bytes / 1024 ** 3).toFixed(1)} GiB` : "-"),
+    createCell(node.is_store_up ? "up" : "DOWN", !node.is_store_up),
+    createCell(node.trainer_count, node.missing_trainer_count),
+    createCell(node.predictor_count, node.missing_predictor_count),
+    createCell(formatCount(node.missing_copy_count), node.missing_copy_count),
+    createCell(node.is_store_up ? `${(node.free_bytes / 1024 ** 3).toFixed(1)} GiB` : "-", node.is_disk_full),
   );
   return row;
 }
 
 function showStatus(status) {
-  const problems = listProblems(status);
-  if (problems.length) showState("Degraded", "failed", problems, status.warnings);
-  else if (status.is_settled) showState("Settled", "voting", [], status.warnings);
-  else showState("Training", "retraining", [], status.warnings);
+  showState(...getStateLabel(status), status.problems, status.warnings);
   getElement("summary").textContent =
     `Version ${status.version} · ${formatCount(status.record_count)} records · leader ${status.leader_node}`;
   getElement("voters").textContent = `${formatCount(status.voting_shards)} of ${formatCount(status.total_shards)}`;
   getElement("prediction-rate").textContent = formatCount(status.predictions_per_second);
   getElement("nodes").replaceChildren(...status.nodes.map((node) => createNodeRow(node, status.leader_node)));
   showErasures(status);
+  showWave(status, lastStatusTime);
   grid.showShards(status.shards);
 }
 
@@ -141,30 +167,25 @@ function showSignIn(message) {
   getElement("token").focus();
 }
 
-// The gateway answers for its activity without a leader, so the failing request tells which of the two is silent.
 async function refreshPage() {
   const token = sessionStorage.getItem(TOKEN_KEY);
   if (!token) return;
-  let [failureLabel, advice] = ["No gateway", "This gateway does not answer; open another node's page"];
+  const refreshNumber = ++refreshCount;
+  const isSuperseded = () => refreshNumber !== refreshCount || sessionStorage.getItem(TOKEN_KEY) !== token;
   try {
     const update = await fetchJson(`v1/activity?after_unix_time=${activity.samples.at(-1)?.unix_time ?? 0}`, token);
-    const lastTime = activity.samples.at(-1)?.unix_time ?? 0;
-    const samples = [...activity.samples, ...update.samples.filter((sample) => sample.unix_time > lastTime)];
-    activity = { unix_time: update.unix_time, samples: samples.slice(-HISTORY_SECONDS) };
-    [failureLabel, advice] = ["No leader", "This gateway reaches no leader"];
-    const status = await fetchJson("v1/status", token);
-    if (sessionStorage.getItem(TOKEN_KEY) !== token) return;
+    if (isSuperseded()) return;
+    activity = { unix_time: update.unix_time, samples: [...activity.samples, ...update.samples].slice(-HISTORY_SECONDS) };
+    const status = await fetchJson(`v1/status?timeout_seconds=${LEADER_TIMEOUT_SECONDS}`, token, LEADER_TIMEOUT_SECONDS);
+    if (isSuperseded()) return;
     [lastStatus, lastStatusTime] = [status, update.unix_time];
     getElement("dashboard").hidden = false;
     document.body.classList.remove("stale");
     showStatus(status);
   } catch (error) {
-    if (sessionStorage.getItem(TOKEN_KEY) !== token) return;
-    if (error instanceof TokenError) return showSignIn(`The gateway refused the token: ${error.message}.`);
-    const age = lastStatus ? ` The values below are from ${formatTime(lastStatusTime)} UTC.` : "";
-    document.body.classList.add("stale");
-    const reason = error.name === "TimeoutError" ? `no reply in ${REQUEST_TIMEOUT_MILLISECONDS / 1000} s` : error.message;
-    showState(failureLabel, "failed", [`${advice} (${reason}).${age}`], []);
+    if (isSuperseded()) return;
+    if (error.statusCode in TOKEN_MESSAGES) return showSignIn(TOKEN_MESSAGES[error.statusCode]);
+    showFailure(error);
   }
   drawCharts();
 }
@@ -186,11 +207,15 @@ getElement("sign-in").addEventListener("submit", (event) => {
 getElement("sign-out").addEventListener("click", () => showSignIn(""));
 getElement("period").addEventListener("change", drawCharts);
 window.addEventListener("resize", drawCharts);
+document.addEventListener("visibilitychange", refreshPage);
+// A browser may suspend a background tab, whose title would then keep its last state.
+document.addEventListener("freeze", () => showState("Paused", "empty", [], []));
 
 if (sessionStorage.getItem(TOKEN_KEY)) await startSession();
 else showSignIn("");
 while (true) {
-  const intervalSeconds = Math.max(1, (lastStatus?.total_shards ?? 0) / SHARDS_PER_POLL_SECOND);
+  // A hidden tab polls too, because its title shows the state.
+  const intervalSeconds = Math.max(document.hidden ? HIDDEN_POLL_SECONDS : 1, (lastStatus?.total_shards ?? 0) / SHARDS_PER_POLL_SECOND);
   await new Promise((resolve) => setTimeout(resolve, 1000 * intervalSeconds));
-  if (!document.hidden) await refreshPage();
+  await refreshPage();
 }
