@@ -91,6 +91,24 @@ class RolledBackError(UnavailableError):
     code = "metadata_rolled_back"
 
 
+class LedgerRolledBackError(RolledBackError):
+    """The ledger is behind the metadata store, and no archive has the missing entries."""
+
+    code = "ledger_rolled_back"
+
+
+class ArchiveUnreadableError(RolledBackError):
+    """A cluster that was at rest cannot rule out a rollback. Bring the ledger archive back, or override the check."""
+
+    code = "archive_unreadable"
+
+
+class ArchiveForkedError(RolledBackError):
+    """The ledger and its archive each have erasures that the other lacks. Only `expunge restore` merges them."""
+
+    code = "archive_forked"
+
+
 class ObjectUnavailableError(UnavailableError):
     """No reachable copy of an object matches its digest."""
 

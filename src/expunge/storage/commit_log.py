@@ -22,6 +22,7 @@ COMMIT_NUMBER_KEY = "control/commit"
 LOG_START_KEY = "control/log/"
 LOG_END_KEY = "control/log0"
 SERVING_KEY_RANGE = ("serving/", "serving0")
+REGISTRATION_KEY_RANGE = ("serving/predictors/", "serving/predictors0")
 MAX_PART_BYTES = 512 * 1024
 # A snapshot replaces the log when the log outgrows both this size and the state.
 MIN_LOG_BYTES = 1024**2
@@ -84,6 +85,10 @@ class CommitLog:
     async def stop_serving(self) -> None:
         """Depose the leader, and remove the version and every registration, so that no predictor renews its lease."""
         await self._write({}, [SERVING_KEY_RANGE], Position(None, self.position.commit_number))
+
+    async def revoke_registrations(self) -> None:
+        """Keep every predictor from renewing its lease, until it has registered with a later leader."""
+        await self._write({}, [REGISTRATION_KEY_RANGE], self.position)
 
     async def replace_state(self, commit_number: int, changes: Changes) -> None:
         """Make `changes` the whole state, as commit `commit_number`. Call `stop_serving` first."""

@@ -4,6 +4,8 @@ A node holds an ordered set of items. Of two items with one key, the one with th
 merging is commutative and idempotent, and is always safe.
 """
 
+from collections.abc import Iterable, Iterator
+
 from blake3 import blake3
 
 from expunge.formats import Message
@@ -40,6 +42,20 @@ class LedgerItem(Message, frozen=True):
 
 def create_item(key: str, rank: int, value: bytes) -> LedgerItem:
     return LedgerItem(key, rank, compute_checksum(key, rank, value), value)
+
+
+def paginate_items(items: Iterable[LedgerItem]) -> Iterator[list[LedgerItem]]:
+    """Split `items` into non-empty pages that each fit into one call."""
+    page: list[LedgerItem] = []
+    page_bytes = 0
+    for item in items:
+        page.append(item)
+        page_bytes += len(item.value)
+        if len(page) >= MAX_PAGE_ITEMS or page_bytes >= MAX_PAGE_BYTES:
+            yield page
+            page, page_bytes = [], 0
+    if page:
+        yield page
 
 
 class ItemPage(Message, frozen=True):
