@@ -228,6 +228,11 @@ class PollSweep(Request[SweepView], frozen=True):
     free_bytes: int = 0
     # The highest protocol version that the node's build implements.
     protocol_version: int = 1
+    # The store refuses batches.
+    is_disk_full: bool = False
+    # The processes that the node is configured to run.
+    trainer_count: int = 0
+    predictor_count: int = 0
 
 
 # Gateways

@@ -40,6 +40,8 @@ Result = TypeVar("Result")
 INVALID_SIZE = -1
 # More threads add no throughput, because they contend for the GIL (journal/ledger-replication.md).
 _THREAD_COUNT = 4
+# Batches alone never take the free space below the reserve, so a disk counts as full slightly above it.
+_SMALL_BATCH_BYTES = 1024**2
 
 
 class ObjectDirectory:
@@ -68,6 +70,14 @@ class ObjectDirectory:
 
     def get_free_bytes(self) -> int:
         return shutil.disk_usage(self._path).free
+
+    def is_full(self) -> bool:
+        """Return whether `check_free_space` refuses even a small batch."""
+        try:
+            self.check_free_space(ObjectReference(f"{BATCH_GROUP}/", _SMALL_BATCH_BYTES, b""))
+        except DiskFullError:
+            return True
+        return False
 
     def has_copy(self, reference: ObjectReference) -> bool:
         return self.sizes.get(get_group(reference.key), {}).get(reference.key) == reference.size
