@@ -28,6 +28,7 @@ from expunge.formats import ErasureDetails, ErasureStatus, LedgerEntry, ShardRes
 # An erasure is lone if it and the other small erasures of about the last second name at most this many ids.
 MAX_LONE_ID_COUNT = 16
 MAX_FEED_LENGTH = 200_000
+LAST_DEADLINE_MISS_KEY = "last-deadline-miss"
 
 
 @dataclass(slots=True)
@@ -80,7 +81,8 @@ class ErasureTracker:
         self.last_clean_sequence = 0
         # Shards with an erasure above their trained sequence.
         self.untrained_shards: dict[int, Shard] = {}
-        self.start_time = now
+        # When an erasure was last acknowledged after its deadline. It is durable, so that a new leader reports it too.
+        self.last_deadline_miss_at = next(load_values(stored, LAST_DEADLINE_MISS_KEY, float), None)
         self.wave = WaveCounters()
         records = load_values(stored, ERASURE_PREFIX, ErasureRecord)
         for record in sorted(records, key=lambda record: record.status.sequence):
@@ -217,9 +219,13 @@ class ErasureTracker:
             if not predictors.is_version_enforced(enforcement.version, enforcement.commit_time, now):
                 return
             for erasure in self._enforcements.popleft().erasures:
-                self._update_status(erasure, acknowledged_at=max(unix_time, erasure.record.status.received_at))
+                status = erasure.record.status
+                self._update_status(erasure, acknowledged_at=max(unix_time, status.received_at))
+                if unix_time - status.received_at > (status.deadline_seconds or self._deadline_seconds):
+                    self.last_deadline_miss_at = unix_time
+                    self._journal.save(LAST_DEADLINE_MISS_KEY, unix_time)
                 if not erasure.is_lone:
-                    self.wave.acknowledged_id_count += erasure.record.status.id_count
+                    self.wave.acknowledged_id_count += status.id_count
                 self._advance_erasure(erasure, unix_time)
 
     def mark_purged(self, erasure: Erasure, unix_time: float) -> None:

@@ -43,6 +43,7 @@ class ControlMachine:
         """Take over from the state in `stored`. `now` is after the commit that made this controller the leader."""
         self.config = config
         self.leader_term = leader_term
+        self.start_time = now
         self.now, self.unix_time = now, unix_time
         self.header = HeaderRecord()
         if HEADER_KEY in stored:

@@ -3,16 +3,22 @@
 from collections import Counter
 from collections.abc import Iterable, Iterator
 
+from msgspec.structs import replace
+
 from expunge.api import ClusterStatus, NodeStatus, Problem, ShardStatus, WaveProgress, convert_time
 from expunge.control.health import CONTACT_TIMEOUT_SECONDS, add_verdict, create_problem
 from expunge.control.machine import ControlMachine
 from expunge.control.recovery import estimate_recovery_seconds, estimate_recovery_work
-from expunge.control.scheduler import get_erasure_job_rank, get_train_attempt
+from expunge.control.scheduler import get_erasure_job_rank, get_max_retrain_seconds, get_train_attempt
 from expunge.control.state import Shard
 from expunge.control.wave import WaveCounters
 
 # Programs that predate `problems` find these in `warnings`.
 WARNING_PROBLEM_CODES = ("audit_failed", "objects_lost")
+# A late acknowledgment degrades the health for less than the default `--wait-seconds`, so that it delays a rolling
+# restart without failing it. A notice then remains for whoever looks at the cluster next.
+DEADLINE_MISS_PROBLEM_SECONDS = 300
+DEADLINE_MISS_NOTICE_SECONDS = 86_400
 
 
 def create_status(
@@ -46,7 +52,7 @@ def create_status(
         shards=[_create_shard_status(shard, queue_positions.get(shard), machine.now) for shard in machine.shards],
         predictions_per_second=machine.predictors.get_prediction_rate(machine.now),
         unreachable_services=tuple(unreachable_services),
-        leader_uptime_seconds=machine.now - machine.erasures.start_time,
+        leader_uptime_seconds=machine.now - machine.start_time,
         wave=_create_wave_progress(erasures.wave),
         estimated_recovery_seconds=estimate_recovery_seconds(work, len(machine.trainers.trainers)),
     )
@@ -60,6 +66,13 @@ def _list_leader_problems(machine: ControlMachine) -> Iterator[Problem]:
     reports = [member.report for member in machine.purge.members.values() if member.report]
     if lost_keys := sorted({key for report in reports for key in report.lost_keys}):
         yield create_problem("objects_lost", f"{len(lost_keys)} object(s) have no valid copy, such as {lost_keys[0]}.")
+    missed_at = machine.erasures.last_deadline_miss_at
+    if missed_at is not None and (elapsed_seconds := machine.unix_time - missed_at) < DEADLINE_MISS_NOTICE_SECONDS:
+        yield create_problem(
+            "deadline_missed" if elapsed_seconds < DEADLINE_MISS_PROBLEM_SECONDS else "earlier_deadline_miss",
+            f"An erasure missed its deadline, and was acknowledged at {convert_time(missed_at):%Y-%m-%d %H:%M:%S} UTC."
+            " `expunge report` lists each miss.",
+        )
 
 
 def _create_wave_progress(wave: WaveCounters) -> WaveProgress | None:
@@ -113,19 +126,27 @@ def _list_nodes(machine: ControlMachine) -> list[NodeStatus]:
         # A predictor stays registered for half a lease, which can be 30 s.
         if machine.now - registration.contact_time < CONTACT_TIMEOUT_SECONDS
     )
-    return [
-        NodeStatus(
-            name,
-            # A store's timeout starts no earlier than this leader's term.
-            is_store_up=machine.now - max(member.contact_time, machine.erasures.start_time) < CONTACT_TIMEOUT_SECONDS,
-            trainer_count=trainer_counts[name],
-            predictor_count=predictor_counts[name],
-            missing_copy_count=member.report.missing_copy_count if member.report else 0,
-            free_bytes=member.report.free_bytes if member.report else 0,
-            has_reported=member.report is not None,
-        )
-        for name, member in sorted(machine.purge.members.items())
-    ]
+    nodes = []
+    for name, member in sorted(machine.purge.members.items()):
+        # A store's timeout starts no earlier than this leader's term.
+        is_store_up = machine.now - max(member.contact_time, machine.start_time) < CONTACT_TIMEOUT_SECONDS
+        node = NodeStatus(name, is_store_up, trainer_counts[name], predictor_counts[name], 0, 0, has_reported=False)
+        if report := member.report:
+            node = replace(
+                node,
+                missing_copy_count=report.missing_copy_count,
+                free_bytes=report.free_bytes,
+                is_disk_full=report.is_disk_full,
+                has_reported=True,
+            )
+        if report and is_store_up and machine.now - machine.start_time >= CONTACT_TIMEOUT_SECONDS:
+            node = replace(
+                node,
+                missing_trainer_count=max(0, report.trainer_count - node.trainer_count),
+                missing_predictor_count=max(0, report.predictor_count - node.predictor_count),
+            )
+        nodes.append(node)
+    return nodes
 
 
 def _list_warnings(machine: ControlMachine) -> list[str]:
@@ -135,9 +156,11 @@ def _list_warnings(machine: ControlMachine) -> list[str]:
     if len(machine.purge.members) < 3:
         warnings.append(f"The cluster has {len(machine.purge.members)} node(s); it needs 3 to survive the loss of one.")
     retrain_seconds = max(shard.full_training_seconds for shard in machine.shards)
-    if retrain_seconds > config.erasure.deadline_seconds / 2:
+    max_retrain_seconds = get_max_retrain_seconds(config.erasure.deadline_seconds)
+    if retrain_seconds > max_retrain_seconds:
         warnings.append(
-            f"A shard takes {retrain_seconds:.0f} s to retrain from nothing, over half of deadline_seconds"
-            f" ({config.erasure.deadline_seconds:g}). A wave can empty the vote; use more shards."
+            f"A shard takes {retrain_seconds:.0f} s to retrain from nothing, and deadline_seconds"
+            f" ({config.erasure.deadline_seconds:g}) allows {max_retrain_seconds:.3g} s."
+            " A wave can empty the vote; use more shards."
         )
     return warnings
