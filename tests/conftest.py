@@ -11,6 +11,7 @@ import pytest
 
 from expunge.cluster.temporary import TemporaryCluster
 from tests.support.garage import Garage, run_garage
+from tests.support.mock_s3 import MockS3, run_mock_s3
 
 
 @pytest.fixture
@@ -35,4 +36,10 @@ def garage(tmp_path: Path) -> Iterator[Garage]:
     if not shutil.which("garage") and not os.environ.get("CI"):
         pytest.skip("garage is not on PATH")
     with run_garage(tmp_path / "garage") as server:
+        yield server
+
+
+@pytest.fixture
+def mock_s3() -> Iterator[MockS3]:
+    with run_mock_s3() as server:
         yield server

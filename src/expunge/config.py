@@ -120,12 +120,39 @@ class TlsConfig(Section, frozen=True):
 
 
 class S3Config(Section, frozen=True):
+    """The field names are obstore's. Exactly one of S3_CREDENTIAL_SOURCES is set."""
+
     endpoint: str
     bucket: str
-    access_key_id: str
-    secret_access_key: str
+    access_key_id: str = ""
+    secret_access_key: str = ""
     region: str = "us-east-1"
     prefix: str = "expunge"
+    metadata_endpoint: str = ""
+    container_credentials_full_uri: str = ""
+    container_authorization_token_file: str = ""
+    sts_endpoint: str = ""
+    role_arn: str = ""
+    web_identity_token_file: str = ""
+
+    def __repr__(self) -> str:
+        return f"S3Config({self.endpoint}/{self.bucket}/{self.prefix})"
+
+
+# Static keys, an EC2 instance role, EKS Pod Identity, and a web identity. No endpoint has a default.
+S3_CREDENTIAL_SOURCES = (
+    ("access_key_id", "secret_access_key"),
+    ("metadata_endpoint",),
+    ("container_credentials_full_uri", "container_authorization_token_file"),
+    ("sts_endpoint", "role_arn", "web_identity_token_file"),
+)
+
+
+class BucketPrefix(Struct, frozen=True):
+    """The part of the bucket, below `S3Config.prefix`, that one cluster owns."""
+
+    name: str
+    owner_locations: tuple[str, ...]
 
 
 class ClusterConfig(Section, frozen=True):
@@ -209,6 +236,10 @@ class ProcessSettings(Struct, frozen=True, kw_only=True):
     start_id: str = ""
     # The disk is known not to be an old copy, so etcd and the ledger start with one of their two peers.
     trusts_disk: bool = False
+    # Set only with `config.cluster.s3`.
+    bucket_prefix: BucketPrefix | None = None
+    # `expunge up` runs every node in one data directory, which is moved and copied as a whole.
+    is_local_cluster: bool = False
 
     def get_public_role(self) -> Role:
         """Return the role under which `--roles` selects this process and `cluster.json` lists it."""

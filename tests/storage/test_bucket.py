@@ -8,29 +8,31 @@ import obstore
 import pytest
 
 from expunge.cluster.credentials import generate_secrets
+from expunge.config import BucketPrefix
 from expunge.errors import UnavailableError
 from expunge.storage import bucket as bucket_module
 from expunge.storage.bucket import Bucket
 
 DATA = memoryview(b"12345")
+PREFIX = BucketPrefix("cluster", ("test",))
 
 
 @pytest.fixture
 def bucket(garage):
-    return Bucket(garage.config, generate_secrets())
+    return Bucket(garage.config, generate_secrets(), PREFIX)
 
 
 async def test_delete_ignores_keys_that_never_existed(bucket):
     """The sweep deletes the key of every upload that started. One request holds 1,000 keys."""
     for key in ("first", "last", "kept"):
-        await bucket.write(key, DATA)
+        await bucket.write(key, DATA, pytest.fail)
     await bucket.delete(["first", "absent"])
     await bucket.delete(["other", *["first"] * 1000, "last"])
     assert await bucket.list_keys() == ["kept"]
 
 
 async def test_read_of_a_truncated_object_is_short(bucket):
-    await bucket.write("key", DATA)
+    await bucket.write("key", DATA, pytest.fail)
     assert [bytes(await bucket.read("key", offset, 10)) for offset in (2, 5, 9)] == [b"345", b"", b""]
 
 
@@ -39,19 +41,19 @@ async def test_environment_cannot_redirect_requests(garage, monkeypatch):
     variables = {"AWS_ENDPOINT_URL_S3": rpc_url, "AWS_SKIP_SIGNATURE": "true", "HTTP_PROXY": rpc_url, "NO_PROXY": ""}
     for name, value in variables.items():
         monkeypatch.setenv(name, value)
-    bucket = Bucket(garage.config, generate_secrets())
-    await bucket.write("key", DATA)
+    bucket = Bucket(garage.config, generate_secrets(), PREFIX)
+    await bucket.write("key", DATA, pytest.fail)
     assert await bucket.read("key", 0, 5) == DATA
     assert variables.items() <= os.environ.items()
 
 
 async def test_versioned_bucket_gets_no_records_and_confirms_no_deletion(bucket, monkeypatch):
-    await bucket.write("earlier", DATA)
-    monkeypatch.setattr(bucket_module, "VERSIONING_CHECK_INTERVAL_SECONDS", 0)
+    await bucket.write("earlier", DATA, pytest.fail)
+    monkeypatch.setattr(bucket_module, "SAFETY_CHECK_INTERVAL_SECONDS", 0)
     # Garage has no versioning. With it, the read of a deleted version succeeds.
     monkeypatch.setattr(obstore, "get_async", AsyncMock())
     with pytest.raises(UnavailableError, match="turn versioning off"):
-        await bucket.write("later", DATA)
+        await bucket.write("later", DATA, pytest.fail)
     with pytest.raises(UnavailableError, match="turn versioning off"):
         await bucket.delete(["earlier"])
     assert await bucket.list_keys() == ["earlier"]

@@ -18,17 +18,21 @@ from expunge.config import S3Config
 START_TIMEOUT_SECONDS = 60
 
 
+def format_s3_config(config: S3Config) -> str:
+    lines = [f'{name} = "{value}"' for name, value in msgspec.structs.asdict(config).items() if value]
+    return "\n".join(["[cluster]", 'object_store = "s3"', "[cluster.s3]", *lines, ""])
+
+
 @dataclass(frozen=True)
 class Garage:
     process: subprocess.Popen
     config: S3Config
 
     def format_config(self) -> str:
-        lines = [f'{name} = "{value}"' for name, value in msgspec.structs.asdict(self.config).items()]
-        return "\n".join(["[cluster]", 'object_store = "s3"', "[cluster.s3]", *lines, ""])
+        return format_s3_config(self.config)
 
     def open_store(self) -> S3Store:
-        options = msgspec.structs.asdict(self.config)
+        options = {name: value for name, value in msgspec.structs.asdict(self.config).items() if value}
         return S3Store(options.pop("bucket"), **options, client_options={"allow_http": True})
 
     def read_objects(self) -> dict[str, bytes]:

@@ -11,7 +11,7 @@ import msgspec
 
 from expunge.cluster.credentials import generate_secrets
 from expunge.cluster.ports import reserve_ports
-from expunge.config import PORTS_PER_NODE, ClusterConfig, Config, NodeConfig, ProcessSettings, S3Config
+from expunge.config import PORTS_PER_NODE, BucketPrefix, ClusterConfig, Config, NodeConfig, ProcessSettings, S3Config
 from expunge.control.replicas import get_placement_group, rank_nodes
 from expunge.errors import ForbiddenError, UnavailableError
 from expunge.format_versions import MANIFEST_FORMAT
@@ -26,7 +26,9 @@ from expunge.storage.objects import ObjectStore
 from expunge.transport.rpc import RpcPool
 from tests.support.waiting import wait_until_async
 
-FAST_OPTIONS = StoreOptions(reserve_bytes=0, repair_interval_seconds=0.02, scrub_pause_seconds=3600)
+FAST_OPTIONS = StoreOptions(
+    reserve_bytes=0, repair_interval_seconds=0.02, scrub_pause_seconds=3600, late_upload_seconds=0
+)
 
 
 class StoreCluster:
@@ -138,6 +140,7 @@ class StoreCluster:
             secrets=self._secrets,
             start_id=self.start_id,
             trusts_disk=self.trusts_disk,
+            bucket_prefix=BucketPrefix("cluster", ("test",)),
         )
 
     async def _run_store(self, index: int) -> None:

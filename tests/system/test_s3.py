@@ -1,9 +1,13 @@
 """A real cluster on the `s3` object store, against Garage."""
 
+import shutil
 import signal
 
 import obstore
+import pytest
 
+from expunge.cluster.temporary import TemporaryCluster
+from expunge.errors import ExpungeError
 from tests.support.commands import get_json_output
 from tests.support.in_memory_shard import create_record
 from tests.support.system import (
@@ -46,6 +50,35 @@ def test_erased_records_leave_the_bucket_and_stay_out_after_a_restore(start_clus
     get_json_output("restore", "--data-directory", cluster.data_directory, "--backup", tmp_path / "backup")
     assert not find_objects(garage, b"erasedcanary")
     cluster.start()
+    with cluster.create_client() as client:
+        assert get_settled_digests(client) == expected_digests
+        assert all(client.audit_shard(index).is_match for index in range(len(expected_digests)))
+
+
+def test_copy_and_rehearsed_restore_leave_the_original_objects(start_cluster, garage, tmp_path):
+    cluster = start_cluster(create_config(extra=garage.format_config()), node_count=1)
+    with cluster.create_client() as client:
+        client.ingest(create_records())
+        expected_digests = get_settled_digests(client)
+    get_json_output("backup", "--data-directory", cluster.data_directory, "--output", tmp_path / "backup")
+    cluster.stop()
+    segment_keys = {key for key in garage.read_objects() if "segment" in key}
+    shutil.copytree(cluster.data_directory, tmp_path / "copy")
+    with pytest.raises(ExpungeError, match="adopt-prefix"), TemporaryCluster(tmp_path / "copy", cluster.config_text, 1):
+        pass
+
+    cluster.start()
+    (tmp_path / "rehearsal").mkdir()
+    shutil.copy(cluster.data_directory / "secrets.json", tmp_path / "rehearsal")
+    with TemporaryCluster(tmp_path / "rehearsal", cluster.config_text, 1) as rehearsal:
+        rehearsal.stop()
+        arguments = ["--data-directory", rehearsal.data_directory, "--backup", tmp_path / "backup"]
+        get_json_output("restore", *arguments, "--allow-lost-ledger")
+        rehearsal.start()
+        with rehearsal.create_client() as client:
+            assert get_settled_digests(client) == expected_digests
+            client.erase(["u0"]).wait_until("purged", WAIT_SECONDS)
+    assert segment_keys and segment_keys <= garage.read_objects().keys()
     with cluster.create_client() as client:
         assert get_settled_digests(client) == expected_digests
         assert all(client.audit_shard(index).is_match for index in range(len(expected_digests)))

@@ -33,6 +33,7 @@ COMMANDS = (
     ("plan", "plan", "Recommend a configuration, and simulate waves of erasures on it."),
     ("backup", "backup", "Write the records, models and ledger to a directory."),
     ("restore", "restore", "Restore a stopped cluster from a backup, and keep its erasures."),
+    ("adopt-prefix", "adopt_prefix", "Transfer a prefix of the S3 bucket to a cluster that has moved."),
     ("remove-node", "remove_node", "Declare a node's disk destroyed."),
 )
 USAGE_EXIT_STATUS = 2

@@ -1,12 +1,13 @@
 """What one supervisor runs, resolved from flags, the configuration file and the state of its data directory."""
 
 import dataclasses
+import functools
 import hashlib
 import tomllib
 from dataclasses import dataclass, field
 from pathlib import Path
 from secrets import token_hex
-from typing import Literal, get_args
+from typing import TYPE_CHECKING, Literal, get_args
 
 import msgspec
 from msgspec.structs import asdict, replace
@@ -19,11 +20,13 @@ from expunge.config import (
     DEFAULT_BASE_PORT,
     PORTS_PER_NODE,
     QUORUM_NODE_COUNT,
+    BucketPrefix,
     Config,
     NodeConfig,
     ProcessRole,
     ProcessSettings,
     Role,
+    S3Config,
     Secrets,
     TlsConfig,
     TrainingSpecification,
@@ -31,6 +34,9 @@ from expunge.config import (
 )
 from expunge.errors import InvalidInputError
 from expunge.format_versions import CLUSTER_FILE_FORMAT
+
+if TYPE_CHECKING:
+    from expunge.cluster.bucket_binding import BucketBinder
 
 STORED_CLUSTER_FILE_NAME = "specification.json"
 SECRETS_FILE_NAME = "secrets.json"
@@ -47,6 +53,8 @@ class StoredCluster(msgspec.Struct, frozen=True):
     node_name: str | None
     config: Config
     omitted_keys: tuple[str, ...] = ()
+    # The TOML file with the S3 keys, which `config` omits.
+    config_file: str | None = None
 
 
 @dataclass(frozen=True)
@@ -62,6 +70,19 @@ class Deployment:
     start_id: str = field(default_factory=lambda: token_hex(16), compare=False)
     # The keys of the training specification that the configuration file does not set, as in "ensemble.seed".
     omitted_keys: tuple[str, ...] = ()
+    config_file: str | None = field(default=None, compare=False)
+
+    @functools.cached_property
+    def bucket_prefix(self) -> BucketPrefix | None:
+        """The prefix of the `s3` object store. The first access records this deployment as its owner."""
+        return self.create_bucket_binder().bind_prefix(self.is_restoring) if self.config.cluster.s3 else None
+
+    def create_bucket_binder(self) -> "BucketBinder":
+        from expunge.cluster.bucket_binding import BucketBinder  # Other deployments need not import obstore.
+
+        stored = read_stored_cluster(self.data_directory)
+        stored_cluster = stored.config.cluster if stored else None
+        return BucketBinder(self.data_directory, self.config.cluster, self.secrets, self.node_name, stored_cluster)
 
     def inherit_specification(self, source: TrainingSpecification | None) -> "Deployment":
         """Return this deployment with `omitted_keys` from the `source` of an existing cluster, or of a new one."""
@@ -85,6 +106,8 @@ class Deployment:
                 model_version=stored.model_version if stored else "",
                 is_restoring=self.is_restoring,
                 start_id=self.start_id,
+                bucket_prefix=self.bucket_prefix,
+                is_local_cluster=self.node_name is None,
                 # A restore replaces the metadata, and decides by itself how many ledger nodes it needs.
                 trusts_disk=self.trusts_disk or self.is_restoring,
             )
@@ -132,6 +155,8 @@ def resolve_local_deployment(
     stored = read_stored_cluster(data_directory)
     config = stored.config if stored else Config()
     stored_nodes = config.cluster.nodes
+    if stored and stored.config_file and not config_path:
+        config = _reload_s3_keys(config, Path(stored.config_file))
     if config_path:
         config = load_cluster_config(config_path)
         if config.cluster.nodes:
@@ -192,6 +217,11 @@ def store_deployment(deployment: Deployment, model_version: str) -> None:
         CLUSTER_FILE_FORMAT.version, model_version, key_digest, deployment.node_name, deployment.config
     )
     current = replace(current, omitted_keys=deployment.omitted_keys)
+    # A directory of release 0.1 that is resumed without --config has no other copy of its keys.
+    if deployment.config_file and _list_s3_sections(deployment.config):
+        current = replace(current, config=_remove_s3_keys(deployment.config), config_file=deployment.config_file)
+    # The prefix is bound first, because a stored cluster without a binding counts as one of release 0.1.
+    _ = deployment.bucket_prefix
     if current != stored:
         data = msgspec.json.format(msgspec.json.encode(current))
         write_private_file(deployment.data_directory / STORED_CLUSTER_FILE_NAME, data)
@@ -211,6 +241,29 @@ def load_cluster_config(path: Path) -> Config:
     secrets_file = resolve_path(cluster.secrets_file) if cluster.secrets_file else None
     tls, etcd_tls = resolve_tls(cluster.tls), resolve_tls(cluster.etcd_tls)
     return replace(config, cluster=replace(cluster, secrets_file=secrets_file, tls=tls, etcd_tls=etcd_tls))
+
+
+def _list_s3_sections(config: Config) -> dict[str, S3Config]:
+    return {name: value for name, value in asdict(config.cluster).items() if isinstance(value, S3Config)}
+
+
+def _remove_s3_keys(config: Config) -> Config:
+    sections = _list_s3_sections(config)
+    sections = {name: replace(section, access_key_id="", secret_access_key="") for name, section in sections.items()}
+    return replace(config, cluster=replace(config.cluster, **sections))
+
+
+def _reload_s3_keys(config: Config, path: Path) -> Config:
+    try:
+        sources = _list_s3_sections(load_config(path))
+    except InvalidInputError as error:
+        raise InvalidInputError(f"the data directory stores no S3 keys, so pass --config: {error}") from error
+    sections = {
+        name: replace(section, access_key_id=source.access_key_id, secret_access_key=source.secret_access_key)
+        for name, section in _list_s3_sections(config).items()
+        if (source := sources.get(name))
+    }
+    return replace(config, cluster=replace(config.cluster, **sections))
 
 
 def _compute_key_digest(secrets: Secrets) -> str:
@@ -236,7 +289,8 @@ def _list_fixed_values(config: Config) -> dict[str, object]:
 
 def _complete_deployment(deployment: Deployment, config_path: Path | None, stored: StoredCluster | None) -> Deployment:
     omitted_keys = stored.omitted_keys if stored and not config_path else list_omitted_keys(config_path)
-    deployment = dataclasses.replace(deployment, omitted_keys=omitted_keys)
+    config_file = str(config_path.absolute()) if config_path else stored.config_file if stored else None
+    deployment = dataclasses.replace(deployment, omitted_keys=omitted_keys, config_file=config_file)
     source = TrainingSpecification(stored.config.ensemble, stored.config.model) if stored else None
     return _check_deployment(deployment.inherit_specification(source), stored)
 

@@ -13,7 +13,15 @@ from urllib.parse import urlsplit
 
 from expunge.cluster.files import RELEASE_TIMEOUT_SECONDS
 from expunge.cluster.ports import find_bind_error, list_services
-from expunge.config import ClusterConfig, NodeConfig, ProcessSettings, Service, TlsConfig
+from expunge.config import (
+    S3_CREDENTIAL_SOURCES,
+    ClusterConfig,
+    NodeConfig,
+    ProcessSettings,
+    S3Config,
+    Service,
+    TlsConfig,
+)
 from expunge.errors import InvalidInputError
 
 
@@ -25,6 +33,7 @@ def check_cluster_config(cluster: ClusterConfig) -> None:
             raise InvalidInputError(f"the ports of {node.name} and {other_node.name} overlap: change a base_port")
     plaintext_hosts = [] if cluster.tls else [node.host for node in cluster.nodes]
     if cluster.s3 is not None:
+        check_s3_config("s3", cluster.s3)
         parts = urlsplit(cluster.s3.endpoint)
         if parts.scheme not in ("http", "https") or not parts.hostname:
             raise InvalidInputError(f"[cluster.s3] endpoint: {cluster.s3.endpoint!r} is not of the form https://HOST")
@@ -52,6 +61,17 @@ def check_cluster_config(cluster: ClusterConfig) -> None:
     for section, tls in (("tls", cluster.tls), ("etcd_tls", cluster.etcd_tls)):
         if tls:
             _check_tls_files(section, tls)
+
+
+def check_s3_config(section: str, config: S3Config) -> None:
+    names = tuple(name for source in S3_CREDENTIAL_SOURCES for name in source if getattr(config, name))
+    if names not in S3_CREDENTIAL_SOURCES:
+        sources = "; or ".join(" and ".join(source) for source in S3_CREDENTIAL_SOURCES)
+        raise InvalidInputError(f"[cluster.{section}] needs exactly one source of credentials: {sources}")
+    if not config.bucket or "/" in config.bucket:
+        raise InvalidInputError(f"[cluster.{section}] bucket: {config.bucket!r} is not a name; put a path in prefix")
+    if not config.prefix.isprintable() or {".", ".."} & set(config.prefix.split("/")):
+        raise InvalidInputError(f"[cluster.{section}] prefix: {config.prefix!r} has a control character, . or ..")
 
 
 def check_machine(processes: Sequence[ProcessSettings]) -> None:

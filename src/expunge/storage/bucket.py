@@ -1,136 +1,143 @@
-"""An S3 bucket, through obstore. It takes its endpoint and keys from the configuration alone, and uses no proxy."""
+"""The objects of one cluster in an S3 bucket."""
 
 import asyncio
 import contextlib
 import math
-import os
+import random
 import time
 import uuid
-from collections.abc import Iterator, Sequence
-from datetime import timedelta
+from collections.abc import Callable, Sequence
+from http import HTTPStatus
 
 import obstore
-from obstore.exceptions import BaseError
-from obstore.store import S3Store
 
-from expunge.config import S3Config, Secrets
-from expunge.data.keys import compute_key_fingerprint
+from expunge.config import BucketPrefix, S3Config, Secrets
 from expunge.errors import NotFoundError, UnavailableError
+from expunge.storage import s3_client
+from expunge.storage.bucket_owners import OwnerRecords, find_owned_prefix
+from expunge.storage.owner import Owner
+from expunge.storage.s3_client import S3Error, create_store, translate_errors
 
-_REQUEST_TIMEOUT = timedelta(seconds=20)
-_CONNECT_TIMEOUT = timedelta(seconds=2)
-VERSIONING_CHECK_INTERVAL_SECONDS = 10
+SAFETY_CHECK_INTERVAL_SECONDS = 10
+# The timeout of a transfer grows with its size at this rate.
+MIN_BYTES_PER_SECOND = 1e6
+# obstore has one timeout for all requests of a client, so asyncio.timeout bounds each transfer instead.
+_DISABLED_TIMEOUT_SECONDS = 86400
+
+
+def compute_transfer_timeout(size: int) -> float:
+    """Return the seconds within which a read or a write of `size` bytes ends, retries included."""
+    return s3_client.RETRY_TIMEOUT_SECONDS + _compute_request_timeout(size)
+
+
+def _compute_request_timeout(size: int) -> float:
+    return s3_client.REQUEST_TIMEOUT_SECONDS + size / MIN_BYTES_PER_SECOND
 
 
 class Bucket:
-    """Every method raises UnavailableError if the bucket does not answer. A write may then still land."""
+    """Every method raises UnavailableError if the bucket does not answer."""
 
-    def __init__(self, config: S3Config, secrets: Secrets) -> None:
-        # Clusters that shared a prefix would sweep each other's objects.
-        cluster_id = compute_key_fingerprint(bytes.fromhex(secrets.tombstone_key)).hex()
-        with _hide_client_variables():
-            self._store = _create_store(config, f"{config.prefix}/{cluster_id}")
-        self._versioning_check_lock = asyncio.Lock()
-        self._versioning_check_time = -math.inf
+    def __init__(self, config: S3Config, secrets: Secrets, prefix: BucketPrefix) -> None:
+        self._prefix = prefix
+        self._owner_records = OwnerRecords(config, secrets)
+        self._store = create_store(config, prefix.name)
+        self._read_store = create_store(config, prefix.name, _DISABLED_TIMEOUT_SECONDS)
+        # obstore's own retries would hide a PUT whose outcome is unknown.
+        self._write_store = create_store(config, prefix.name, _DISABLED_TIMEOUT_SECONDS, retry_timeout_seconds=0)
+        self._safety_check_lock = asyncio.Lock()
+        self._safety_check_time = -math.inf
 
-    async def write(self, key: str, data: memoryview) -> None:
-        await self._check_versioning()
-        # The parts of an abandoned multipart upload are not listed, so no sweep would remove them.
-        with _translate_errors():
-            await obstore.put_async(self._store, key, data, use_multipart=False)
+    async def write(self, key: str, data: memoryview, report_unknown_outcome: Callable[[], None]) -> None:
+        """Call `report_unknown_outcome` for each failed PUT that may still be applied, even if a retry succeeds."""
+        await self._check_safety()
+        retry_deadline = time.monotonic() + s3_client.RETRY_TIMEOUT_SECONDS
+        backoff_seconds = s3_client.INITIAL_BACKOFF_SECONDS
+        while True:
+            try:
+                with translate_errors():
+                    async with asyncio.timeout(_compute_request_timeout(len(data))):
+                        # The parts of an abandoned multipart upload are not listed, so no sweep would remove them.
+                        await obstore.put_async(self._write_store, key, data, use_multipart=False)
+                return
+            except S3Error as error:
+                is_client_error = error.status // 100 == 4
+                # A 503 without the error code may come from a proxy that has forwarded the request.
+                if not is_client_error and error.error_code != "SlowDown":
+                    report_unknown_outcome()
+                is_transient = error.status == HTTPStatus.TOO_MANY_REQUESTS or error.error_code == "RequestTimeout"
+                if (is_client_error and not is_transient) or time.monotonic() + backoff_seconds > retry_deadline:
+                    raise
+            await asyncio.sleep(random.uniform(backoff_seconds / 2, backoff_seconds))
+            backoff_seconds = min(2 * backoff_seconds, s3_client.MAX_BACKOFF_SECONDS)
 
     async def read(self, key: str, offset: int, size: int) -> memoryview:
         """Return up to `size` bytes from `offset`, or raise NotFoundError."""
-        with _translate_errors():
-            if size == 0:  # HTTP has no empty range.
-                await obstore.head_async(self._store, key)
-                return memoryview(b"")
-            try:
-                return memoryview(await obstore.get_range_async(self._store, key, start=offset, length=size))
-            except BaseError as error:
-                # The object ends before `offset`, so a retry cannot succeed. obstore has no type for this status.
-                if "416 Range Not Satisfiable" not in str(error):
-                    raise
-                return memoryview(b"")
+        try:
+            with translate_errors():
+                async with asyncio.timeout(compute_transfer_timeout(size)):
+                    # HTTP has no empty range, and a HEAD response cannot tell NoSuchKey from NoSuchBucket.
+                    data = await obstore.get_range_async(self._read_store, key, start=offset, length=max(size, 1))
+        except S3Error as error:
+            if error.status != HTTPStatus.REQUESTED_RANGE_NOT_SATISFIABLE:
+                raise
+            return memoryview(b"")  # The object ends before `offset`.
+        return memoryview(data)[:size]
 
     async def list_keys(self) -> list[str]:
-        with _translate_errors():
+        with translate_errors():
             return [item["path"] async for page in obstore.list(self._store, chunk_size=1000) for item in page]
 
     async def delete(self, keys: Sequence[str]) -> None:
         """Delete `keys`, some of which may be absent."""
-        await self._check_versioning()
-        with _translate_errors():
-            await self._delete_keys(keys)
+        await self._check_safety()
+        await self._delete_keys(keys)
 
     async def _delete_keys(self, keys: Sequence[str]) -> None:
         """Some services report an absent key as an error, which hides the results of the other keys."""
         try:
-            await obstore.delete_async(self._store, keys)
-        except BaseError as error:
-            if "(code: NoSuchKey)" not in str(error):
-                raise
+            with translate_errors():
+                await obstore.delete_async(self._store, keys)
+        except NotFoundError as error:
+            if "NoSuchKey" not in str(error):  # A 404 without an error code may come from a proxy.
+                raise UnavailableError(str(error)) from error
             if len(keys) > 1:
                 await self._delete_keys(keys[: len(keys) // 2])
                 await self._delete_keys(keys[len(keys) // 2 :])
+
+    async def _check_safety(self) -> None:
+        async with self._safety_check_lock:
+            if time.monotonic() >= self._safety_check_time + SAFETY_CHECK_INTERVAL_SECONDS:
+                await asyncio.gather(self._check_ownership(), self._check_versioning())
+                self._safety_check_time = time.monotonic()
+
+    async def _check_ownership(self) -> None:
+        """Raise UnavailableError if the owner records have changed since this node started."""
+        name, owners = self._prefix.name, await asyncio.to_thread(self._owner_records.read_owners)
+        owned_name = find_owned_prefix(owners, Owner(self._prefix.owner_locations))
+        if owned_name not in (None, name):
+            raise UnavailableError(f"S3: the cluster owns the prefix {owned_name}, not {name}; restart this node")
+        if owned_name is None and name in owners:
+            raise UnavailableError(f"S3: the prefix {name} now belongs to the cluster at {owners[name].locations}")
 
     async def _check_versioning(self) -> None:
         """Raise UnavailableError if a deleted object stays readable, because no purge could then be true (P8).
 
         A version id alone proves nothing: some services return one although they keep no versions.
         """
-        async with self._versioning_check_lock:
-            if time.monotonic() < self._versioning_check_time + VERSIONING_CHECK_INTERVAL_SECONDS:
-                return
-            key = f"versioning-check-{uuid.uuid4().hex}"
-            with _translate_errors():
-                version = (await obstore.put_async(self._store, key, b""))["version"]
-                await self._delete_keys([key])
-                if version not in (None, "null"):
-                    with contextlib.suppress(FileNotFoundError):
-                        await obstore.get_async(self._store, key, options={"version": str(version)})
-                        raise UnavailableError("S3: the bucket keeps deleted objects as versions; turn versioning off")
-            self._versioning_check_time = time.monotonic()
-
-
-def _create_store(config: S3Config, prefix: str) -> S3Store:
-    return S3Store(
-        config.bucket,
-        prefix=prefix,
-        endpoint=config.endpoint,
-        region=config.region,
-        access_key_id=config.access_key_id,
-        secret_access_key=config.secret_access_key,
-        virtual_hosted_style_request=False,
-        client_options={
-            "allow_http": config.endpoint.startswith("http://"),
-            "timeout": _REQUEST_TIMEOUT,
-            "connect_timeout": _CONNECT_TIMEOUT,
-        },
-        retry_config={
-            "max_retries": 3,
-            "retry_timeout": _REQUEST_TIMEOUT,
-            "backoff": {"base": 2, "init_backoff": timedelta(seconds=0.1), "max_backoff": timedelta(seconds=1)},
-        },
-    )
-
-
-@contextlib.contextmanager
-def _hide_client_variables() -> Iterator[None]:
-    """obstore reads these when it creates a store, and AWS_ENDPOINT_URL_S3 even overrides an explicit endpoint."""
-    names = [name for name in os.environ if name.upper().startswith("AWS_") or name.upper().endswith("_PROXY")]
-    variables = {name: os.environ.pop(name) for name in names}
-    try:
-        yield
-    finally:
-        os.environ.update(variables)
-
-
-@contextlib.contextmanager
-def _translate_errors() -> Iterator[None]:
-    try:
-        yield
-    except FileNotFoundError as error:
-        raise NotFoundError(f"S3: {str(error).splitlines()[0]}") from error
-    except (BaseError, OSError) as error:
-        raise UnavailableError(f"S3: {str(error).splitlines()[0]}") from error
+        key = f"versioning-check-{uuid.uuid4().hex}"
+        with translate_errors():
+            version = (await obstore.put_async(self._store, key, b""))["version"]
+        await self._delete_keys([key])
+        if version in (None, "null"):
+            return
+        with contextlib.suppress(NotFoundError):
+            try:
+                with translate_errors():
+                    await obstore.get_async(self._store, key, options={"version": str(version)})
+            except S3Error as error:
+                if error.status != HTTPStatus.FORBIDDEN:
+                    raise
+                raise UnavailableError(
+                    f"S3: the bucket returns version ids; turn versioning off, or allow s3:GetObjectVersion ({error})"
+                ) from error
+            raise UnavailableError("S3: the bucket keeps deleted objects as versions; turn versioning off")

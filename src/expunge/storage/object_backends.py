@@ -1,6 +1,7 @@
 """Selects the object store that the configuration names."""
 
 from expunge.config import ProcessSettings
+from expunge.errors import InvariantError
 from expunge.storage.bucket import Bucket
 from expunge.storage.objects import ObjectStore
 from expunge.storage.replicated import ReplicatedObjectStore
@@ -8,9 +9,17 @@ from expunge.storage.s3 import S3ObjectStore
 from expunge.transport.rpc import RpcPool
 
 
+def open_bucket(settings: ProcessSettings) -> Bucket | None:
+    """Return None for the `replicated` object store."""
+    if (config := settings.config.cluster.s3) is None:
+        return None
+    if settings.bucket_prefix is None:
+        raise InvariantError("settings with [cluster.s3] need a bucket_prefix")
+    return Bucket(config, settings.secrets, settings.bucket_prefix)
+
+
 def open_object_store(settings: ProcessSettings, pool: RpcPool) -> ObjectStore:
     cluster = settings.config.cluster
-    if cluster.s3 is not None:
-        bucket = Bucket(cluster.s3, settings.secrets)
+    if bucket := open_bucket(settings):
         return S3ObjectStore(pool, settings.node, settings.node_directory, cluster.nodes, bucket)
     return ReplicatedObjectStore(pool, settings.node, settings.node_directory, cluster.nodes)

@@ -8,13 +8,15 @@ from collections.abc import Sequence
 
 from expunge.config import NodeConfig
 from expunge.errors import AttemptClosedError, NotFoundError, ObjectUnavailableError, UnavailableError
-from expunge.storage.bucket import Bucket
+from expunge.storage.bucket import Bucket, compute_transfer_timeout
 from expunge.storage.object_client import ObjectClient, ObjectLostError
 from expunge.storage.object_protocol import ObjectRange, UploadObject, WriteObject
 from expunge.transport.quorum import QuorumError, gather_quorum
 from expunge.transport.rpc import RpcPool
 
 _UPLOAD_HEDGE_SECONDS = 5
+# A second upload competes with the first for bandwidth, so the hedge delay grows with the size at this rate.
+_HEDGE_BYTES_PER_SECOND = 4e6
 _MAX_UPLOADER_COUNT = 2
 
 
@@ -28,13 +30,14 @@ class S3ObjectStore(ObjectClient):
     async def _write_durable(self, request: WriteObject) -> None:
         reference = request.reference
         nodes = sorted(self._rank_nodes(reference.key), key=lambda node: (self._has_failed(node), node != self._node))
+        timeout_seconds = compute_transfer_timeout(reference.size)
         try:
             await gather_quorum(
-                lambda node: self._call(node, UploadObject(reference, request.data), reference.size),
+                lambda node: self._call(node, UploadObject(reference, request.data), reference.size, timeout_seconds),
                 nodes[:_MAX_UPLOADER_COUNT],
                 required_count=1,
                 initial_count=1,
-                hedge_seconds=_UPLOAD_HEDGE_SECONDS,
+                hedge_seconds=_UPLOAD_HEDGE_SECONDS + reference.size / _HEDGE_BYTES_PER_SECOND,
             )
         except QuorumError as quorum_error:
             is_closed = any(isinstance(error, AttemptClosedError) for error in quorum_error.errors)

@@ -2,46 +2,73 @@
 
 A listing takes too long for every sweep round. So each store sweeps the keys that it has uploaded itself, and those of
 its last listing. A purge needs every member's sweep, and a store lists the bucket when it starts and when the members
-change, so no key is left without a sweeper. A periodic listing catches an upload that landed after its timeout.
+change, so no key is left without a sweeper. `late_uploads.py` covers the PUTs whose outcome is unknown.
 """
 
 import asyncio
-import math
+import contextlib
 import time
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable
+from pathlib import Path
 
 from expunge.errors import NotFoundError, UnavailableError
 from expunge.services.readiness import Readiness
+from expunge.services.store.late_uploads import LateUploads
 from expunge.services.store.references import References, get_group
 from expunge.storage.bucket import Bucket
+from expunge.storage.durability import sync_path
 from expunge.storage.object_files import KEY_PATTERN
 from expunge.storage.object_protocol import UploadObject
 from expunge.storage.objects import check_digest
 
-LISTING_INTERVAL_SECONDS = 300
+# Exists in the node directory only while the store is stopped, and only if none of its PUTs had an unknown outcome.
+CLEAN_SHUTDOWN_FILE_NAME = "uploads_finished"
+_SHUTDOWN_TIMEOUT_SECONDS = 2
 
 
 class BucketDirectory:
-    def __init__(self, bucket: Bucket, references: References, is_swept: Readiness) -> None:
+    def __init__(
+        self, bucket: Bucket, references: References, is_swept: Readiness, node_directory: Path, delay_seconds: float
+    ) -> None:
         # The keys that may exist, by group, as the sweeper expects them. The sizes are not used.
         self.sizes: dict[str, dict[str, int]] = defaultdict(dict)
         self.change_counts: Counter[str] = Counter()
+        self.late_uploads = LateUploads(delay_seconds)
         self._bucket = bucket
         self._references = references
         self._is_swept = is_swept
+        self._shutdown_path = node_directory / CLEAN_SHUTDOWN_FILE_NAME
+        # The previous process, perhaps on another disk, may have died during a PUT.
+        self._may_follow_crash = True
+        self._is_closed = False
         self._uploads: dict[asyncio.Task[None], str] = {}
-        self._listing_time = -math.inf
         self._listed_node_names: set[str] = set()
+
+    def open(self) -> None:
+        with contextlib.suppress(FileNotFoundError):
+            self._shutdown_path.unlink()
+            sync_path(str(self._shutdown_path.parent))
+            self._may_follow_crash = False
+
+    async def close(self) -> None:
+        self._is_closed = True
+        if self._uploads:
+            await asyncio.wait(self._uploads, timeout=_SHUTDOWN_TIMEOUT_SECONDS)
+        if not (self._uploads or self._may_follow_crash or self.late_uploads.has_unknown_outcome):
+            with contextlib.suppress(OSError):  # Without the file, the next process only delays its first purge.
+                self._shutdown_path.touch()
 
     async def upload_object(self, request: UploadObject) -> None:
         await self._is_swept.wait()
         await asyncio.to_thread(check_digest, request.reference, request.data)
+        if self._is_closed:
+            raise UnavailableError("the store is stopping")
         key = request.reference.key
         # No await lies between this check and the registration of the upload, for which a later sweep waits.
         self._references.check_write(request.reference)
         self._add_key(key)
-        upload = asyncio.create_task(self._bucket.write(key, request.data))
+        upload = asyncio.create_task(self._bucket.write(key, request.data, self._record_unknown_outcome))
         self._uploads[upload] = key
         upload.add_done_callback(self._uploads.pop)
         try:
@@ -51,11 +78,18 @@ class BucketDirectory:
 
     async def update_listing(self) -> None:
         """List the bucket if that is due. After UnavailableError or NotFoundError, no sweep is complete."""
-        node_names = {node.name for node in self._references.view.nodes}
-        if node_names != self._listed_node_names or time.monotonic() > self._listing_time + LISTING_INTERVAL_SECONDS:
+        view = self._references.view
+        node_names = {node.name for node in view.nodes}
+        # Nothing is uploaded before a cluster's first attempt. A removed node may have died during a PUT.
+        if (self._may_follow_crash and view.last_attempt_id > 0) or self._listed_node_names - node_names:
+            self._record_unknown_outcome()
+        self._may_follow_crash = False
+        start_time = time.monotonic()
+        if node_names != self._listed_node_names or self.late_uploads.is_listing_due(start_time):
             for key in filter(KEY_PATTERN.fullmatch, await self._bucket.list_keys()):
                 self._add_key(key)
-            self._listing_time, self._listed_node_names = time.monotonic(), node_names
+            self._listed_node_names = node_names
+            self.late_uploads.record_listing(start_time, time.monotonic(), (view.leader_term, view.round))
 
     async def wait_for_operations(self, is_selected: Callable[[str], bool]) -> None:
         if uploads := [upload for upload, key in self._uploads.items() if is_selected(key)]:
@@ -70,6 +104,9 @@ class BucketDirectory:
         for key in keys:
             del self.sizes[group][key]
         self.change_counts[group] += 1
+
+    def _record_unknown_outcome(self) -> None:
+        self.late_uploads.record_unknown_outcome(time.monotonic())
 
     def _add_key(self, key: str) -> None:
         self.sizes[get_group(key)][key] = 0

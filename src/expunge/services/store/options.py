@@ -14,3 +14,5 @@ class StoreOptions:
     owner_timeout_seconds: float = 60
     scrub_bytes_per_second: float = 8e6
     scrub_pause_seconds: float = 30
+    # With s3: purges wait this long for a PUT whose outcome is unknown, in case it is still applied.
+    late_upload_seconds: float = 30

@@ -20,9 +20,8 @@ from expunge.services.store.options import StoreOptions
 from expunge.services.store.references import References
 from expunge.services.store.repairer import Repairer
 from expunge.services.store.sweeper import Sweeper
-from expunge.storage.bucket import Bucket
 from expunge.storage.durability import create_directory, replace_file
-from expunge.storage.object_backends import open_object_store
+from expunge.storage.object_backends import open_bucket, open_object_store
 from expunge.storage.object_files import get_objects_directory
 from expunge.storage.object_protocol import UploadObject
 from expunge.transport.rpc import RpcPool, RpcServer
@@ -66,10 +65,16 @@ class Store:
         self._swept_position = (0, 0)
         handlers = self._service.get_handlers()
         self._bucket: tuple[BucketDirectory, Sweeper] | None = None
-        if cluster.s3 is not None:
-            bucket = BucketDirectory(Bucket(cluster.s3, settings.secrets), self._references, self._service.is_swept)
-            self._bucket = (bucket, Sweeper(bucket, self._references, self._objects))
-            handlers[UploadObject] = bucket.upload_object
+        if bucket := open_bucket(settings):
+            directory = BucketDirectory(
+                bucket,
+                self._references,
+                self._service.is_swept,
+                Path(settings.node_directory),
+                options.late_upload_seconds,
+            )
+            self._bucket = (directory, Sweeper(directory, self._references, self._objects))
+            handlers[UploadObject] = directory.upload_object
         self.request_types = list(handlers)
         self._server = RpcServer(settings.secrets.internal_token, cluster.tls, handlers)
 
@@ -81,6 +86,10 @@ class Store:
                 stack.push_async_callback(resource.close)
             # The port is bound first, so that a second process of this node fails before it touches a file.
             await self._server.start(node.host, node.get_port("store"))
+            if self._bucket is not None:
+                directory, _ = self._bucket
+                directory.open()
+                stack.push_async_callback(directory.close)
             try:
                 async with asyncio.TaskGroup() as task_group:
                     maintenance = task_group.create_task(self._maintain_objects())
@@ -119,12 +128,13 @@ class Store:
         if self._bucket is None:
             return position
         directory, sweeper = self._bucket
+        self._service.is_swept.set()  # Local copies are served while requests to the bucket are retried.
         try:
             await directory.update_listing()
         except (UnavailableError, NotFoundError) as error:
             logger.error("cannot list the bucket: %s", error)
             return self._swept_position
-        return min(position, await sweeper.sweep())
+        return min(position, directory.late_uploads.confirm_sweep(await sweeper.sweep()))
 
     async def _send_heartbeat(self) -> SweepView | None:
         request = PollSweep(

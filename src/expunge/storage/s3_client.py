@@ -1,0 +1,98 @@
+"""Creates obstore's S3 clients, and translates their errors.
+
+A client takes its endpoints and credentials from the configuration alone, and uses no proxy.
+"""
+
+import contextlib
+import os
+import re
+from collections.abc import Iterator
+from datetime import timedelta
+from typing import Any
+
+import msgspec
+from obstore.exceptions import BaseError
+from obstore.store import S3Store
+
+from expunge.config import S3Config
+from expunge.errors import NotFoundError, UnavailableError
+
+REQUEST_TIMEOUT_SECONDS = 20
+# S3 answers SlowDown while it scales a prefix to a higher request rate, and asks for exponential backoff.
+RETRY_TIMEOUT_SECONDS = 20
+INITIAL_BACKOFF_SECONDS = 0.1
+MAX_BACKOFF_SECONDS = 3
+_MAX_RETRY_COUNT = 100
+_CONNECT_TIMEOUT_SECONDS = 2
+_MAX_MESSAGE_LENGTH = 1000
+
+
+class S3Error(UnavailableError):
+    """`status` is the HTTP status, or 0 without a response. `error_code` is that of the S3 error document, or empty."""
+
+    def __init__(self, message: str, status: int = 0, error_code: str = "") -> None:
+        super().__init__(message)
+        self.status = status
+        self.error_code = error_code
+
+
+def create_store(
+    config: S3Config,
+    prefix_name: str,
+    timeout_seconds: float = REQUEST_TIMEOUT_SECONDS,
+    retry_timeout_seconds: float = RETRY_TIMEOUT_SECONDS,
+) -> S3Store:
+    """Return a client for the keys under `config.prefix`/`prefix_name`/."""
+    options: dict[str, Any] = {name: value for name, value in msgspec.structs.asdict(config).items() if value}
+    options["prefix"] = "/".join(filter(None, [*config.prefix.split("/"), prefix_name]))
+    if config.sts_endpoint:  # obstore documents this name, but accepts only the other.
+        options["aws_endpoint_url_sts"] = options.pop("sts_endpoint")
+    # Without credentials, obstore would query EC2's metadata address, which the configuration has not named.
+    options.setdefault("metadata_endpoint", config.endpoint)
+    with _hide_client_variables():
+        return S3Store(
+            **options,
+            virtual_hosted_style_request=False,
+            client_options={
+                "allow_http": config.endpoint.startswith("http://"),
+                "timeout": timedelta(seconds=timeout_seconds),
+                "connect_timeout": timedelta(seconds=_CONNECT_TIMEOUT_SECONDS),
+            },
+            retry_config={
+                "max_retries": _MAX_RETRY_COUNT if retry_timeout_seconds else 0,
+                "retry_timeout": timedelta(seconds=retry_timeout_seconds),
+                "backoff": {
+                    "base": 2,
+                    "init_backoff": timedelta(seconds=INITIAL_BACKOFF_SECONDS),
+                    "max_backoff": timedelta(seconds=MAX_BACKOFF_SECONDS),
+                },
+            },
+        )
+
+
+@contextlib.contextmanager
+def _hide_client_variables() -> Iterator[None]:
+    """obstore reads these when it creates a store, and AWS_ENDPOINT_URL_S3 even overrides an explicit endpoint."""
+    names = [name for name in os.environ if name.upper().startswith("AWS_") or name.upper().endswith("_PROXY")]
+    variables = {name: os.environ.pop(name) for name in names}
+    try:
+        yield
+    finally:
+        os.environ.update(variables)
+
+
+@contextlib.contextmanager
+def translate_errors() -> Iterator[None]:
+    """Raise NotFoundError for an absent object, and S3Error for any other failure, an absent bucket included."""
+    try:
+        yield
+    except (BaseError, OSError) as error:
+        # obstore has the status and the error document only in its text, which ends with a Rust debug dump.
+        text = " ".join(str(error).partition("Debug source:")[0].split()) or "the request timed out"
+        status_match = re.search(r"status code: (\d{3})", text)
+        code_match = re.search(r"(?:<Code>|\(code: )([\w.]+)", text)
+        error_code = code_match[1] if code_match else ""
+        message = f"{f'S3 {error_code}'.strip()}: {text[:_MAX_MESSAGE_LENGTH]}"
+        if error_code in ("NoSuchKey", "NoSuchVersion") or (isinstance(error, FileNotFoundError) and not error_code):
+            raise NotFoundError(message) from error
+        raise S3Error(message, int(status_match[1]) if status_match else 0, error_code) from error

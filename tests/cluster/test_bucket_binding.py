@@ -1,0 +1,154 @@
+"""Which bucket prefix a deployment gets, and what its data directory stores of the S3 configuration."""
+
+import dataclasses
+import shutil
+import socket
+from contextlib import ExitStack
+
+import pytest
+
+from expunge.cluster.bucket_binding import BucketBinder
+from expunge.cluster.credentials import generate_secrets
+from expunge.cluster.deployment import resolve_local_deployment, store_deployment
+from expunge.cluster.ports import reserve_ports
+from expunge.config import PORTS_PER_NODE, ClusterConfig, NodeConfig
+from expunge.data.keys import compute_key_fingerprint
+from expunge.errors import InvalidInputError, UnavailableError
+from expunge.storage.bucket import Bucket
+from tests.support.commands import get_json_output
+from tests.support.garage import format_s3_config
+
+SECRETS = generate_secrets()
+LEGACY_NAME = compute_key_fingerprint(bytes.fromhex(SECRETS.tombstone_key)).hex()
+
+
+@pytest.fixture
+def nodes():
+    with ExitStack() as reservations:
+        port = reserve_ports(6, reservations)
+        yield {name: NodeConfig(name, base_port=port + index * PORTS_PER_NODE) for index, name in enumerate("abcdef")}
+
+
+@pytest.fixture
+def bind_prefix(mock_s3, nodes, tmp_path):
+    def create_cluster(names):
+        return ClusterConfig(nodes=tuple(nodes[name] for name in names), s3=mock_s3.config)
+
+    def bind_directory(directory_name, names="abc", node_name=None, stored_names=None, is_restoring=False):
+        (tmp_path / directory_name).mkdir(exist_ok=True)
+        stored_cluster = create_cluster(stored_names) if stored_names else None
+        binder = BucketBinder(tmp_path / directory_name, create_cluster(names), SECRETS, node_name, stored_cluster)
+        return binder.bind_prefix(is_restoring).name
+
+    return bind_directory
+
+
+@pytest.fixture
+def deployment(mock_s3, tmp_path):
+    (tmp_path / "expunge.toml").write_text(format_s3_config(mock_s3.config))
+    deployment = resolve_local_deployment(tmp_path / "data", tmp_path / "expunge.toml")
+    store_deployment(deployment, "1")
+    return deployment
+
+
+def listen_as_store(node):
+    return socket.create_server((node.host, node.get_port("store")))
+
+
+def test_lost_directory_regains_its_prefix_only_at_its_path_on_its_machine(bind_prefix, tmp_path, monkeypatch):
+    name = bind_prefix("data")
+    shutil.rmtree(tmp_path / "data")
+    assert bind_prefix("other") != name
+    assert bind_prefix("data") == name
+    shutil.rmtree(tmp_path / "data")
+    monkeypatch.setattr(socket, "gethostname", lambda: "another-machine")
+    assert bind_prefix("data") != name
+
+
+def test_renamed_directory_keeps_its_prefix(bind_prefix, tmp_path):
+    name = bind_prefix("data")
+    (tmp_path / "data").rename(tmp_path / "renamed")
+    assert bind_prefix("renamed", stored_names="abc") == name
+    assert bind_prefix("data") != name
+
+
+def test_copy_is_refused_until_a_restore_gives_it_a_new_prefix(deployment, tmp_path):
+    shutil.copytree(tmp_path / "data", tmp_path / "copy")
+    copy = resolve_local_deployment(tmp_path / "copy")
+    with pytest.raises(InvalidInputError, match=f"adopt-prefix {deployment.bucket_prefix.name}"):
+        copy.list_processes()
+    name = dataclasses.replace(copy, is_restoring=True).list_processes()[0].bucket_prefix.name
+    assert copy.bucket_prefix.name == name != deployment.bucket_prefix.name
+    assert resolve_local_deployment(tmp_path / "data").bucket_prefix == deployment.bucket_prefix
+
+
+async def test_adoption_stops_the_previous_owner(deployment, mock_s3, tmp_path):
+    prefix = deployment.bucket_prefix
+    shutil.copytree(tmp_path / "data", tmp_path / "copy")
+    get_json_output("adopt-prefix", prefix.name, "--data-directory", tmp_path / "copy")
+    assert resolve_local_deployment(tmp_path / "copy").bucket_prefix.name == prefix.name
+    with pytest.raises(UnavailableError, match="now belongs to"):
+        await Bucket(mock_s3.config, deployment.secrets, prefix).delete(["key"])
+    with pytest.raises(InvalidInputError, match="belongs to the cluster at"):
+        resolve_local_deployment(tmp_path / "data").list_processes()
+
+
+def test_machines_are_added_and_replaced_one_at_a_time(bind_prefix):
+    name = bind_prefix("a", "abc", "a")
+    assert bind_prefix("rehearsal-1", "def", "d", is_restoring=True) != name
+    for names in ("abcd", "bcd", "bce"):
+        assert {bind_prefix(node_name, names, node_name) for node_name in reversed(names)} == {name}
+
+
+def test_prefix_outlives_all_of_its_first_machines(bind_prefix):
+    name = bind_prefix("a", "abc", "a")
+    for names in ("bcd", "cde", "def"):
+        assert {bind_prefix(node_name, names, node_name) for node_name in reversed(names)} == {name}
+    with pytest.raises(InvalidInputError, match="belongs to the cluster at"):
+        bind_prefix("a", "abc", "a")
+
+
+@pytest.mark.parametrize("node_name", [None, "a"])
+def test_released_cluster_keeps_its_prefix_after_a_rehearsal(bind_prefix, node_name):
+    assert bind_prefix("rehearsal", "def", node_name and "d", is_restoring=True) != LEGACY_NAME
+    assert bind_prefix("data", "abc", node_name, stored_names="abc") == LEGACY_NAME
+    with pytest.raises(InvalidInputError, match="belongs to the cluster at"):
+        bind_prefix("copy", "def", node_name and "d", stored_names="abc")
+
+
+@pytest.mark.parametrize("node_name", [None, "d"])
+def test_copy_of_a_running_released_cluster_is_refused(bind_prefix, nodes, node_name):
+    with listen_as_store(nodes["a"]), pytest.raises(InvalidInputError, match="belongs to the cluster at"):
+        bind_prefix("copy", "def", node_name, stored_names="abc")
+
+
+def test_wiped_node_joins_the_prefix_of_running_released_peers(bind_prefix, nodes):
+    with listen_as_store(nodes["b"]):
+        assert bind_prefix("a", "abc", "a") == LEGACY_NAME
+
+
+def test_wiped_node_that_started_first_does_not_displace_the_released_prefix(bind_prefix, mock_s3):
+    mock_s3.objects[f"expunge/{LEGACY_NAME}/shard-0/1-segment"] = b"records"
+    bind_prefix("a", "abc", "a")
+    assert bind_prefix("b", "abc", "b", stored_names="abc") == LEGACY_NAME
+    assert bind_prefix("a", "abc", "a", stored_names="abc") == LEGACY_NAME
+
+
+def test_only_a_bound_directory_starts_while_the_bucket_fails(bind_prefix, mock_s3):
+    name = bind_prefix("data")
+    mock_s3.intercept_request = lambda request: (403, "InvalidAccessKeyId")
+    assert bind_prefix("data") == name
+    with pytest.raises(UnavailableError, match="InvalidAccessKeyId"):
+        bind_prefix("other")
+
+
+def test_keys_stay_in_the_configuration_file(deployment, mock_s3, tmp_path):
+    secret_key = mock_s3.config.secret_access_key.encode()
+    assert not [path for path in (tmp_path / "data").rglob("*") if path.is_file() and secret_key in path.read_bytes()]
+    resumed = resolve_local_deployment(tmp_path / "data")
+    assert resumed.config.cluster.s3 == mock_s3.config
+    store_deployment(resumed, "1")
+    assert secret_key not in (tmp_path / "data" / "specification.json").read_bytes()
+    (tmp_path / "expunge.toml").unlink()
+    with pytest.raises(InvalidInputError, match="pass --config"):
+        resolve_local_deployment(tmp_path / "data")
