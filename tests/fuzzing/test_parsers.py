@@ -141,7 +141,9 @@ class ImmediateBatcher:
     def submit_request(self, connection, index, inputs, body_size, min_version, encode_response) -> None:
         if isinstance(inputs[0], str):
             pack_texts(inputs)
-        connection.send_response(index, encode_response(ServedVersion(1, 1, 1), [0.5] * len(inputs), [1] * len(inputs)))
+        connection.send_response(
+            index, encode_response(ServedVersion(1, 1, 1, 0.5), [0.5] * len(inputs), [1] * len(inputs))
+        )
 
 
 @fuzz
