@@ -63,8 +63,11 @@ class RecordKey(Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class ErasureBody(Struct, frozen=True, forbid_unknown_fields=True):
-    user_ids: tuple[str | int, ...] = ()
-    records: tuple[RecordKey, ...] = ()
+    # Go and Java write null for a field that is not set.
+    user_ids: tuple[str | int, ...] | None = None
+    records: tuple[RecordKey, ...] | None = None
+    # Accept damaged spellings, so that an id that was stored in one can be erased.
+    verbatim_ids: bool | None = None
 
 
 class ErasureInfo(Struct, frozen=True):

@@ -50,7 +50,7 @@ def test_compressed_arrow_stream_is_refused(texts: pa.Array, compression: str) -
         decode_arrow_records(encode_stream(create_table(texts), compression=compression), ENSEMBLE)
 
 
-@pytest.mark.parametrize("values", [pa.array([[1.0]]), pa.array([b"x"])])
+@pytest.mark.parametrize("values", [pa.array([[1.0]]), pa.array([b"x"], pa.binary(1))])
 def test_dictionary_of_other_values_than_strings_is_refused_undecoded(values: pa.Array) -> None:
     body = encode_stream(create_table(pa.DictionaryArray.from_arrays([0], values)))
     with pytest.raises(InvalidInputError, match="unsupported type"):

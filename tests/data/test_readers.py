@@ -93,7 +93,7 @@ def test_saved_forms_give_the_same_records(tmp_path: Path, name: str, content: s
 def test_ids_keep_their_spelling(tmp_path: Path) -> None:
     ids = ["007", "7", "7.0", " 7", "NA", "null", "1e3", str(2**53 + 1), str(2**70)]
     path = write_file(tmp_path / "ids.csv", HEADER + "".join(f"{user_id},,0\n" for user_id in ids))
-    assert read_rows(path) == [(user_id, "", 0) for user_id in ids]
+    assert read_rows(path, verbatim_ids=True) == [(user_id, "", 0) for user_id in ids]
     json_ids = ["007", 7, 2**53 + 1, 2**70]
     lines = [json.dumps({"user_id": user_id, "text": "", "label": 0}) for user_id in json_ids]
     assert read_rows(write_file(tmp_path / "ids.jsonl", "\n".join(lines))) == [(str(id_), "", 0) for id_ in json_ids]
@@ -235,7 +235,7 @@ def test_every_invalid_json_line_is_reported(tmp_path: Path) -> None:
         '{"user_id":1,"text":"a","label":0} null',
         '{"user_id":1.0,"text":"a","label":0}',
         '{"user_id":1,"text":"a","label":0,"score":NaN}',
-        '{"user_id":1,"text":"\\udc00","label":0}',
+        '{"user_id":"\\udc00","text":"a","label":0}',
     ],
 )
 def test_invalid_json_line_among_uniform_lines_is_reported(tmp_path: Path, line: str) -> None:

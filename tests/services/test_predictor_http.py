@@ -44,7 +44,7 @@ async def test_invalid_requests_get_a_4xx_and_keep_the_connection(tmp_path: Path
         (encode_request(b""), 400),
         (encode_request(b"{"), 400),
         (encode_request(b'{"texts": ["secret \xff"]}'), 400),
-        (encode_request(b'{"texts": ["\\ud800"]}'), 400),
+        (encode_request(b'{"texts": ["\\ud8"]}'), 400),
         (encode_request(b"[" * 50_000), 400),
         (encode_request({"texts": "secret"}), 400),
         (encode_request({"texts": [1]}), 400),

@@ -22,6 +22,7 @@ EXAMPLE_BODIES = {
     "ingest_records": {"records": [{"user_id": "u0", "text": "suppressed", "label": 1}]},
     "create_receipt": {"user_id": "u0", "check_version": 1},
     "preview_erasure": {"user_ids": ["u1"]},
+    "search_damaged_ids": {"user_ids": ["u1"]},
     "get_results": {"user_ids": ["u0"]},
     "predict_scores": {"texts": ["word1"]},
     "infer_model": INFERENCE_BODY,

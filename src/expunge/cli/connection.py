@@ -6,7 +6,8 @@ from pathlib import Path
 
 from cyclopts import Parameter
 
-from expunge.client.description import read_description
+from expunge.client.description import DESCRIPTION_FILE_NAME, read_description
+from expunge.client.endpoints import parse_urls
 from expunge.client.sync_client import Client
 from expunge.errors import InvalidInputError
 
@@ -33,13 +34,29 @@ class ConnectionOptions:
 DEFAULT_CONNECTION = ConnectionOptions()
 
 
+def _get_environment_urls(options: ConnectionOptions) -> str | None:
+    return None if options.data_directory else os.environ.get("EXPUNGE_GATEWAY_URLS")
+
+
+def describe_target(options: ConnectionOptions) -> str:
+    """Return which cluster `open_client` connects to, and why."""
+    if gateway_urls := _get_environment_urls(options):
+        return f"{parse_urls(gateway_urls, 'EXPUNGE_GATEWAY_URLS')[0]} (from EXPUNGE_GATEWAY_URLS)"
+    directory = options.data_directory or DEFAULT_DATA_DIRECTORY
+    return f"{read_description(directory).gateway_urls[0]} (in {directory.resolve()})"
+
+
+def is_local_cluster_overridden(options: ConnectionOptions) -> bool:
+    """Return whether the environment selects a cluster although one runs in the working directory."""
+    return bool(_get_environment_urls(options)) and os.path.exists(DEFAULT_DATA_DIRECTORY / DESCRIPTION_FILE_NAME)
+
+
 def open_client(options: ConnectionOptions) -> Client:
     """Return a client for the cluster that `options` or the environment names.
 
     The client starts without a version token, so its first prediction is not older than that of an earlier command.
     """
-    gateway_urls = os.environ.get("EXPUNGE_GATEWAY_URLS")
-    if options.data_directory is None and gateway_urls:
+    if gateway_urls := _get_environment_urls(options):
         token = os.environ.get("EXPUNGE_TOKEN")
         if not token:
             raise InvalidInputError("EXPUNGE_GATEWAY_URLS is set, but EXPUNGE_TOKEN is not")

@@ -22,6 +22,7 @@ COMMANDS = (
     ("import", "import_records", "Load records from Parquet, CSV, TSV or JSON Lines files."),
     ("predict", "predict", "Print the scores of texts and the ensemble version."),
     ("erase", "erase", "Erase users or records."),
+    ("check-ids", "check_ids", "List stored user ids in a spelling that erasures would miss."),
     ("receipt", "receipt", "Issue or verify a signed receipt of an erasure."),
     ("receipt-key", "receipt_key", "Print the public key that verifies receipts."),
     ("report", "report", "Report on the erasures of a period."),

@@ -1,6 +1,7 @@
 """The users that `expunge erase` names, each with the file and line that it came from."""
 
 import contextlib
+import os
 import re
 import sys
 from collections.abc import Iterator, Sequence
@@ -11,6 +12,8 @@ from typing import NamedTuple
 from cyclopts import Parameter
 
 from expunge.api import MAX_ERASURE_IDS
+from expunge.data.id_lists import UserIdEntry, check_listed_ids
+from expunge.data.ids import trim_id
 from expunge.data.user_id_mapping import UserIdMapping
 from expunge.errors import InvalidInputError
 
@@ -22,6 +25,7 @@ class UserFileOptions(UserIdMapping):
 
 
 DEFAULT_USER_FILE_OPTIONS = UserFileOptions()
+_LIST_FILE_NAME = re.compile(r"-|.*\.(?:csv|tsv|txt|jsonl?|xlsx?|parquet)(?:\.gz)?", re.IGNORECASE)
 
 
 class Source(NamedTuple):
@@ -36,6 +40,7 @@ class UserChunk(NamedTuple):
 
     user_ids: list[str]
     sources: list[Source]
+    verbatim_ids: bool = False
 
     @contextlib.contextmanager
     def locate_errors(self, note: str = "") -> Iterator[None]:
@@ -52,10 +57,28 @@ class UserChunk(NamedTuple):
             raise InvalidInputError(f"{message} ({note})" if note else message) from None
 
 
+def _read_arguments(arguments: Sequence[str], mapping: UserIdMapping) -> list[UserIdEntry]:
+    """Return the ids of `arguments`, after the checks of a file's ids."""
+    user_ids = map(trim_id, arguments) if mapping.trim_ids else arguments
+    entries = [UserIdEntry(user_id, position) for position, user_id in enumerate(user_ids, start=1)]
+    if mapping.verbatim_ids:
+        return entries
+    for user_id, position in entries:
+        # A file that is named after a number or an address is more likely about that user, such as a saved receipt.
+        is_existing_list = not user_id.isdecimal() and "@" not in user_id and os.path.isfile(user_id)
+        if is_existing_list or _LIST_FILE_NAME.fullmatch(user_id):
+            raise InvalidInputError(
+                f"user id {position} is the name of a file; give --file to erase the users in it,"
+                " or --verbatim-ids if it is an id"
+            )
+    check_listed_ids(entries, "user id", starts_with_id=len(entries) == 1)
+    return entries
+
+
 def read_user_chunks(arguments: Sequence[str], paths: Sequence[Path], mapping: UserIdMapping) -> list[UserChunk]:
     """Read every file before anything is sent, and say on standard error how each was read."""
     sources: dict[str, Source] = {}
-    for position, user_id in enumerate(arguments, start=1):
+    for user_id, position in _read_arguments(arguments, mapping):
         sources.setdefault(user_id, Source("", position))
     for path in paths:
         # The readers load Arrow, which an erasure of arguments does not need.
@@ -72,6 +95,10 @@ def read_user_chunks(arguments: Sequence[str], paths: Sequence[Path], mapping: U
         raise InvalidInputError("no user ids: pass USER_ID, or --file with one id on each line")
     user_ids, source_list = list(sources), list(sources.values())
     return [
-        UserChunk(user_ids[start : start + MAX_ERASURE_IDS], source_list[start : start + MAX_ERASURE_IDS])
+        UserChunk(
+            user_ids[start : start + MAX_ERASURE_IDS],
+            source_list[start : start + MAX_ERASURE_IDS],
+            mapping.verbatim_ids,
+        )
         for start in range(0, len(user_ids), MAX_ERASURE_IDS)
     ]

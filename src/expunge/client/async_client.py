@@ -35,9 +35,9 @@ from expunge.client.predictors import Predictors
 from expunge.client.session import JSON_HEADERS, HttpRequest, HttpSession, decode_reply
 from expunge.client.version_order import VersionOrder
 from expunge.config import TrainingSpecification
-from expunge.errors import InvalidInputError
+from expunge.errors import InvalidInputError, NotFoundError
 from expunge.formats import ERASURE_STATES, ErasureState
-from expunge.privacy.bodies import ErasureReport, ReceiptKey, SignedReceipt, UserMatches
+from expunge.privacy.bodies import DamagedId, DamagedIdList, ErasureReport, ReceiptKey, SignedReceipt, UserMatches
 
 DEFAULT_TIMEOUT_SECONDS = 30.0
 LONG_POLL_SECONDS = 10
@@ -108,6 +108,8 @@ class AsyncClient:
     balancer. `ca_file` defaults to EXPUNGE_CA_FILE, then to the system's certificates. A call fails after
     `timeout_seconds` without a successful reply. `min_version` is the initial version token. By default, the first
     prediction has none, so its version is no older than any that another client has received.
+
+    A method refuses an id that a tool has damaged, such as `7.0`, unless its `verbatim_ids` is true.
     """
 
     def __init__(
@@ -149,9 +151,11 @@ class AsyncClient:
         request_prediction = functools.partial(self._predictors.request_prediction, body, timeout_seconds)
         return await self._version_order.get_prediction(request_prediction)
 
-    async def ingest(self, records: Iterable[Record]) -> IngestResult:
+    async def ingest(self, records: Iterable[Record], *, verbatim_ids: bool = False) -> IngestResult:
         """Store any number of `records` durably, in chunks. After an error, it is safe to send all of them again."""
-        return sum_ingest_results([await self._ingest_chunk(chunk) for chunk in encode_record_chunks(records)])
+        return sum_ingest_results(
+            [await self._ingest_chunk(chunk) for chunk in encode_record_chunks(records, verbatim_ids)]
+        )
 
     async def _ingest_chunk(self, chunk: RecordChunk) -> IngestResult:
         try:
@@ -169,10 +173,15 @@ class AsyncClient:
         return decode_reply(await self._gateways.call_long_running(request), IngestResult)
 
     async def erase(
-        self, user_ids: Iterable[Id] = (), records: Iterable[Record] = (), *, wait: ErasureState = "acknowledged"
+        self,
+        user_ids: Iterable[Id] = (),
+        records: Iterable[Record] = (),
+        *,
+        wait: ErasureState = "acknowledged",
+        verbatim_ids: bool = False,
     ) -> AsyncErasure:
         """Erase `user_ids` and `records` (dicts with user_id and record_id), and return once the state is `wait`."""
-        return await self._erase_encoded(encode_erasure_body(user_ids, records), wait)
+        return await self._erase_encoded(encode_erasure_body(user_ids, records, verbatim_ids), wait)
 
     async def _erase_encoded(self, body: bytes, wait: ErasureState) -> AsyncErasure:
         wait_seconds = LONG_POLL_SECONDS if get_state_index(wait) > 0 else 0
@@ -196,9 +205,9 @@ class AsyncClient:
             self._version_order.observe_version(info.first_clean_version)
         return AsyncErasure(self, info)
 
-    async def preview_erasure(self, user_ids: Iterable[Id]) -> UserMatches:
+    async def preview_erasure(self, user_ids: Iterable[Id], *, verbatim_ids: bool = False) -> UserMatches:
         """Count the records that an erasure of up to 100,000 `user_ids` would remove. It erases nothing."""
-        return await self._preview_encoded(encode_user_ids(user_ids))
+        return await self._preview_encoded(encode_user_ids(user_ids, verbatim_ids))
 
     async def _preview_encoded(self, body: bytes) -> UserMatches:
         part_count = min(self._gateways.gateway_count, MAX_PREVIEW_PARTS)
@@ -218,22 +227,39 @@ class AsyncClient:
             total_matched_records=sum(part.total_matched_records for part in parts),
         )
 
-    async def get_erasure_results(self, erasure_id: str, user_ids: Iterable[Id]) -> UserMatches:
+    async def find_damaged_ids(self, user_ids: Sequence[Id]) -> list[DamagedId]:
+        """Return the common damaged spellings of `user_ids`, such as `7.0` for `7`, that still have records."""
+        request = HttpRequest("POST", "/v1/damaged-id-searches", encode_user_ids(user_ids))
+        try:
+            return decode_reply(await self._gateways.call_long_running(request), DamagedIdList).damaged_ids
+        except NotFoundError:
+            return []  # A gateway of the first release lacks the route.
+
+    async def get_erasure_results(
+        self, erasure_id: str, user_ids: Iterable[Id], *, verbatim_ids: bool = False
+    ) -> UserMatches:
         """Count the records that a retrained erasure removed of each of `user_ids`, all of which it must name."""
-        return await self._get_results_encoded(erasure_id, encode_user_ids(user_ids))
+        return await self._get_results_encoded(erasure_id, encode_user_ids(user_ids, verbatim_ids))
 
     async def _get_results_encoded(self, erasure_id: str, body: bytes) -> UserMatches:
         request = HttpRequest("POST", f"/v1/erasures/{quote(erasure_id, safe='')}/results", body)
         return decode_reply(await self._gateways.call_long_running(request), UserMatches)
 
     async def get_receipt(
-        self, erasure_id: str | None = None, *, user_id: Id | None = None, check_version: int | None = None
+        self,
+        erasure_id: str | None = None,
+        *,
+        user_id: Id | None = None,
+        check_version: int | None = None,
+        verbatim_ids: bool = False,
     ) -> SignedReceipt:
         """Return a signed receipt of one erasure, or of every erasure that names `user_id`.
 
         With `check_version`, it also states whether that version could have included the user's records.
         """
-        request = HttpRequest("POST", "/v1/receipts", encode_receipt_request(erasure_id, user_id, check_version))
+        request = HttpRequest(
+            "POST", "/v1/receipts", encode_receipt_request(erasure_id, user_id, check_version, verbatim_ids)
+        )
         return decode_reply(await self._gateways.call(request), SignedReceipt)
 
     async def get_receipt_key(self) -> ReceiptKey:

@@ -46,6 +46,11 @@ def encode_json(value: object, location: str) -> bytes:
         raise InvalidInputError(f"{location}: {error}") from error
 
 
+def encode_id_body(fields: dict[str, object], location: str, verbatim_ids: bool) -> bytes:
+    # A gateway of the first release refuses the key, so it is sent only when it is needed.
+    return encode_json(fields | {"verbatim_ids": True} if verbatim_ids else fields, location)
+
+
 def check_collection(values: object, parameter_name: str) -> None:
     """Refuse a single value, which iteration would split into characters or keys."""
     if isinstance(values, str | bytes | bytearray | Mapping) or not isinstance(values, Iterable):
@@ -84,16 +89,20 @@ def convert_user_ids(user_ids: Iterable[Id]) -> list[str]:
     return [convert_id(user_id, f"user_ids[{index}]") for index, user_id in enumerate(user_ids)]
 
 
-def encode_user_ids(user_ids: Iterable[Id]) -> bytes:
-    return encode_json({"user_ids": convert_user_ids(user_ids)}, "user_ids")
+def encode_user_ids(user_ids: Iterable[Id], verbatim_ids: bool = False) -> bytes:
+    return encode_id_body({"user_ids": convert_user_ids(user_ids)}, "user_ids", verbatim_ids)
 
 
-def encode_receipt_request(erasure_id: str | None, user_id: Id | None, check_version: int | None) -> bytes:
+def encode_receipt_request(
+    erasure_id: str | None, user_id: Id | None, check_version: int | None, verbatim_ids: bool = False
+) -> bytes:
     user_id = None if user_id is None else convert_id(user_id, "user_id")
-    return encode_json({"erasure_id": erasure_id, "user_id": user_id, "check_version": check_version}, "user_id")
+    return encode_id_body(
+        {"erasure_id": erasure_id, "user_id": user_id, "check_version": check_version}, "user_id", verbatim_ids
+    )
 
 
-def encode_erasure_body(user_ids: Iterable[Id], records: Iterable[Record]) -> bytes:
+def encode_erasure_body(user_ids: Iterable[Id], records: Iterable[Record], verbatim_ids: bool = False) -> bytes:
     ids = convert_user_ids(user_ids)
     check_collection(records, "records")
     keys = []
@@ -105,7 +114,7 @@ def encode_erasure_body(user_ids: Iterable[Id], records: Iterable[Record]) -> by
     id_count = len(ids) + len(keys)
     if not 1 <= id_count <= MAX_ERASURE_IDS:
         raise InvalidInputError(f"an erasure takes 1 to {MAX_ERASURE_IDS:,} user_ids and records, not {id_count:,}")
-    return encode_json({"user_ids": ids, "records": keys}, "user_ids or records")
+    return encode_id_body({"user_ids": ids, "records": keys}, "user_ids or records", verbatim_ids)
 
 
 def encode_record(record: Record, index: int) -> bytes:
@@ -120,7 +129,7 @@ def encode_record(record: Record, index: int) -> bytes:
     return encode_json(fields, location)
 
 
-def encode_record_chunks(records: Iterable[Record]) -> Iterator[RecordChunk]:
+def encode_record_chunks(records: Iterable[Record], verbatim_ids: bool = False) -> Iterator[RecordChunk]:
     """Yield bodies for POST /v1/records, reading `records` one chunk at a time."""
     check_collection(records, "records")
     first_index = 0
@@ -128,9 +137,9 @@ def encode_record_chunks(records: Iterable[Record]) -> Iterator[RecordChunk]:
     encoded_records: list[msgspec.Raw] = []
     for index, record in enumerate(records):
         if len(encoded_records) == MAX_INGEST_RECORDS or size >= INGEST_CHUNK_BYTES:
-            yield RecordChunk(first_index, _encoder.encode({"records": encoded_records}))
+            yield RecordChunk(first_index, encode_id_body({"records": encoded_records}, "records", verbatim_ids))
             first_index, size, encoded_records = index, 0, []
         encoded_records.append(msgspec.Raw(encode_record(record, index)))
         size += len(encoded_records[-1])
     if encoded_records:
-        yield RecordChunk(first_index, _encoder.encode({"records": encoded_records}))
+        yield RecordChunk(first_index, encode_id_body({"records": encoded_records}, "records", verbatim_ids))

@@ -171,29 +171,37 @@ class Client:
         """Score up to 1,024 `texts` or `features` vectors, at a version no older than any that was returned before."""
         return self._predict_encoded(encode_prediction_body(texts, features), timeout_seconds)
 
-    def ingest(self, records: Iterable[Record]) -> IngestResult:
+    def ingest(self, records: Iterable[Record], *, verbatim_ids: bool = False) -> IngestResult:
         """Store any number of `records` durably, in chunks. After an error, it is safe to send all of them again."""
-        return sum_ingest_results([self._ingest_chunk(chunk) for chunk in encode_record_chunks(records)])
+        return sum_ingest_results([self._ingest_chunk(chunk) for chunk in encode_record_chunks(records, verbatim_ids)])
 
     def erase(
-        self, user_ids: Iterable[Id] = (), records: Iterable[Record] = (), *, wait: ErasureState = "acknowledged"
+        self,
+        user_ids: Iterable[Id] = (),
+        records: Iterable[Record] = (),
+        *,
+        wait: ErasureState = "acknowledged",
+        verbatim_ids: bool = False,
     ) -> Erasure:
         """Erase `user_ids` and `records` (dicts with user_id and record_id), and return once the state is `wait`."""
-        return Erasure(self, self._erase_encoded(encode_erasure_body(user_ids, records), wait))
+        return Erasure(self, self._erase_encoded(encode_erasure_body(user_ids, records, verbatim_ids), wait))
 
     def get_erasure(self, erasure_id: str, *, wait: ErasureState | None = None) -> Erasure:
         """Return the current state of an erasure. With `wait`, first wait up to 10 s for that state."""
         return Erasure(self, self._get_erasure(erasure_id, wait=wait))
 
-    def preview_erasure(self, user_ids: Iterable[Id]) -> UserMatches:
+    def preview_erasure(self, user_ids: Iterable[Id], *, verbatim_ids: bool = False) -> UserMatches:
         """Count the records that an erasure of up to 100,000 `user_ids` would remove. It erases nothing."""
-        return self._preview_encoded(encode_user_ids(user_ids))
+        return self._preview_encoded(encode_user_ids(user_ids, verbatim_ids))
 
-    def get_erasure_results(self, erasure_id: str, user_ids: Iterable[Id]) -> UserMatches:
+    def get_erasure_results(
+        self, erasure_id: str, user_ids: Iterable[Id], *, verbatim_ids: bool = False
+    ) -> UserMatches:
         """Count the records that a retrained erasure removed of each of `user_ids`, all of which it must name."""
-        return self._get_results_encoded(erasure_id, encode_user_ids(user_ids))
+        return self._get_results_encoded(erasure_id, encode_user_ids(user_ids, verbatim_ids))
 
     ingest_arrow = create_blocking_method(AsyncClient.ingest_arrow)
+    find_damaged_ids = create_blocking_method(AsyncClient.find_damaged_ids)
     get_receipt = create_blocking_method(AsyncClient.get_receipt)
     get_receipt_key = create_blocking_method(AsyncClient.get_receipt_key)
     get_erasure_report = create_blocking_method(AsyncClient.get_erasure_report)

@@ -11,7 +11,14 @@ import pyarrow as pa
 
 from expunge.api import MAX_ARROW_BODY_BYTES
 from expunge.config import EnsembleConfig
-from expunge.data.records import get_record_schema, validate_records
+from expunge.data.column_types import BINARY_TYPES
+from expunge.data.records import (
+    RecordChecks,
+    create_unused_input_error,
+    get_record_schema,
+    get_unused_input_field,
+    validate_records,
+)
 from expunge.errors import InvalidInputError, RequestTooLargeError
 
 MAX_DECODED_BYTES = 2 * MAX_ARROW_BODY_BYTES
@@ -23,6 +30,11 @@ _VALIDATION_ROW_COUNT = 256 * 1024
 # Field indexes in Arrow's Message.fbs, from the root table to `RecordBatch.compression`.
 _COMPRESSION_PATHS = {"record batch": (2, 3), "dictionary": (2, 1, 3)}
 _LEGACY_COMPRESSION_KEY = b"ARROW:experimental_compression"
+# The schema metadata that stands for `verbatim_ids` of a JSON body.
+VERBATIM_METADATA = {b"verbatim_ids": b"true"}
+_STRING_TYPES = (pa.string(), pa.large_string(), pa.string_view(), *BINARY_TYPES)
+# The text of a decimal or a UUID takes at most this many times its stored size.
+_MAX_TEXT_EXPANSION = 3
 
 
 def encode_arrow_records(table: pa.Table) -> memoryview:
@@ -37,9 +49,11 @@ def decode_arrow_records(body: bytes, ensemble: EnsembleConfig) -> pa.Table:
     try:
         _check_messages(body)
         table = _read_record_columns(body, ensemble)
+        metadata = pa.ipc.open_stream(body).schema.metadata or {}
+        checks = RecordChecks(VERBATIM_METADATA.items() <= metadata.items(), refuses_future_dates=True)
         first_rows = range(0, max(table.num_rows, 1), _VALIDATION_ROW_COUNT)
         return pa.concat_tables(
-            validate_records(table.slice(row, _VALIDATION_ROW_COUNT), ensemble, row) for row in first_rows
+            validate_records(table.slice(row, _VALIDATION_ROW_COUNT), ensemble, row, checks) for row in first_rows
         )
     except (pa.ArrowException, OSError, UnicodeDecodeError, struct.error) as error:
         raise InvalidInputError("the body is not a valid Arrow IPC stream") from error
@@ -77,8 +91,12 @@ def _read_record_columns(body: bytes, ensemble: EnsembleConfig) -> pa.Table:
     schema = pa.schema([_get_decoded_field(reader.schema.field(index)) for index in indexes])
     if len(set(schema.names)) < len(schema) or "user_id" not in schema.names:
         raise InvalidInputError("the Arrow stream must have a user_id column, and each record column once at most")
-    batches, decoded_bytes = [], 0
+    batches, decoded_bytes = list[pa.RecordBatch](), 0
+    unused_indexes = reader.schema.get_all_field_indices(get_unused_input_field(ensemble))
     for batch in reader:
+        batch.select(unused_indexes).validate()
+        if any(batch.column(index).null_count < batch.num_rows for index in unused_indexes):
+            raise create_unused_input_error(sum(map(len, batches)), ensemble)
         batch = batch.select(indexes)
         batch.validate(full=True)
         decoded_bytes += batch.num_rows * (_FIXED_ROW_BYTES + 4 * ensemble.feature_count)
@@ -95,10 +113,14 @@ def _get_decoded_field(field: pa.Field) -> pa.Field:
     is_list = isinstance(field.type, pa.ListType | pa.LargeListType | pa.FixedSizeListType)
     is_dictionary = pa.types.is_dictionary(field.type)
     value_type = field.type.value_type if is_list or is_dictionary else field.type
-    is_string = value_type in (pa.string(), pa.large_string(), pa.string_view())
+    is_string = value_type in _STRING_TYPES or _is_converted_to_text(value_type)
     if not ((is_string and not is_list) or pa.types.is_primitive(value_type) or value_type == pa.null()):
         raise InvalidInputError(f"column {field.name} has the unsupported type {field.type}")
     return pa.field(field.name, value_type if is_dictionary else field.type)
+
+
+def _is_converted_to_text(value_type: pa.DataType) -> bool:
+    return bool(pa.types.is_decimal(value_type) or value_type == pa.uuid())
 
 
 def _count_string_bytes(array: pa.Array) -> int:
@@ -109,9 +131,10 @@ def _count_string_bytes(array: pa.Array) -> int:
 
 def _get_string_sizes(array: pa.Array) -> np.ndarray:
     """Return the size of each value of a validated and unsliced `array`; 0 if it holds no strings."""
-    if len(array) and array.type == pa.string_view():
+    if len(array) and array.type in (pa.string_view(), pa.binary_view()):
         return np.frombuffer(array.buffers()[1], np.uint32, 4 * len(array))[::4]
-    if len(array) and array.type in (pa.string(), pa.large_string()):
-        offset_type = np.int32 if array.type == pa.string() else np.int64
+    if len(array) and array.type in _STRING_TYPES:
+        offset_type = np.int32 if array.type in (pa.string(), pa.binary()) else np.int64
         return np.diff(np.frombuffer(array.buffers()[1], offset_type, len(array) + 1))
-    return np.broadcast_to(0, len(array))
+    size = _MAX_TEXT_EXPANSION * array.type.byte_width if _is_converted_to_text(array.type) else 0
+    return np.broadcast_to(size, len(array))

@@ -1,6 +1,7 @@
 """Decodes the JSON body of `POST /v1/records`."""
 
 import re
+from operator import attrgetter
 from typing import Literal
 
 import msgspec
@@ -8,8 +9,17 @@ import pyarrow as pa
 
 from expunge.api import MAX_INGEST_RECORDS
 from expunge.config import EnsembleConfig
+from expunge.data.ids import ROUNDED_INTEGER_REASON, find_rounded_integers
 from expunge.data.json_limits import check_value_count
-from expunge.data.records import InvalidRecordError, get_input_field, validate_records
+from expunge.data.json_strings import decode_replacing_surrogates
+from expunge.data.records import (
+    InvalidRecordError,
+    RecordChecks,
+    create_unused_input_error,
+    get_input_field,
+    get_unused_input_field,
+    validate_records,
+)
 from expunge.errors import InvalidInputError
 
 
@@ -24,6 +34,7 @@ class JsonRecord(msgspec.Struct, forbid_unknown_fields=True, gc=False):
 
 class RecordsBody(msgspec.Struct, forbid_unknown_fields=True):
     records: list[JsonRecord]
+    verbatim_ids: bool | None = None
 
 
 _JSON_DECODER = msgspec.json.Decoder(RecordsBody)
@@ -44,9 +55,10 @@ def decode_json_records(body: bytes, ensemble: EnsembleConfig) -> pa.Table:
     """Return the validated records of a `POST /v1/records` body."""
     check_value_count(body, MAX_INGEST_RECORDS * (len(JsonRecord.__struct_fields__) + ensemble.feature_count))
     try:
-        records = _JSON_DECODER.decode(body).records
+        request = decode_replacing_surrogates(_JSON_DECODER.decode, body)
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
         raise _translate_decode_error(error) from None
+    records, checks = request.records, RecordChecks(bool(request.verbatim_ids), refuses_future_dates=True)
     if len(records) > MAX_INGEST_RECORDS:
         raise InvalidInputError(f"a request may have at most {MAX_INGEST_RECORDS} records, not {len(records)}")
     field = get_input_field(ensemble)
@@ -59,4 +71,16 @@ def decode_json_records(body: bytes, ensemble: EnsembleConfig) -> pa.Table:
         "label": pa.array([record.label for record in records], pa.int8()),
         "created_at": pa.array([record.created_at for record in records], pa.large_string()),
     }
-    return validate_records(pa.table(columns), ensemble)
+    table = validate_records(pa.table(columns), ensemble, checks=checks)
+    _check_json_values(records, ensemble, checks)
+    return table
+
+
+def _check_json_values(records: list[JsonRecord], ensemble: EnsembleConfig, checks: RecordChecks) -> None:
+    """Refuse what the conversion of `records` to columns hides."""
+    for row_index, value in enumerate(map(attrgetter(get_unused_input_field(ensemble)), records)):
+        if value is not None:
+            raise create_unused_input_error(row_index, ensemble)
+    for field in () if checks.verbatim_ids else ("user_id", "record_id"):
+        if row_indexes := find_rounded_integers(map(attrgetter(field), records)):
+            raise InvalidRecordError(row_indexes[0], field, ROUNDED_INTEGER_REASON)

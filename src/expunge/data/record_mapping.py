@@ -41,5 +41,9 @@ class RecordMapping:
     """The CSV or TSV file has no header; give the columns by position."""
     no_quoting: bool = False
     """Double quotes in the CSV or TSV file are ordinary text."""
+    multiline_quotes: bool = False
+    """A quoted text in a TSV file may span lines that each look like a row."""
+    backslash_escapes: bool = False
+    """A backslash escapes a quote inside a quoted field, as Spark writes CSV."""
     verbatim_ids: bool = False
-    """Accept a CSV or TSV column whose ids all look like floats or are padded with spaces."""
+    """Accept ids that look as if a tool had damaged them, such as 7.0, 1.2E+17 or an id with padding."""

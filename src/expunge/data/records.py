@@ -1,17 +1,17 @@
 """The record schema, and the validation that every path into the cluster shares."""
 
-from collections.abc import Callable
 from datetime import UTC, datetime, timedelta
-from typing import Any
+from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from expunge.api import MAX_ID_BYTES, MAX_TEXT_BYTES
+from expunge.api import MAX_TEXT_BYTES
 from expunge.config import EnsembleConfig, IdType
+from expunge.data.column_types import decode_column
 from expunge.data.columns import get_contiguous_array, get_microseconds, get_validity, is_string_column
-from expunge.data.ids import CANONICAL_PATTERNS, normalize_id
+from expunge.data.id_columns import normalize_id_column
 from expunge.errors import InvalidInputError
 
 TIMESTAMP_TYPE = pa.timestamp("us", "UTC")
@@ -20,6 +20,19 @@ _MICROSECOND = timedelta(microseconds=1)
 _MIN_MICROSECONDS = (datetime.min.replace(tzinfo=UTC) - _EPOCH) // _MICROSECOND
 _MAX_MICROSECONDS = (datetime.max.replace(tzinfo=UTC) - _EPOCH) // _MICROSECOND
 _MICROSECONDS_PER_UNIT = {"s": 1_000_000, "ms": 1000, "us": 1}
+# Every job retrains the slices after the one that it changes, so a slice in the future is retrained for each new
+# record until its date. This covers any time zone or skewed clock, and adds at most two slices of the default length.
+MAX_FUTURE_DAYS = 31
+
+
+class RecordChecks(NamedTuple):
+    """The checks that differ between entry points. A stored record stays valid, whatever its date."""
+
+    verbatim_ids: bool = False
+    refuses_future_dates: bool = False
+
+
+DEFAULT_CHECKS = RecordChecks()
 
 
 class InvalidRecordError(InvalidInputError):
@@ -35,6 +48,15 @@ class InvalidRecordError(InvalidInputError):
 def get_input_field(ensemble: EnsembleConfig) -> str:
     """Return the name of the column that the model reads."""
     return "features" if ensemble.feature_count else "text"
+
+
+def get_unused_input_field(ensemble: EnsembleConfig) -> str:
+    return "text" if ensemble.feature_count else "features"
+
+
+def create_unused_input_error(row_index: int, ensemble: EnsembleConfig) -> InvalidRecordError:
+    reason = f"would be lost, because this ensemble stores only `{get_input_field(ensemble)}`; leave it out"
+    return InvalidRecordError(row_index, get_unused_input_field(ensemble), reason)
 
 
 def get_record_schema(ensemble: EnsembleConfig) -> pa.Schema:
@@ -62,7 +84,8 @@ def _parse_timestamp(text: str) -> int:
 class _Converter:
     """Converts the columns of one table to the record schema, and collects the invalid rows."""
 
-    def __init__(self, table: pa.Table, ensemble: EnsembleConfig, first_row: int) -> None:
+    def __init__(self, table: pa.Table, ensemble: EnsembleConfig, first_row: int, checks: RecordChecks) -> None:
+        self._checks = checks
         self._table = table
         self._ensemble = ensemble
         self._first_row = first_row
@@ -95,14 +118,17 @@ class _Converter:
         indexes = self._table.schema.get_all_field_indices(field)
         if len(indexes) > 1:
             raise InvalidRecordError(self._first_row, field, "occurs in more than one column")
-        column = self._table.column(indexes[0]) if indexes else pa.nulls(self._table.num_rows)
+        column = self._table.column(indexes[0]) if indexes else pa.chunked_array([pa.nulls(self._table.num_rows)])
         try:
             # The kernels trust offsets, which may come from the network.
             column.validate(full=True)
         except (pa.ArrowInvalid, pa.ArrowIndexError):
             raise InvalidInputError(f"column {field} holds invalid UTF-8 or malformed Arrow data") from None
-        if pa.types.is_dictionary(column.type):
-            column = column.cast(column.type.value_type)
+        try:
+            column = pa.chunked_array(map(decode_column, column.chunks))
+        except pa.ArrowInvalid:
+            reason = f"holds a fraction or invalid UTF-8, in a column of type {column.type}"
+            raise InvalidRecordError(self._first_row, field, reason) from None
         if is_string_column(column):
             column = column.cast(pa.large_string())
         if column.null_count == len(column):
@@ -112,35 +138,25 @@ class _Converter:
             self._reject_rows(array.is_null(), field, "is required")
         return array
 
-    def _convert_values(
-        self, array: pa.Array, rows: np.ndarray, field: str, convert_value: Callable[[str], Any]
-    ) -> list[Any]:
-        """Apply `convert_value` to `rows` of `array`. A value that it refuses becomes None."""
+    def _parse_timestamps(self, texts: pa.Array) -> pa.Array:
+        """A text that is no timestamp becomes null."""
         values = []
-        for row, text in zip(rows, array.take(rows).to_pylist(), strict=True):
+        for row, text in enumerate(texts.to_pylist()):
             try:
-                values.append(None if text is None else convert_value(text))
+                values.append(None if text is None else _parse_timestamp(text))
             except InvalidInputError as error:
-                self.violations.append((np.array([row]), field, str(error)))
+                self.violations.append((np.array([row]), "created_at", str(error)))
                 values.append(None)
-        return values
+        return pa.array(values, TIMESTAMP_TYPE)
 
     def _convert_ids(self, field: str, id_type: IdType, *, is_required: bool) -> pa.Array:
         array = self._read_column(field, pa.large_string(), is_required=is_required)
         if not (is_string_column(array) or pa.types.is_integer(array.type)):
             raise self._create_type_error(field, "a string or an integer", array)
-        array = array.cast(pa.large_string())
-        sizes = pc.binary_length(array)
-        needs_conversion = pc.or_(pc.equal(sizes, 0), pc.greater(sizes, MAX_ID_BYTES))
-        if id_type != "string":
-            is_canonical = pc.match_substring_regex(array, CANONICAL_PATTERNS[id_type])
-            needs_conversion = pc.or_(needs_conversion, pc.invert(is_canonical))
-        needs_conversion = needs_conversion.fill_null(False)
-        if not needs_conversion.true_count:
-            return array
-        rows = np.flatnonzero(needs_conversion)
-        values = self._convert_values(array, rows, field, lambda text: normalize_id(text, id_type))
-        return pc.replace_with_mask(array, needs_conversion, pa.array(values, pa.large_string()))
+        texts = array.cast(pa.large_string())
+        ids, refused_rows = normalize_id_column(texts, id_type, is_verbatim=self._checks.verbatim_ids)
+        self.violations += [(rows, field, reason) for reason, rows in refused_rows.items()]
+        return ids
 
     def _convert_texts(self) -> pa.Array:
         array = self._read_column("text", pa.large_string(), is_required=True)
@@ -177,8 +193,7 @@ class _Converter:
     def _convert_timestamps(self) -> pa.Array:
         array = self._read_column("created_at", TIMESTAMP_TYPE, is_required=False)
         if is_string_column(array):
-            parsed_values = self._convert_values(array, np.arange(len(array)), "created_at", _parse_timestamp)
-            array = pa.array(parsed_values, TIMESTAMP_TYPE)
+            array = self._parse_timestamps(array)
         elif pa.types.is_date(array.type):
             array = array.cast(pa.timestamp("ms"))
         elif not pa.types.is_timestamp(array.type):
@@ -189,15 +204,21 @@ class _Converter:
         scale = _MICROSECONDS_PER_UNIT[unit]
         is_out_of_range = (values < _MIN_MICROSECONDS // scale) | (values > _MAX_MICROSECONDS // scale)
         self._reject_rows(is_out_of_range, "created_at", "must lie in the years 1 to 9999")
+        if self._checks.refuses_future_dates:
+            max_microseconds = (datetime.now(UTC) + timedelta(MAX_FUTURE_DAYS) - _EPOCH) // _MICROSECOND
+            reason = f"is more than {MAX_FUTURE_DAYS} days in the future; correct the date, or leave it out"
+            self._reject_rows(values > max_microseconds // scale, "created_at", reason)
         return pa.array(values * scale, TIMESTAMP_TYPE, mask=~get_validity(array) if array.null_count else None)
 
 
-def validate_records(table: pa.Table, ensemble: EnsembleConfig, first_row: int = 0) -> pa.Table:
+def validate_records(
+    table: pa.Table, ensemble: EnsembleConfig, first_row: int = 0, checks: RecordChecks = DEFAULT_CHECKS
+) -> pa.Table:
     """Return `table` in the record schema with canonical ids, or raise InvalidRecordError for its first invalid row.
 
     Other columns are dropped. `first_row` is the index that errors report for row 0.
     """
-    converter = _Converter(table, ensemble, first_row)
+    converter = _Converter(table, ensemble, first_row, checks)
     records = converter.convert_table()
     if converter.violations:
         rows, field, reason = min(converter.violations, key=lambda violation: int(violation[0][0]))
@@ -205,9 +226,11 @@ def validate_records(table: pa.Table, ensemble: EnsembleConfig, first_row: int =
     return records
 
 
-def find_invalid_rows(table: pa.Table, ensemble: EnsembleConfig) -> dict[int, tuple[str, str]]:
+def find_invalid_rows(
+    table: pa.Table, ensemble: EnsembleConfig, checks: RecordChecks = DEFAULT_CHECKS
+) -> dict[int, tuple[str, str]]:
     """Return the first invalid field of each invalid row, with the reason. A column of the wrong type still raises."""
-    converter = _Converter(table, ensemble, 0)
+    converter = _Converter(table, ensemble, 0, checks)
     converter.convert_table()
     invalid_rows = {
         row: (field, reason) for rows, field, reason in reversed(converter.violations) for row in rows.tolist()

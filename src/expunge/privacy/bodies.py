@@ -33,6 +33,7 @@ class ReceiptRequest(StrictBody, frozen=True):
     erasure_id: str | None = None
     user_id: str | int | None = None
     check_version: Annotated[int, Meta(ge=0, lt=2**53)] | None = None
+    verbatim_ids: bool | None = None
 
 
 class ShardReceipt(StrictBody, frozen=True):
@@ -94,6 +95,18 @@ class ReceiptKey(Struct, frozen=True):
 
 class UserIdList(StrictBody, frozen=True):
     user_ids: list[str | int]
+    verbatim_ids: bool | None = None
+
+
+class DamagedId(Struct, frozen=True):
+    """A damaged spelling of a requested id, and the number of records that are stored under it."""
+
+    user_id: str
+    record_count: int
+
+
+class DamagedIdList(Struct, frozen=True):
+    damaged_ids: list[DamagedId]
 
 
 class UserMatches(Struct, frozen=True):

@@ -1,5 +1,6 @@
 """`expunge audit`."""
 
+import dataclasses
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -26,7 +27,9 @@ def audit_file(
     from expunge.data.readers import read_records
 
     with create_progress() as progress:
-        tables = track_rows(progress, read_records(path, specification.ensemble, file_options), "Reading")
+        # An export holds the ids as they are stored, and the comparison of weights shows any other spelling.
+        mapping = dataclasses.replace(file_options or FileOptions(), verbatim_ids=True)
+        tables = track_rows(progress, read_records(path, specification.ensemble, mapping), "Reading")
         trainings = train_locally(tables, specification, shard_indexes)
         trained_shards = list(progress.track(trainings, len(shard_indexes), description="Training"))
     try:

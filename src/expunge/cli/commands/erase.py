@@ -1,6 +1,7 @@
 """`expunge erase`."""
 
 import contextlib
+import sys
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Annotated, Literal
@@ -8,14 +9,29 @@ from typing import Annotated, Literal
 from cyclopts import Parameter
 
 from expunge.api import ErasureInfo
-from expunge.cli.connection import DEFAULT_CONNECTION, ConnectionOptions, open_client
+from expunge.cli.confirmation import confirm_on_terminal
+from expunge.cli.connection import (
+    DEFAULT_CONNECTION,
+    ConnectionOptions,
+    describe_target,
+    is_local_cluster_overridden,
+    open_client,
+)
 from expunge.cli.output import create_progress, print_result
 from expunge.cli.private_file import create_private_file
 from expunge.cli.user_lists import DEFAULT_USER_FILE_OPTIONS, UserChunk, UserFileOptions, read_user_chunks
-from expunge.cli.user_results import UserResult, format_preview, list_results, summarize_preview, write_results
+from expunge.cli.user_results import (
+    MAX_LISTED_IDS,
+    UserResult,
+    format_preview,
+    list_results,
+    summarize_preview,
+    write_results,
+)
 from expunge.client.sync_client import Client, Erasure
 from expunge.errors import InvalidInputError
 from expunge.formats import ERASURE_STATES, ErasureState
+from expunge.privacy.bodies import DamagedId
 
 NO_MATCH_ADVICE = "An id without a match was erased before, has no records, or is spelled differently in the records."
 
@@ -24,11 +40,11 @@ def submit_erasures(client: Client, chunks: Sequence[UserChunk], record_ids: Seq
     """Make every chunk durable before any is awaited, so that their deadlines run together and retraining is shared."""
     if record_ids:
         records = [{"user_id": chunks[0].user_ids[0], "record_id": record_id} for record_id in record_ids]
-        return [client.erase(records=records, wait="queued")]
+        return [client.erase(records=records, wait="queued", verbatim_ids=chunks[0].verbatim_ids)]
     erasures: list[Erasure] = []
     for chunk in chunks:
         with chunk.locate_errors(f"{len(erasures)} earlier part(s) of the list are being erased" if erasures else ""):
-            erasures.append(client.erase(chunk.user_ids, wait="queued"))
+            erasures.append(client.erase(chunk.user_ids, wait="queued", verbatim_ids=chunk.verbatim_ids))
     return erasures
 
 
@@ -50,7 +66,7 @@ def preview_chunks(client: Client, chunks: Sequence[UserChunk]) -> tuple[list[Us
         task_id = progress.add_task("Counting records", total=None)
         for chunk in chunks:
             with chunk.locate_errors():
-                matches = client.preview_erasure(chunk.user_ids)
+                matches = client.preview_erasure(chunk.user_ids, verbatim_ids=chunk.verbatim_ids)
             results += list_results(chunk, matches, None)
             record_count += matches.total_matched_records
         progress.update(task_id, total=1, completed=1)
@@ -88,6 +104,15 @@ def format_erasures(erasures: Sequence[ErasureInfo], id_count: int) -> str:
     return "\n".join(lines)
 
 
+def format_damaged_ids(damaged_ids: Sequence[DamagedId]) -> str:
+    spellings = ", ".join(ascii(item.user_id) for item in damaged_ids[:MAX_LISTED_IDS])
+    return (
+        f"NOT COVERED: {sum(item.record_count for item in damaged_ids):,} records are stored under"
+        f" {len(damaged_ids):,} damaged spelling(s) of these ids, such as {spellings}. If they are the same users,"
+        " erase those spellings with --verbatim-ids. --json lists all of them."
+    )
+
+
 def run_erase(
     *user_ids: str,
     file: Annotated[Sequence[Path], Parameter(allow_leading_hyphen=True)] = (),
@@ -95,16 +120,17 @@ def run_erase(
     dry_run: Annotated[bool, Parameter(alias="--preview")] = False,
     results: Path | None = None,
     wait: Literal["acknowledged", "retrained", "purged"] = "retrained",
+    yes: bool = False,
     file_options: UserFileOptions = DEFAULT_USER_FILE_OPTIONS,
     connection: ConnectionOptions = DEFAULT_CONNECTION,
     json: bool = False,
-) -> None:
+) -> int:
     """Erase users or records. An erasure is permanent, and interrupting this command does not cancel it.
 
     Parameters
     ----------
     user_ids
-        The users to erase, compared byte for byte. Put `--` before an id that looks like a flag.
+        The users to erase. Put `--` before an id that looks like a flag.
     file
         A text file with one user id on each line, a CSV or TSV file with a user_id column, or - for standard input.
     record_id
@@ -115,6 +141,8 @@ def run_erase(
         Write the result of each id to this CSV file.
     wait
         Return when the erasure has reached this state.
+    yes
+        Do not ask before erasing several users or a file. Without a terminal, nothing is asked.
     json
         Print the result as JSON.
     """
@@ -129,19 +157,30 @@ def run_erase(
     # The results file is created first, so that a path that cannot be written erases nothing.
     results_context = create_private_file(results) if results else contextlib.nullcontext()
     with results_context as results_path, open_client(connection) as client:
+        target = describe_target(connection)
         user_results: list[UserResult] = []
         if dry_run:
             user_results, record_count = preview_chunks(client, chunks)
             summary = summarize_preview(user_results, record_count)
             text = format_preview(user_results, record_count)
         else:
+            # The output names the cluster too, but only after a wait that may be interrupted.
+            action = f"{len(set(record_id)):,} record(s)" if record_id else f"{id_count:,} user(s)"
+            if not yes and (file or id_count > 1 or is_local_cluster_overridden(connection)):
+                confirm_on_terminal(f"Permanently erase {action} from {target}?", has_consumed_stdin=Path("-") in file)
+            print(f"Erasing {action} from {target}.", file=sys.stderr)
             erasures = submit_erasures(client, chunks, record_id)
             wait_for_erasures(erasures, wait)
             infos = [erasure.info for erasure in erasures]
             summary, text = merge_erasures(infos), format_erasures(infos, len(set(record_id)) or id_count)
             for chunk, info in zip(chunks, infos, strict=True) if results else ():
-                user_results += list_results(chunk, client.get_erasure_results(info.id, chunk.user_ids), info)
+                matches = client.get_erasure_results(info.id, chunk.user_ids, verbatim_ids=chunk.verbatim_ids)
+                user_results += list_results(chunk, matches, info)
         if results_path:
             write_results(results_path, user_results)
             text += f"\nWrote the result of each id to {results}."
-    print_result(summary, text, json)
+        searched_chunks = () if record_id or file_options.verbatim_ids else chunks
+        damaged_ids = [item for chunk in searched_chunks for item in client.find_damaged_ids(chunk.user_ids)]
+    lines = [text, f"Cluster: {target}", *([format_damaged_ids(damaged_ids)] if damaged_ids else [])]
+    print_result(summary | {"cluster": target, "damaged_ids": damaged_ids}, "\n".join(lines), json)
+    return int(bool(damaged_ids) and not dry_run)

@@ -18,8 +18,12 @@ from expunge.cli.private_file import create_private_file
 from expunge.cli.rejects_file import RejectsWriter
 from expunge.client.sync_client import Client
 from expunge.config import EnsembleConfig
+from expunge.data.arrow_records import VERBATIM_METADATA
 from expunge.data.readers import RecordMapping, read_blocks
+from expunge.data.readers.datasets import list_record_files
 from expunge.errors import ExpungeError, InvalidInputError
+
+MAX_IGNORED_COLUMNS = 100
 
 
 class ImportResult(Struct):
@@ -35,6 +39,8 @@ class ImportResult(Struct):
     batch_number: int = 0
     is_dry_run: bool = False
     is_trained: bool = False
+    # The columns that hold no record field, up to MAX_IGNORED_COLUMNS.
+    ignored_columns: tuple[str, ...] = ()
 
 
 def run_import_records(
@@ -53,7 +59,7 @@ def run_import_records(
     Parameters
     ----------
     files
-        Files with the columns user_id, text and label, and optionally record_id and created_at.
+        Files or directories with the columns user_id, text and label, and optionally record_id and created_at.
     wait
         Return only when these records are in the vote.
     dry_run
@@ -64,8 +70,8 @@ def run_import_records(
         Print the result as JSON.
     """
     mapping = file_options or FileOptions()
-    file_states = {path: get_file_state(path) for path in files}
-    if rejects_file and rejects_file.exists() and any(map(rejects_file.samefile, files)):
+    file_states = {path: get_file_state(path) for argument in files for path in list_record_files(argument)}
+    if rejects_file and rejects_file.exists() and any(map(rejects_file.samefile, file_states)):
         raise InvalidInputError(f"--rejects-file {rejects_file} is also an input file")
     result = ImportResult(is_dry_run=dry_run)
     with open_client(connection) as client, create_progress() as progress:
@@ -94,7 +100,7 @@ def get_file_state(path: Path) -> tuple[int, int]:
     """Return the size and modification time of `path`."""
     status = path.stat()
     if not stat.S_ISREG(status.st_mode):
-        raise InvalidInputError(f"{path}: not a regular file; name each file, and save a pipe's output to one first")
+        raise InvalidInputError(f"{path}: not a regular file or a directory; save a pipe's output to a file first")
     return status.st_size, status.st_mtime_ns
 
 
@@ -115,7 +121,7 @@ def validate_files(
     """Count the rows of `paths` into `result`. Without `rejects`, the first invalid row is an error."""
     task = progress.add_task("Validating", total=None)
     for path in paths:
-        for block in read_blocks(path, ensemble, mapping):
+        for block in read_blocks(path, ensemble, mapping, refuses_future_dates=True):
             if rejects:
                 rejects.write_rows(path, block.rejected_rows)
             elif block.rejected_rows:
@@ -127,6 +133,8 @@ def validate_files(
             result.positive_count += pc.sum(block.records["label"], min_count=0).as_py()
             if not ensemble.feature_count:
                 result.empty_text_count += pc.sum(pc.equal(block.records["text"], ""), min_count=0).as_py()
+            ignored_columns = dict.fromkeys([*result.ignored_columns, *block.ignored_columns])
+            result.ignored_columns = tuple(ignored_columns)[:MAX_IGNORED_COLUMNS]
             result.undated += block.records["created_at"].null_count
             result.rejected += len(block.rejected_rows)
             progress.update(task, description=f"Validated {result.record_count:,} records")
@@ -137,7 +145,8 @@ def read_valid_records(
     file_states: dict[Path, tuple[int, int]], ensemble: EnsembleConfig, mapping: RecordMapping
 ) -> Iterator[pa.Table]:
     for path in file_states:
-        yield from (block.records for block in read_blocks(path, ensemble, mapping))
+        for block in read_blocks(path, ensemble, mapping, refuses_future_dates=True):
+            yield block.records.replace_schema_metadata(VERBATIM_METADATA if mapping.verbatim_ids else None)
     check_files_unchanged(file_states)
 
 
@@ -165,6 +174,11 @@ def describe_result(result: ImportResult, rejects_file: Path | None) -> str:
     lines.append(
         f"Labels: {result.positive_count:,} positive, {result.record_count - result.positive_count:,} negative."
     )
+    if result.ignored_columns:
+        lines.append(
+            f"Ignored columns: {', '.join(map(repr, result.ignored_columns))}. "
+            "If one holds the ids or dates of records, give --record-id-column or --created-at-column."
+        )
     if result.suppressed:
         lines.append(f"Suppressed {result.suppressed:,} records that an earlier erasure covers.")
     if result.rejected:

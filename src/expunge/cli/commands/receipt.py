@@ -39,6 +39,7 @@ def run_receipt(
     *,
     user_id: Annotated[str | None, Parameter(allow_leading_hyphen=True)] = None,
     check_version: int | None = None,
+    verbatim_ids: bool = False,
     output: Sequence[Path] = (),
     verify: Path | None = None,
     public_key: Path | None = None,
@@ -55,6 +56,8 @@ def run_receipt(
         Cover every erasure that names this user, and show nothing about other users.
     check_version
         With --user-id: also state whether this version, from a logged prediction, could have included the user.
+    verbatim_ids
+        Accept a --user-id that looks as if a tool had damaged it, such as 7.0.
     output
         Save the receipt as a page (.html) or as JSON (.json). May be repeated.
     verify
@@ -76,7 +79,9 @@ def run_receipt(
         raise InvalidInputError("give an ERASURE_ID, or --user-id and optionally --check-version, or --verify")
     with open_client(connection) as client:
         try:
-            signed = client.get_receipt(erasure_id, user_id=user_id, check_version=check_version)
+            signed = client.get_receipt(
+                erasure_id, user_id=user_id, check_version=check_version, verbatim_ids=verbatim_ids
+            )
         except NotFoundError as error:
             raise NotFoundError(f"{error}; for a user, give --user-id" if erasure_id else str(error)) from None
     for path, data in [(path, encode_receipt(signed, path)) for path in output]:

@@ -1,6 +1,6 @@
 """The blocks of rows that pass from a format's parser to validation, and from there to the caller."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -33,6 +33,7 @@ class ParsedBlock:
     positions: NDArray[np.int64]
     # Rows that are not in `columns`.
     malformed_rows: list[RejectedRow] = field(default_factory=list)
+    ignored_columns: Sequence[str] = ()
 
 
 # A file is split sequentially into these, and threads run them.
@@ -46,6 +47,8 @@ class RecordBlock(NamedTuple):
     rejected_rows: list[RejectedRow]
     # "row" for Parquet, and "line" for text formats.
     position_unit: str
+    # The file's columns that hold no record field.
+    ignored_columns: Sequence[str] = ()
 
     def describe_rejection(self, row: RejectedRow) -> str:
         location = f"row {row.position}" if self.position_unit == "row" else f"row at line {row.position}"

@@ -9,7 +9,7 @@ from expunge.data.records import get_input_field
 from expunge.errors import InvalidInputError
 
 # These names are only suggested in errors, never applied: a wrong user id column would make erasures miss.
-_SIMILAR_NAMES = {
+SIMILAR_NAMES = {
     "user_id": ("user", "uid", "author", "authorid", "account", "accountid", "sender", "senderid", "username"),
     "text": ("tweet", "message", "body", "content", "comment", "commenttext", "post", "sms"),
     "features": ("embedding", "embeddings", "vector"),
@@ -19,8 +19,18 @@ _MAX_LISTED_COLUMNS = 20
 
 
 class ColumnFinder:
-    def __init__(self, ensemble: EnsembleConfig, mapping: RecordMapping, *, has_positions: bool = True) -> None:
-        """Without `has_positions`, flags select by name only: the keys of JSON objects may differ in order."""
+    def __init__(
+        self,
+        ensemble: EnsembleConfig,
+        mapping: RecordMapping,
+        *,
+        has_positions: bool = True,
+        partition_names: Sequence[str] = (),
+    ) -> None:
+        """Without `has_positions`, flags select by name only: the keys of JSON objects may differ in order.
+
+        `partition_names` are the columns in the names of the file's directories.
+        """
         self._has_positions = has_positions
         # Record field -> the columns that flags name for it.
         self._selectors: dict[str, list[str]] = {}
@@ -30,6 +40,12 @@ class ColumnFinder:
             selector = mapping.feature_columns if field == "features" else getattr(mapping, f"{field}_column")
             if selector is not None:
                 self._selectors[field] = selector.split(",") if field == "features" else [selector]
+        # Record field -> the partition that holds it, unless the file has such a column.
+        self.partitions = {
+            field: partition_names[index]
+            for field in self._fields
+            for index in _match_name(partition_names, ",".join(self._selectors.get(field, [field])))
+        }
 
     def find_columns(
         self, names: Sequence[str], *, is_partial: bool = False, may_be_record: bool = False
@@ -60,7 +76,9 @@ class ColumnFinder:
         return [
             field
             for field in self._fields
-            if (field in self._required_fields or field in self._selectors) and not all(self._match_field(names, field))
+            if (field in self._required_fields or field in self._selectors)
+            and field not in self.partitions
+            and not all(self._match_field(names, field))
         ]
 
     def _match_field(self, names: Sequence[str], field: str) -> list[list[int]]:
@@ -69,19 +87,25 @@ class ColumnFinder:
         return [_match_name(names, field)]
 
 
+def list_ignored_columns(names: Sequence[str], columns: dict[str, list[int]]) -> list[str]:
+    """Return the `names` that the result `columns` of `find_columns` does not use."""
+    used_indexes = {index for indexes in columns.values() for index in indexes}
+    return [name or f"column {index + 1}" for index, name in enumerate(names) if index not in used_indexes]
+
+
 def count_known_names(names: Sequence[str]) -> int:
     """Return how many of `names` are usual column names. A row without any may be data."""
-    known_names = {_normalize_name(name) for field, similar in _SIMILAR_NAMES.items() for name in (field, *similar)}
+    known_names = {normalize_name(name) for field, similar in SIMILAR_NAMES.items() for name in (field, *similar)}
     # "spam" and "y" are label values too.
-    return len((known_names - {"spam", "toxic", "y"}).intersection(map(_normalize_name, names)))
+    return len((known_names - {"spam", "toxic", "y"}).intersection(map(normalize_name, names)))
 
 
-def _normalize_name(name: str) -> str:
+def normalize_name(name: str) -> str:
     return re.sub(r"[\s_\-\ufeff]", "", name.casefold())
 
 
 def _match_name(names: Sequence[str], expected_name: str) -> list[int]:
-    return [index for index, name in enumerate(names) if _normalize_name(name) == _normalize_name(expected_name)]
+    return [index for index, name in enumerate(names) if normalize_name(name) == normalize_name(expected_name)]
 
 
 def match_selector(names: Sequence[str], selector: str, has_positions: bool = True) -> list[int]:
@@ -101,7 +125,7 @@ def _get_flag(field: str) -> str:
 def _describe_missing_fields(names: Sequence[str], missing_fields: list[str], has_positions: bool) -> str:
     flags = []
     for field in missing_fields:
-        similar_names = [name for name in names if _normalize_name(name) in _SIMILAR_NAMES.get(field, ())]
+        similar_names = [name for name in names if normalize_name(name) in SIMILAR_NAMES.get(field, ())]
         flags.append(
             f"{_get_flag(field)} {similar_names[0] if similar_names and count_known_names(names) else 'COLUMN'}"
         )

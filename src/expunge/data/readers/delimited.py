@@ -2,6 +2,7 @@
 
 import codecs
 import csv
+import re
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass
@@ -16,8 +17,10 @@ import pyarrow.compute as pc
 import pyarrow.csv
 from numpy.typing import NDArray
 
+from expunge.api import MAX_TEXT_BYTES
+from expunge.data.id_lists import ROUNDED_COLUMN_REASON, SPREADSHEET_DIGIT_COUNT, is_rounded_column
 from expunge.data.readers.blocks import BLOCK_BYTES, BlockParser, ParsedBlock, RejectedRow
-from expunge.data.readers.columns import ColumnFinder, count_known_names
+from expunge.data.readers.columns import ColumnFinder, count_known_names, list_ignored_columns
 from expunge.data.readers.delimited_rows import END_OFFSET, FIELD_COUNT, NEXT_LINE_INDEX, scan_rows
 from expunge.data.readers.text_files import ENCODING_ADVICE, MAX_ROW_BYTES, open_text_file
 from expunge.data.readers.values import LabelConverter
@@ -31,8 +34,9 @@ _DELIMITERS = ",\t;|"
 _HEADER_SEARCH_BYTES = 1024**2
 _MAX_TITLE_LINES = 50
 _QUOTING_ADVICE = 'write a quote inside a quoted field as "", or give --no-quoting if quotes are ordinary text'
-# What pandas and spreadsheets turn integer ids into (7.0, 9.0072E+15), and the padding of "a, b, c".
-_DAMAGED_ID_PATTERN = r"^-?\d+\.\d+([eE]\+?\d+)?$|^\s|\s$"
+_ESCAPE_ADVICE = 'the file has the backslash escape \\", as Spark writes it; give --backslash-escapes'
+# Programs often write these formats without any quoting, unlike CSV.
+_UNQUOTED_DELIMITERS = "\t|"
 
 
 class _Header(NamedTuple):
@@ -50,6 +54,8 @@ class _Layout:
 
 
 def split_delimited_file(path: Path, finder: ColumnFinder, mapping: RecordMapping) -> Iterator[BlockParser]:
+    if mapping.no_quoting and (mapping.backslash_escapes or mapping.multiline_quotes):
+        raise InvalidInputError("--no-quoting excludes --backslash-escapes and --multiline-quotes")
     with open_text_file(path, mapping.encoding) as stream:
         data = stream.read(_HEADER_SEARCH_BYTES).removeprefix(codecs.BOM_UTF8)
         lines = data.splitlines(keepends=True)
@@ -63,14 +69,18 @@ def split_delimited_file(path: Path, finder: ColumnFinder, mapping: RecordMappin
             new_data = stream.read(BLOCK_BYTES)
             is_last_block = not new_data
             data += new_data or b"\n"
-            rows, is_malformed = scan_rows(np.frombuffer(data, np.uint8), ord(header.delimiter), not mapping.no_quoting)
+            rows, is_malformed = scan_rows(
+                np.frombuffer(data, np.uint8), ord(header.delimiter), not mapping.no_quoting, mapping.backslash_escapes
+            )
             if len(rows):
                 yield partial(_parse_block, layout, data, rows, line_number, is_first_block)
                 data = data[rows[-1, END_OFFSET] :]
                 line_number += int(rows[-1, NEXT_LINE_INDEX])
                 is_first_block = False
             if is_malformed or (is_last_block and data):
-                raise InvalidInputError(f"row at line {line_number}: a quoted field is not closed; {_QUOTING_ADVICE}")
+                has_escape = not mapping.backslash_escapes and b'\\"' in data[:MAX_TEXT_BYTES]
+                advice = _ESCAPE_ADVICE if has_escape else _QUOTING_ADVICE
+                raise InvalidInputError(f"row at line {line_number}: a quoted field is not closed; {advice}")
             if len(data) > MAX_ROW_BYTES:
                 raise InvalidInputError(
                     f"row at line {line_number}: longer than {MAX_ROW_BYTES} bytes; check its quotes"
@@ -119,11 +129,13 @@ def _create_reader(lines: Iterable[bytes], delimiter: str, mapping: RecordMappin
 
 def _check_title(lines: list[bytes], layout: _Layout) -> None:
     """Refuse a record among `lines`, which end with the header and are skipped. A sorted file may have some."""
-    labels, (label_index,) = LabelConverter(layout.mapping), layout.columns["label"]
+    labels, label_indexes = LabelConverter(layout.mapping), layout.columns.get("label", [])
     for line_index in range(len(lines) - 1):
         with suppress(csv.Error):
             cells = next(_create_reader(lines[line_index:], layout.header.delimiter, layout.mapping))
-            if len(cells) == len(layout.header.names) and labels.is_valid_label(cells[label_index]):
+            if len(cells) == len(layout.header.names) and all(
+                labels.is_valid_label(cells[index]) for index in label_indexes
+            ):
                 raise InvalidInputError(
                     f"line {line_index + 1} is a record, but the header is at line {len(lines)}; put it first"
                 )
@@ -137,6 +149,9 @@ def _parse_block(
     offsets = np.concatenate(([0], rows[:, END_OFFSET]))
     row_texts = pa.LargeStringArray.from_buffers(len(rows), pa.py_buffer(offsets), pa.py_buffer(data))
     _check_encoding(row_texts, data, first_line_number)
+    if layout.header.delimiter in _UNQUOTED_DELIMITERS and not layout.mapping.multiline_quotes:
+        is_multiline = np.diff(rows[:, NEXT_LINE_INDEX], prepend=0) > 1
+        _check_multiline_rows(row_texts.filter(is_multiline), line_numbers[is_multiline], layout.header)
     field_counts = rows[:, FIELD_COUNT]
     is_complete = field_counts == column_count
     malformed_rows = [
@@ -153,12 +168,15 @@ def _parse_block(
     if not is_complete.all():
         row_texts = row_texts.filter(is_complete)
     used_names = list({f"f{index}" for indexes in layout.columns.values() for index in indexes})
+    content = row_texts.buffers()[2][: np.diff(offsets)[is_complete].sum()]
+    has_escapes = layout.mapping.backslash_escapes
     table = pyarrow.csv.read_csv(
-        row_texts.buffers()[2][: np.diff(offsets)[is_complete].sum()],
+        _escape_unquoted_backslashes(content, layout.header.delimiter) if has_escapes else content,
         pyarrow.csv.ReadOptions(use_threads=False, block_size=len(data) + 1, autogenerate_column_names=True),
         pyarrow.csv.ParseOptions(
             delimiter=layout.header.delimiter,
             quote_char=False if layout.mapping.no_quoting else '"',
+            escape_char="\\" if has_escapes else False,
             newlines_in_values=True,
         ),
         pyarrow.csv.ConvertOptions(
@@ -169,8 +187,9 @@ def _parse_block(
         field: [table[f"f{index}"].combine_chunks() for index in indexes] for field, indexes in layout.columns.items()
     }
     if is_first_block and not layout.mapping.verbatim_ids:
-        _check_id_spelling(columns, int(line_numbers[is_complete][0]))
-    return ParsedBlock(columns, line_numbers[is_complete], malformed_rows)
+        _check_rounded_ids(columns, int(line_numbers[is_complete][0]))
+    ignored_columns = list_ignored_columns(layout.header.names, layout.columns)
+    return ParsedBlock(columns, line_numbers[is_complete], malformed_rows, ignored_columns)
 
 
 def _check_encoding(row_texts: pa.Array, data: bytes, first_line_number: int) -> None:
@@ -185,13 +204,29 @@ def _check_encoding(row_texts: pa.Array, data: bytes, first_line_number: int) ->
         raise
 
 
-def _check_id_spelling(columns: dict[str, list[pa.Array]], line_number: int) -> None:
-    """Refuse a column of ids that another program has respelled, because erasures would miss them."""
-    for field in ("user_id", "record_id"):
-        for column in columns.get(field, []):
-            ids = column.filter(pc.not_equal(pc.utf8_trim_whitespace(column), ""))
-            if len(ids) and pc.all(pc.match_substring_regex(ids, _DAMAGED_ID_PATTERN)).as_py():
-                raise InvalidInputError(
-                    f"row at line {line_number}, field {field}: the column holds floats or ids padded with spaces, "
-                    "which an erasure of the plain id would miss; export the ids as text, or give --verbatim-ids"
-                )
+def _check_multiline_rows(row_texts: pa.Array, line_numbers: NDArray[np.int64], header: _Header) -> None:
+    """Refuse a row of several lines that are also complete rows if quotes are ordinary text.
+
+    One user's opening quote and another's closing quote would store the rows between them as the first user's text.
+    """
+    for text, line_number in zip(row_texts.to_pylist(), line_numbers, strict=True):
+        lines = re.split(r"[\r\n]+", text.rstrip("\r\n"))
+        if all(line.count(header.delimiter) >= len(header.names) - 1 for line in lines):
+            raise InvalidInputError(
+                f"row at line {line_number}: a quoted field spans {len(lines)} lines that each look like a row; give"
+                " --no-quoting if quotes are ordinary text, or --multiline-quotes if these lines are one text"
+            )
+
+
+def _escape_unquoted_backslashes(data: pa.Buffer, delimiter: str) -> pa.Buffer:
+    """Arrow removes an escape character from unquoted fields too, where Spark writes a backslash as it is."""
+    quoted_field = rb'(?<![^\r\n%b])"(?:[^"\\]++|\\.|"")*+"' % re.escape(delimiter.encode())
+    return pa.py_buffer(re.sub(rb"(?s)(%b)|(\\)" % quoted_field, rb"\1\2\2", data.to_pybytes()))
+
+
+def _check_rounded_ids(columns: dict[str, list[pa.Array]], line_number: int) -> None:
+    """No single id shows that a spreadsheet has rounded it, so this check needs a whole column."""
+    for ids in columns.get("user_id", []):
+        long_ids = ids.filter(pc.greater(pc.binary_length(ids), SPREADSHEET_DIGIT_COUNT))
+        if is_rounded_column(value.as_py() for value in long_ids.filter(pc.ascii_is_decimal(long_ids))):
+            raise InvalidInputError(f"rows from line {line_number}, field user_id: {ROUNDED_COLUMN_REASON}")

@@ -11,12 +11,14 @@ from numpy.typing import NDArray
 # Columns of the result of `scan_rows`.
 END_OFFSET, NEXT_LINE_INDEX, FIELD_COUNT = range(3)
 
-_QUOTE, _LINE_FEED, _CARRIAGE_RETURN, _SPACE, _TAB = b'"\n\r \t'
-_FIELD_START, _UNQUOTED, _QUOTED, _AFTER_QUOTE = range(4)
+_QUOTE, _LINE_FEED, _CARRIAGE_RETURN, _SPACE, _TAB, _BACKSLASH = b'"\n\r \t\\'
+_FIELD_START, _UNQUOTED, _QUOTED, _AFTER_QUOTE, _AFTER_ESCAPE = range(5)
 
 
 @njit(cache=True, nogil=True)  # type: ignore[untyped-decorator]
-def scan_rows(data: NDArray[np.uint8], delimiter: int, is_quoting: bool) -> tuple[NDArray[np.int64], bool]:
+def scan_rows(
+    data: NDArray[np.uint8], delimiter: int, is_quoting: bool, has_escapes: bool
+) -> tuple[NDArray[np.int64], bool]:
     """Return one entry for each complete row of `data`, and whether the next row has text after a closing quote.
 
     `data` starts at a row. A row ends with LF, CRLF or CR. The field count of a row without content is 0.
@@ -29,7 +31,10 @@ def scan_rows(data: NDArray[np.uint8], delimiter: int, is_quoting: bool) -> tupl
     state, has_content = _FIELD_START, False
     for index in range(len(data)):
         byte = data[index]
-        if byte > _QUOTE and byte != delimiter and state != _AFTER_QUOTE:
+        if has_escapes and (state == _AFTER_ESCAPE or (state == _QUOTED and byte == _BACKSLASH)):
+            state, has_content = _QUOTED if state == _AFTER_ESCAPE else _AFTER_ESCAPE, True
+            line_index += byte == _LINE_FEED
+        elif byte > _QUOTE and byte != delimiter and state != _AFTER_QUOTE:
             state, has_content = max(state, _UNQUOTED), True
         elif byte == _LINE_FEED or byte == _CARRIAGE_RETURN:  # noqa: SIM109
             if byte == _CARRIAGE_RETURN and (index + 1 == len(data) or data[index + 1] == _LINE_FEED):

@@ -1,10 +1,8 @@
 """Reads a record file of any format as blocks of validated records."""
 
 import json
-import re
 from collections.abc import Iterator
 from contextlib import suppress
-from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -13,79 +11,112 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from expunge.config import EnsembleConfig
+from expunge.data.column_types import decode_column
 from expunge.data.columns import is_string_column
 from expunge.data.parallel import map_in_threads
 from expunge.data.readers.blocks import BlockParser, ParsedBlock, RecordBlock, RejectedRow, RowErrors
 from expunge.data.readers.columns import ColumnFinder
+from expunge.data.readers.datasets import list_record_files, read_partition_values
 from expunge.data.readers.dates import convert_dates
 from expunge.data.readers.formats import get_file_format
 from expunge.data.readers.json_lines import split_json_lines_file
 from expunge.data.readers.parquet import split_parquet_file
+from expunge.data.readers.request_tables import TOTAL_LABEL
 from expunge.data.readers.values import LabelConverter, convert_features
 from expunge.data.record_mapping import RecordMapping
-from expunge.data.records import InvalidRecordError, find_invalid_rows, get_record_schema, validate_records
+from expunge.data.records import (
+    InvalidRecordError,
+    RecordChecks,
+    find_invalid_rows,
+    get_record_schema,
+    validate_records,
+)
 from expunge.errors import InvalidInputError
-
-_TOTAL_PATTERN = re.compile(r"\W*(?:grand |sub)?total\W*", re.IGNORECASE)
 
 
 def read_records(path: Path, ensemble: EnsembleConfig, mapping: RecordMapping | None = None) -> Iterator[pa.Table]:
-    """Yield the records of `path` in file order. The first invalid row raises InvalidInputError."""
-    for block in read_blocks(path, ensemble, mapping or RecordMapping()):
-        if block.rejected_rows:
-            raise InvalidInputError(f"{path}: {block.describe_rejection(block.rejected_rows[0])}")
-        if len(block.records):
-            yield block.records
+    """Yield the records of the file or directory `path` in order. The first invalid row raises InvalidInputError."""
+    for file_path in list_record_files(path):
+        for block in read_blocks(file_path, ensemble, mapping or RecordMapping()):
+            if block.rejected_rows:
+                raise InvalidInputError(f"{file_path}: {block.describe_rejection(block.rejected_rows[0])}")
+            if len(block.records):
+                yield block.records
 
 
-def read_blocks(path: Path, ensemble: EnsembleConfig, mapping: RecordMapping) -> Iterator[RecordBlock]:
+def read_blocks(
+    path: Path, ensemble: EnsembleConfig, mapping: RecordMapping, *, refuses_future_dates: bool = False
+) -> Iterator[RecordBlock]:
     """Yield the valid and the invalid rows of `path`. Only a fault of the whole file raises InvalidInputError."""
+    checks = RecordChecks(mapping.verbatim_ids, refuses_future_dates)
     labels = LabelConverter(mapping)
     try:
         file_format = mapping.format or get_file_format(path)
-        finder = ColumnFinder(ensemble, mapping, has_positions=file_format != "jsonl")
+        partition_values = read_partition_values(path)
+        finder = ColumnFinder(
+            ensemble, mapping, has_positions=file_format != "jsonl", partition_names=list(partition_values)
+        )
         position_unit = "line"
         if file_format == "parquet":
             parsers, position_unit = split_parquet_file(path, finder), "row"
         elif file_format == "jsonl":
-            parsers = split_json_lines_file(path, finder, mapping.encoding)
+            parsers = split_json_lines_file(path, finder, mapping)
         else:
             # Only this parser needs Numba, whose import would slow down every user of this package.
             from expunge.data.readers.delimited import split_delimited_file
 
             parsers = split_delimited_file(path, finder, mapping)
-        yield from map_in_threads(partial(_read_block, ensemble, mapping, labels, position_unit), parsers)
+
+        def read_block(parse: BlockParser) -> RecordBlock:
+            block = _add_partitions(parse(), finder.partitions, partition_values)
+            return _validate_block(block, ensemble, mapping, labels, checks, position_unit)
+
+        yield from map_in_threads(read_block, parsers)
     except UnicodeError:
         raise InvalidInputError(f"{path}: the text is not in --encoding {mapping.encoding}") from None
     except (InvalidInputError, OSError, pa.ArrowInvalid) as error:
         raise InvalidInputError(f"{path}: {error}") from error
 
 
-def _read_block(
-    ensemble: EnsembleConfig, mapping: RecordMapping, labels: LabelConverter, position_unit: str, parse: BlockParser
+def _add_partitions(block: ParsedBlock, partitions: dict[str, str], values: dict[str, str | None]) -> ParsedBlock:
+    """Add a constant column for each record field of `partitions` that the file lacks."""
+    used_names = {field: name for field, name in partitions.items() if field not in block.columns}
+    for field, name in used_names.items():
+        block.columns[field] = [pa.repeat(pa.scalar(values[name], pa.large_string()), len(block.positions))]
+    block.ignored_columns = [*block.ignored_columns, *(name for name in values if name not in used_names.values())]
+    return block
+
+
+def _validate_block(
+    block: ParsedBlock,
+    ensemble: EnsembleConfig,
+    mapping: RecordMapping,
+    labels: LabelConverter,
+    checks: RecordChecks,
+    position_unit: str,
 ) -> RecordBlock:
-    block = parse()
     errors: RowErrors = {}
     table = _convert_columns(block, get_record_schema(ensemble), mapping, labels, errors)
     if not errors:
         # find_invalid_rows reports this row along with all others.
         with suppress(InvalidRecordError):
-            return RecordBlock(validate_records(table, ensemble), sorted(block.malformed_rows), position_unit)
+            records = validate_records(table, ensemble, checks=checks)
+            return RecordBlock(records, sorted(block.malformed_rows), position_unit, block.ignored_columns)
     try:
-        errors = find_invalid_rows(table, ensemble) | errors
+        errors = find_invalid_rows(table, ensemble, checks) | errors
     except InvalidRecordError as error:
         raise InvalidInputError(f"row {block.positions[0]}, field {error.field}: {error.reason}") from None
     rejected_rows = [
         _create_rejected_row(int(block.positions[index]), *error, cells)
         for (index, error), cells in zip(errors.items(), _get_source_cells(block, list(errors)), strict=True)
     ]
-    records = validate_records(table.take(np.delete(np.arange(len(table)), list(errors))), ensemble)
-    return RecordBlock(records, sorted(block.malformed_rows + rejected_rows), position_unit)
+    records = validate_records(table.take(np.delete(np.arange(len(table)), list(errors))), ensemble, checks=checks)
+    return RecordBlock(records, sorted(block.malformed_rows + rejected_rows), position_unit, block.ignored_columns)
 
 
 def _create_rejected_row(position: int, field: str, reason: str, cells: dict[str, Any]) -> RejectedRow:
     # Only a row that is already invalid is tested: "Total,,1" is also a valid record of a user with that id.
-    if _TOTAL_PATTERN.fullmatch("".join(str(cells.get(name) or "") for name in ("user_id", "record_id", "text"))):
+    if TOTAL_LABEL.fullmatch("".join(str(cells.get(name) or "") for name in ("user_id", "record_id", "text"))):
         reason = "the row looks like a spreadsheet's total; delete it"
     return RejectedRow(position, field, reason, json.dumps(cells, ensure_ascii=False, default=str))
 
@@ -112,6 +143,9 @@ def _convert_columns(
         ]
         array, reasons = columns[0], dict[int, str]()
         try:
+            # A decimal label, date or feature may have a fraction. Validation converts a decimal id.
+            if not pa.types.is_decimal(array.type):
+                array = decode_column(array)
             if field == "label":
                 array, reasons = labels.convert_labels(array)
             elif field == "created_at":
@@ -122,7 +156,9 @@ def _convert_columns(
                 array = _replace_empty_strings(array.cast(pa.large_string()))
         except (pa.ArrowNotImplementedError, pa.ArrowInvalid):
             # Arrow's message may quote a value.
-            raise InvalidInputError(f"field {field}: cannot convert a column of type {array.type}") from None
+            raise InvalidInputError(
+                f"field {field}: cannot convert a column of type {array.type}, or it is not UTF-8"
+            ) from None
         arrays[field] = array
         for index, reason in reasons.items():
             errors.setdefault(index, (field, reason))

@@ -28,6 +28,10 @@ def get_format_suffix(path: Path) -> str:
     return Path(path.stem if get_compression(path) else path).suffix.lower()
 
 
+def has_known_format(path: Path) -> bool:
+    return get_format_suffix(path) in _FORMATS
+
+
 def get_file_format(path: Path) -> FileFormat:
     suffix = get_format_suffix(path)
     if suffix not in _FORMATS:

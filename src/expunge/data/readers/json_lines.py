@@ -5,6 +5,7 @@ both integer and string ids, and does not say which rows are invalid.
 """
 
 import codecs
+import re
 import threading
 from collections.abc import Iterator
 from functools import partial
@@ -15,12 +16,16 @@ from typing import Any
 import msgspec
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 import pyarrow.json
 
 from expunge.data.columns import get_contiguous_array
+from expunge.data.ids import MIN_UNSAFE_INTEGER, ROUNDED_INTEGER_REASON, find_rounded_integers
+from expunge.data.json_strings import decode_replacing_surrogates
 from expunge.data.readers.blocks import BLOCK_BYTES, BlockParser, ParsedBlock, RejectedRow, RowErrors
-from expunge.data.readers.columns import ColumnFinder
+from expunge.data.readers.columns import ColumnFinder, list_ignored_columns
 from expunge.data.readers.text_files import ENCODING_ADVICE, MAX_ROW_BYTES, open_text_file
+from expunge.data.record_mapping import RecordMapping
 from expunge.errors import InvalidInputError
 
 _DECODER = msgspec.json.Decoder(dict[str, Any])
@@ -36,11 +41,14 @@ _FIELD_TYPES: dict[str, tuple[tuple[type, ...], str]] = {
     "created_at": ((int, float), "must be a string or a Unix time"),
     "features": ((int, float, list), "must hold numbers"),
 }
+_ID_FIELDS = ("user_id", "record_id")
+# The type wrappers of MongoDB, DynamoDB and Avro. Any other key may be user data, which an error must not show.
+_WRAPPER_KEY = re.compile(r"\$[a-zA-Z]{3,16}|S|N|BOOL|string|long|int")
 _ARROW_TYPES = {str: pa.large_string(), type(None): pa.large_string(), int: pa.int64(), bool: pa.bool_()}
 
 
-def split_json_lines_file(path: Path, finder: ColumnFinder, encoding: str) -> Iterator[BlockParser]:
-    with open_text_file(path, encoding) as stream:
+def split_json_lines_file(path: Path, finder: ColumnFinder, mapping: RecordMapping) -> Iterator[BlockParser]:
+    with open_text_file(path, mapping.encoding) as stream:
         data = stream.read(_JSON_BLOCK_BYTES).removeprefix(codecs.BOM_UTF8)
         if data.lstrip().startswith(b"["):
             raise InvalidInputError("line 1: the file is a JSON array; write one object a line, as `jq -c '.[]'` does")
@@ -49,18 +57,18 @@ def split_json_lines_file(path: Path, finder: ColumnFinder, encoding: str) -> It
             new_data = stream.read(_JSON_BLOCK_BYTES)
             size = data.rfind(b"\n") + 1 if new_data else len(data)
             if size:
-                yield partial(_parse_block, finder, data[:size], line_number)
+                yield partial(_parse_block, finder, data[:size], line_number, mapping.verbatim_ids)
                 line_number += data.count(b"\n")
             if len(data) - size > MAX_ROW_BYTES:
                 raise InvalidInputError(f"row at line {line_number}: longer than {MAX_ROW_BYTES} bytes")
             data = data[size:] + new_data
 
 
-def _parse_block(finder: ColumnFinder, data: bytes, first_line_number: int) -> ParsedBlock:
+def _parse_block(finder: ColumnFinder, data: bytes, first_line_number: int, verbatim_ids: bool) -> ParsedBlock:
     if block := _parse_uniform_rows(finder, data, first_line_number):
         return block
     with _MSGSPEC_LOCK:
-        return _parse_rows(finder, data, first_line_number)
+        return _parse_rows(finder, data, first_line_number, verbatim_ids)
 
 
 def _parse_uniform_rows(finder: ColumnFinder, data: bytes, first_line_number: int) -> ParsedBlock | None:
@@ -83,18 +91,29 @@ def _parse_uniform_rows(finder: ColumnFinder, data: bytes, first_line_number: in
     if table.num_rows != len(line_starts):
         return None
     columns, values = {}, list(first_row.values())
-    for field, indexes in finder.find_columns(schema.names, is_partial=first_line_number > 1).items():
+    column_indexes = finder.find_columns(schema.names, is_partial=first_line_number > 1)
+    for field, indexes in column_indexes.items():
+        if field in _ID_FIELDS and _has_rounded_integers(table.column(indexes[0])):
+            return None
         if any(type(values[index]) not in (str, type(None), *_FIELD_TYPES[field][0]) for index in indexes):
             return None
         columns[field] = [get_contiguous_array(table.column(index)).cast(pa.large_string()) for index in indexes]
-    return ParsedBlock(columns, first_line_number + np.arange(table.num_rows))
+    positions = first_line_number + np.arange(table.num_rows)
+    return ParsedBlock(columns, positions, ignored_columns=list_ignored_columns(schema.names, column_indexes))
 
 
-def _parse_rows(finder: ColumnFinder, data: bytes, first_line_number: int) -> ParsedBlock:
+def _has_rounded_integers(ids: pa.ChunkedArray) -> bool:
+    if not pa.types.is_integer(ids.type):
+        return False
+    is_large = pc.or_(pc.greater_equal(ids, MIN_UNSAFE_INTEGER), pc.less_equal(ids, -MIN_UNSAFE_INTEGER))
+    return bool(find_rounded_integers(value.as_py() for value in ids.filter(is_large)))
+
+
+def _parse_rows(finder: ColumnFinder, data: bytes, first_line_number: int, verbatim_ids: bool) -> ParsedBlock:
     rows, line_numbers, malformed_rows = [], [], []
     for line_number, line in enumerate(data.split(b"\n"), first_line_number):
         try:
-            rows.append(_DECODER.decode(line.removeprefix(codecs.BOM_UTF8)))
+            rows.append(decode_replacing_surrogates(_DECODER.decode, line.removeprefix(codecs.BOM_UTF8)))
             line_numbers.append(line_number)
         except UnicodeDecodeError:
             raise InvalidInputError(f"line {line_number}: {ENCODING_ADVICE}") from None
@@ -108,7 +127,11 @@ def _parse_rows(finder: ColumnFinder, data: bytes, first_line_number: int) -> Pa
     names = list(dict.fromkeys(chain.from_iterable(rows)))
     columns: dict[str, list[pa.Array]] = {}
     errors: RowErrors = {}
-    for field, indexes in finder.find_columns(names, is_partial=first_line_number > 1 or not rows).items():
+    column_indexes = finder.find_columns(names, is_partial=first_line_number > 1 or not rows)
+    for field, indexes in column_indexes.items():
+        if field in _ID_FIELDS and not verbatim_ids:
+            for row_index in find_rounded_integers([row.get(names[indexes[0]]) for row in rows]):
+                errors.setdefault(row_index, (field, ROUNDED_INTEGER_REASON))
         columns[field] = [_create_column(field, [row.get(names[index]) for row in rows], errors) for index in indexes]
     positions = np.array(line_numbers, np.int64)
     if errors:
@@ -119,7 +142,13 @@ def _parse_rows(finder: ColumnFinder, data: bytes, first_line_number: int) -> Pa
         kept_indexes = np.delete(np.arange(len(rows)), list(errors))
         columns = {field: [array.take(kept_indexes) for array in arrays] for field, arrays in columns.items()}
         positions = positions[kept_indexes]
-    return ParsedBlock(columns, positions, malformed_rows)
+    return ParsedBlock(columns, positions, malformed_rows, list_ignored_columns(names, column_indexes))
+
+
+def _describe_wrapper(value: dict[str, Any]) -> str:
+    key = next(filter(_WRAPPER_KEY.fullmatch, value), None)
+    kind = f"is wrapped in {key}" if key else "is an object"
+    return f"""{kind}; write the plain value, as `jq -c '.FIELD |= .["{key or "KEY"}"]'` does"""
 
 
 def _create_column(field: str, values: list[Any], errors: RowErrors) -> pa.Array:
@@ -131,6 +160,6 @@ def _create_column(field: str, values: list[Any], errors: RowErrors) -> pa.Array
         if type(value) in accepted_types:
             values[index] = str(value).lower() if type(value) is bool else str(value)
         elif type(value) is not str and value is not None:
-            errors.setdefault(index, (field, reason))
+            errors.setdefault(index, (field, _describe_wrapper(value) if type(value) is dict else reason))
             values[index] = None
     return pa.array(values, pa.large_string())

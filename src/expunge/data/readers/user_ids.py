@@ -14,47 +14,27 @@ from itertools import islice
 from pathlib import Path
 from typing import NamedTuple
 
+from expunge.data.id_lists import HEADING, SUBJECT_PATTERN, UserIdEntry, check_listed_ids
+from expunge.data.ids import trim_id
 from expunge.data.readers.columns import match_selector
 from expunge.data.readers.formats import get_format_suffix
+from expunge.data.readers.request_tables import Row, check_no_total, check_not_records
 from expunge.data.readers.text_files import ENCODING_ADVICE, open_text_file
 from expunge.data.user_id_mapping import UserIdMapping
 from expunge.errors import InvalidInputError
 
 _DELIMITERS = ",\t;|"
 _TABLE_SUFFIXES = (".csv", ".tsv", ".tab")
+_JSON_SUFFIXES = (".json", ".jsonl", ".ndjson")
 _MAX_TITLE_ROWS = 50
-_SUBJECTS = "user|account|author|customer|member|sender|subject|person|client"
-# Refused on any line.
-_HEADING = re.compile(rf"\W*(?:(?:(?:{_SUBJECTS})[ _-]?)?ids?|(?:grand |sub)?total(?:[ :].*)?)\W*", re.IGNORECASE)
 # Refused on the first line only, because these are also plausible user names.
 _FIRST_LINE_HEADING = re.compile(
-    rf"\W*(?:(?:{_SUBJECTS})[ _-]?(?:name|number)?|[a-z_ ]+[ _-]id|(?:u|uu|gu)id|identifier|e-?mail(?: address)?|name"
-    r"|column ?1)s?\W*",
+    rf"\W*(?:(?:{SUBJECT_PATTERN})[ _-]?(?:name|number)?|[a-z_ ]+[ _-]id|(?:u|uu|gu)id|identifier"
+    r"|e-?mail(?: address)?|name|column ?1)s?\W*",
     re.IGNORECASE,
 )
 # A first line that lacks a shape that all other lines have is probably a heading.
 _ID_SHAPES = [re.compile(pattern) for pattern in (r"\A-?\d+\Z", r"\d", r"@", r"\A\S+\Z", r"\A[^A-Z]+\Z")]
-_PADDING = re.compile(r"\A[\s\u200b\ufeff]+|[\s\u200b\ufeff]+\Z")
-_DAMAGE_PATTERNS = {
-    "is in scientific notation, so its last digits are lost": r"-?\d(?:[.,]\d+[eE]\+?|[eE]\+)\d+",
-    "is a number with decimal places": r"-?\d+[.,]0+",
-    "is a number with thousands separators": r"-?\d{1,3}([,.' \xa0\u202f])\d{3}(?:\1\d{3})*+(?:[.,]\d+)?",
-    "is a date": r"\d{1,2}-[A-Z][a-z]{2}(?:-\d\d)?|[A-Z][a-z]{2}-\d\d|\d{1,2}/\d{1,2}/\d{2,4}",
-    "is a spreadsheet's error value": r"##+|#(?:N/A|REF!|VALUE!|NAME\?|NUM!|DIV/0!|NULL!)",
-    "starts with a formula sign or a quote": r"""[='"].*""",
-    "holds a tab or a line break": r".*[\t\r\n].*",
-}
-_DAMAGE = re.compile("|".join(f"(?:{pattern})" for pattern in _DAMAGE_PATTERNS.values()), re.DOTALL)
-# Spreadsheets keep 15 digits of a number, and write zeros for the rest.
-_SPREADSHEET_DIGIT_COUNT = 15
-# So many zeros occur by chance in one of 1,000 files.
-_MIN_SUSPECT_ZERO_COUNT = 3
-_TEXT_ADVICE = "export the ids again as text, or give --verbatim-ids if they are exactly as stored"
-
-
-class UserIdEntry(NamedTuple):
-    user_id: str
-    line_number: int
 
 
 class UserIdFile(NamedTuple):
@@ -63,22 +43,17 @@ class UserIdFile(NamedTuple):
     description: str
 
 
-class _Row(NamedTuple):
-    cells: list[str]
-    line_number: int
-
-
 def read_user_ids(path: Path, mapping: UserIdMapping) -> UserIdFile:
     """Return the ids of `path`, or of standard input for "-", in file order."""
     try:
         text = _read_text(path, mapping.encoding)
         suffix = get_format_suffix(path)
+        if suffix in _JSON_SUFFIXES and text.lstrip().startswith(("{", "[", '"')):
+            raise InvalidInputError("this is JSON; write one id on each line, as `jq -r .user_id` does")
         is_table = suffix in _TABLE_SUFFIXES or mapping.user_id_column is not None or mapping.delimiter is not None
         file = _read_table(text, mapping, is_table) or _read_lines(text, mapping)
         if not file.entries:
             raise InvalidInputError("the file holds no user id")
-        if not mapping.verbatim_ids:
-            _check_spelling(file.entries)
         return file
     except InvalidInputError as error:
         raise InvalidInputError(f"{path}: {error}") from None
@@ -102,14 +77,14 @@ def _read_text(path: Path, encoding: str) -> str:
     return text.removeprefix(codecs.BOM_UTF8.decode())
 
 
-def _iterate_rows(text: str, delimiter: str, is_strict: bool) -> Iterator[_Row]:
+def _iterate_rows(text: str, delimiter: str, is_strict: bool) -> Iterator[Row]:
     """Yield the rows that have content."""
     reader = csv.reader(io.StringIO(text, newline=""), delimiter=delimiter, strict=is_strict)
     line_number = 1
     try:
         for cells in reader:
             if "".join(cells).strip():
-                yield _Row(cells, line_number)
+                yield Row(cells, line_number)
             line_number = reader.line_num + 1
     except csv.Error as error:
         if is_strict:
@@ -152,19 +127,24 @@ def _read_table(text: str, mapping: UserIdMapping, is_required: bool) -> UserIdF
         raise InvalidInputError("several columns may hold the user ids; give --user-id-column with a position from 1")
     for row in rows[:header_index]:
         _check_title(row, column_index, column_count)
-    entries = []
-    for cells, line_number in rows[header_index + (not mapping.no_header) :]:
+    names = [] if mapping.no_header else rows[header_index].cells
+    entries, request_rows = [], rows[header_index + bool(names) :]
+    for cells, line_number in request_rows:
         if len(cells) != column_count:
             raise InvalidInputError(f"row at line {line_number}: has {len(cells)} fields, expected {column_count}")
         if not cells[column_index].strip():
             raise InvalidInputError(f"row at line {line_number}: the user id is empty; fill it in, or delete the row")
+        is_heading = names and cells[column_index] == names[column_index] and not cells[column_index].isdecimal()
+        if is_heading and not mapping.verbatim_ids:
+            raise InvalidInputError(f"line {line_number} looks like a heading or a total; delete it")
         entries.append(_create_entry(cells[column_index], line_number, mapping))
-    _check_headings(entries[mapping.no_header :], mapping)
+    check_not_records(names, request_rows, column_index)
+    _check_requests(entries, request_rows, column_index, mapping, is_table=True)
     header_text = "no header" if mapping.no_header else f"below the header at line {rows[header_index].line_number}"
     return UserIdFile(entries, f"column {column_index + 1}, {header_text}")
 
 
-def _check_title(row: _Row, column_index: int, column_count: int) -> None:
+def _check_title(row: Row, column_index: int, column_count: int) -> None:
     """Refuse to skip a row above the header that may be a request."""
     cell = row.cells[column_index].strip() if column_index < len(row.cells) else ""
     is_single_cell = column_count > 1 and sum(bool(item.strip()) for item in row.cells) == 1
@@ -175,59 +155,31 @@ def _check_title(row: _Row, column_index: int, column_count: int) -> None:
 def _read_lines(text: str, mapping: UserIdMapping) -> UserIdFile:
     lines = enumerate(re.split(r"\r\n|\r|\n", text), start=1)
     entries = [_create_entry(line, line_number, mapping) for line_number, line in lines if line.strip()]
-    for user_id, line_number in () if mapping.verbatim_ids else entries:
-        if re.search(r"[,;\t]", user_id) and not _DAMAGE.fullmatch(user_id.replace("\t", "")):
-            raise InvalidInputError(
-                f"line {line_number} has several fields. Put one id on each line, give --user-id-column for a table,"
-                " or give --verbatim-ids if the separator is part of the id"
-            )
     if entries and not mapping.no_header and _is_heading(entries[0].user_id, entries[1:]):
         raise InvalidInputError(
             f"line {entries[0].line_number} looks like a heading. If it is one, give --user-id-column with its text."
             " If it is an id, give --no-header"
         )
-    _check_headings(entries[1:], mapping)
+    _check_requests(entries, [Row([user_id], number) for user_id, number in entries], 0, mapping, is_table=False)
     return UserIdFile(entries, "one on each line, no header")
 
 
+def _check_requests(
+    entries: list[UserIdEntry], rows: list[Row], id_index: int, mapping: UserIdMapping, *, is_table: bool
+) -> None:
+    if not mapping.verbatim_ids:
+        check_listed_ids(entries, "line", is_table=is_table, starts_with_id=mapping.no_header)
+    # --verbatim-ids covers the spelling of ids, not the other cells of their rows.
+    if rows and (len(rows[0].cells) > 1 or not mapping.verbatim_ids):
+        check_no_total(rows, id_index)
+
+
 def _is_heading(line: str, other_entries: list[UserIdEntry]) -> bool:
-    return bool(_HEADING.fullmatch(line) or _FIRST_LINE_HEADING.fullmatch(line)) or any(
+    return bool(HEADING.fullmatch(line) or _FIRST_LINE_HEADING.fullmatch(line)) or any(
         not shape.search(line) and all(shape.search(entry.user_id) for entry in other_entries)
         for shape in (_ID_SHAPES if other_entries else ())
     )
 
 
-def _check_headings(entries: list[UserIdEntry], mapping: UserIdMapping) -> None:
-    """Refuse a heading or a total among the ids, as in two joined files."""
-    for user_id, line_number in () if mapping.verbatim_ids else entries:
-        if (user_id == mapping.user_id_column and not user_id.isdecimal()) or _HEADING.fullmatch(user_id):
-            raise InvalidInputError(
-                f"line {line_number} looks like a heading or a total; delete it, or give --verbatim-ids if it is an id"
-            )
-
-
 def _create_entry(cell: str, line_number: int, mapping: UserIdMapping) -> UserIdEntry:
-    return UserIdEntry(_PADDING.sub("", cell) if mapping.trim_ids else cell, line_number)
-
-
-def _check_spelling(entries: list[UserIdEntry]) -> None:
-    for user_id, line_number in entries:
-        if _PADDING.search(user_id):
-            raise InvalidInputError(
-                f"line {line_number}: the id starts or ends with a space or an invisible character, and ids are"
-                " compared exactly; give --trim-ids to remove these, or --verbatim-ids if they are part of the id"
-            )
-    if damaged := [entry for entry in entries if _DAMAGE.fullmatch(entry.user_id)]:
-        user_id, line_number = damaged[0]
-        reason = next(key for key, pattern in _DAMAGE_PATTERNS.items() if re.fullmatch(pattern, user_id, re.DOTALL))
-        raise InvalidInputError(
-            f"line {line_number}: the id {reason}. Its erasure would miss ({len(damaged):,} such line(s));"
-            f" {_TEXT_ADVICE}"
-        )
-    long_entries = [item for item in entries if len(item.user_id) > _SPREADSHEET_DIGIT_COUNT and item.user_id.isdigit()]
-    last_digits = "".join(entry.user_id[_SPREADSHEET_DIGIT_COUNT:] for entry in long_entries)
-    if len(last_digits) >= _MIN_SUSPECT_ZERO_COUNT and not last_digits.strip("0"):
-        raise InvalidInputError(
-            f"line {long_entries[0].line_number}: every long id has only zeros after digit {_SPREADSHEET_DIGIT_COUNT},"
-            f" as a spreadsheet rounds it; {_TEXT_ADVICE}"
-        )
+    return UserIdEntry(trim_id(cell) if mapping.trim_ids else cell, line_number)

@@ -1,6 +1,7 @@
 """Turns the ids of erasure requests into tombstones. No id goes further than this module."""
 
 import time
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -8,7 +9,7 @@ from blake3 import blake3
 
 from expunge.api import MAX_ERASURE_IDS, ErasureBody
 from expunge.config import EnsembleConfig, IdType
-from expunge.data.ids import normalize_id
+from expunge.data.ids import ROUNDED_INTEGER_REASON, find_rounded_integers, normalize_id
 from expunge.data.keys import derive_key
 from expunge.data.tombstones import compute_tombstones
 from expunge.errors import InvalidInputError
@@ -26,25 +27,32 @@ class ErasureTargets:
 
 
 def normalize_targets(body: ErasureBody, ensemble: EnsembleConfig, received_time: float) -> ErasureTargets:
-    id_count = len(body.user_ids) + len(body.records)
+    whole_users, keys, is_verbatim = body.user_ids or (), body.records or (), bool(body.verbatim_ids)
+    id_count = len(whole_users) + len(keys)
     if not 0 < id_count <= MAX_ERASURE_IDS:
         raise InvalidInputError(f"user_ids and records must hold 1 to {MAX_ERASURE_IDS} items in all, not {id_count}")
-    user_ids = _normalize_ids(list(body.user_ids), ensemble.user_id_type, "user_ids[{}]")
+    user_ids = normalize_json_ids(whole_users, ensemble.user_id_type, "user_ids[{}]", is_verbatim)
     record_ids: list[str | None] = [None] * len(user_ids)
-    user_ids += _normalize_ids([key.user_id for key in body.records], ensemble.user_id_type, "records[{}].user_id")
-    record_ids += _normalize_ids(
-        [key.record_id for key in body.records], ensemble.record_id_type, "records[{}].record_id"
-    )
+    if keys:
+        user_ids += normalize_json_ids(
+            [key.user_id for key in keys], ensemble.user_id_type, "records[{}].user_id", is_verbatim
+        )
+        record_ids += normalize_json_ids(
+            [key.record_id for key in keys], ensemble.record_id_type, "records[{}].record_id", is_verbatim
+        )
     return ErasureTargets(user_ids, record_ids, received_time)
 
 
-def _normalize_ids(values: list[str | int], id_type: IdType, path_format: str) -> list[str]:
+def normalize_json_ids(values: Sequence[str | int], id_type: IdType, path_format: str, is_verbatim: bool) -> list[str]:
+    """Return the canonical `values`. An error names the refused one as `path_format` with its index."""
     ids: list[str] = []
     try:
         for value in values:
-            ids.append(normalize_id(value, id_type))
+            ids.append(normalize_id(value, id_type, is_verbatim=is_verbatim))
     except InvalidInputError as error:
         raise InvalidInputError(f"{path_format.format(len(ids))}: {error}") from None
+    if not is_verbatim and (indexes := find_rounded_integers(values)):
+        raise InvalidInputError(f"{path_format.format(indexes[0])}: {ROUNDED_INTEGER_REASON}")
     return ids
 
 

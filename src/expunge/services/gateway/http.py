@@ -19,6 +19,7 @@ from expunge.api import MAX_ERASURE_IDS, ErrorBody
 from expunge.data.json_limits import check_value_count
 from expunge.errors import ExpungeError, InvalidInputError, OverloadedError, RequestTooLargeError, UnavailableError
 from expunge.services.authorization import Authorizer, Scope
+from expunge.services.content_encoding import is_gzip_encoded, iterate_gzip_chunks
 from expunge.services.openapi import Contract, Operation
 from expunge.services.request_heads import parse_content_length
 
@@ -82,27 +83,43 @@ def decode_query(request: Request, query_type: type[Body]) -> Body:
 
 
 async def read_body(request: Request, max_bytes: int) -> bytes:
-    """Return the body. It counts against MAX_BUFFERED_BYTES until the request is answered."""
+    """Return the decompressed body. It counts against MAX_BUFFERED_BYTES until the request is answered."""
+    is_compressed = is_gzip_encoded(request.headers.get("content-encoding", "").encode())
+    body = await _receive_body(request, max_bytes)
+    if not is_compressed:
+        return body
+    chunk_iterator, chunks = iterate_gzip_chunks(body, max_bytes), []
+    while chunk := await asyncio.to_thread(next, chunk_iterator, b""):
+        _count_buffered_bytes(request, len(chunk))
+        chunks.append(chunk)
+    return b"".join(chunks)
+
+
+async def _receive_body(request: Request, max_bytes: int) -> bytes:
     size_error = RequestTooLargeError(f"the request body exceeds {max_bytes} bytes")
     if parse_content_length(request.headers.get("content-length", "").encode()) > max_bytes:
         raise size_error
-    application: GatewayApplication = request.app
     loop, chunks = asyncio.get_running_loop(), []
     try:
         async with asyncio.timeout(READ_TIMEOUT_SECONDS) as timeout:
             async for chunk in request.stream():
-                chunks.append(chunk)
-                request.scope["body_size"] += len(chunk)
-                application.buffered_bytes += len(chunk)
-                if request.scope["body_size"] > max_bytes:
+                if request.scope["body_size"] + len(chunk) > max_bytes:
                     raise size_error
-                if application.buffered_bytes > MAX_BUFFERED_BYTES:
-                    raise OverloadedError(f"the gateway holds over {MAX_BUFFERED_BYTES} bytes of request bodies")
+                _count_buffered_bytes(request, len(chunk))
+                chunks.append(chunk)
                 if len(chunks) > 2:
                     timeout.reschedule(loop.time() + READ_TIMEOUT_SECONDS)
     except (TimeoutError, ClientDisconnect):
         raise InvalidInputError("the request body is incomplete") from None
     return b"".join(chunks)
+
+
+def _count_buffered_bytes(request: Request, byte_count: int) -> None:
+    application: GatewayApplication = request.app
+    request.scope["body_size"] += byte_count
+    application.buffered_bytes += byte_count
+    if application.buffered_bytes > MAX_BUFFERED_BYTES:
+        raise OverloadedError(f"the gateway holds over {MAX_BUFFERED_BYTES} bytes of request bodies")
 
 
 class GatewayApplication(Starlette):

@@ -12,12 +12,12 @@ from starlette.requests import Request
 from starlette.responses import Response
 
 from expunge import api, protocol
-from expunge.data.ids import normalize_id
 from expunge.data.tombstones import TombstoneIndex
 from expunge.errors import InvalidInputError, NotFoundError, UnavailableError
 from expunge.formats import ErasureDetails, LedgerErasure
 from expunge.privacy import receipts
 from expunge.privacy.bodies import (
+    DamagedIdList,
     ErasureReceipt,
     ErasureReport,
     Receipt,
@@ -32,7 +32,8 @@ from expunge.privacy.receipt_page import select_format_version
 from expunge.privacy.reports import create_report
 from expunge.privacy.signing import ReceiptSigner
 from expunge.services.gateway.context import GatewayContext
-from expunge.services.gateway.erasure_requests import normalize_targets
+from expunge.services.gateway.damaged_ids import find_damaged_ids
+from expunge.services.gateway.erasure_requests import normalize_json_ids, normalize_targets
 from expunge.services.gateway.http import Endpoint, create_json_response, decode_body, decode_query, read_body
 from expunge.services.gateway.shards import ShardService
 from expunge.services.gateway.user_matches import HashedUsers, PreviewService, hash_users, select_results
@@ -74,6 +75,13 @@ class PrivacyRoutes:
             Endpoint(
                 "POST", "/v1/erasures/{id}/results", "erase", self.get_results, Contract(UserMatches, [UserIdList])
             ),
+            Endpoint(
+                "POST",
+                "/v1/damaged-id-searches",
+                "erase",
+                self.search_damaged_ids,
+                Contract(DamagedIdList, [UserIdList]),
+            ),
             Endpoint("GET", "/v1/erasure-report", "erase", self.get_report, Contract(ErasureReport, query=ReportQuery)),
         ]
 
@@ -85,8 +93,14 @@ class PrivacyRoutes:
             erasure, details = await self._read_erasure(await self._read_tombstones(), body.erasure_id)
             erasures = [receipts.describe_erasure(erasure, details)]
         elif body.erasure_id is None and body.user_id is not None:
-            user_id = normalize_id(body.user_id, self._context.ensemble.user_id_type)
+            id_type = self._context.ensemble.user_id_type
+            (user_id,) = normalize_json_ids([body.user_id], id_type, "user_id", bool(body.verbatim_ids))
             erasures, version_check = await self._describe_user(user_id, body.check_version)
+            if not body.verbatim_ids and await find_damaged_ids([user_id], self._context, self._previews):
+                raise InvalidInputError(
+                    "records remain under a damaged spelling of this id, which `expunge erase --dry-run` shows. Erase"
+                    " them, or give --verbatim-ids (verbatim_ids in a request) if they are another user's"
+                )
         else:
             raise InvalidInputError("give either erasure_id, or user_id and optionally check_version")
         receipt = Receipt(
@@ -113,6 +127,11 @@ class PrivacyRoutes:
         users = await self._read_users(request)
         return create_json_response(await self._previews.preview_erasure(users, query.part_index, query.part_count))
 
+    async def search_damaged_ids(self, request: Request) -> Response:
+        """List the common damaged spellings of these ids, such as `7.0` for `7`, that still have records."""
+        damaged_ids = await find_damaged_ids(await self._read_user_ids(request), self._context, self._previews)
+        return create_json_response(DamagedIdList(damaged_ids))
+
     async def get_results(self, request: Request) -> Response:
         """Count the records that a retrained erasure removed of each of its users."""
         users = await self._read_users(request)
@@ -138,13 +157,17 @@ class PrivacyRoutes:
         return create_json_response(await asyncio.to_thread(create_report, *arguments))
 
     async def _read_users(self, request: Request) -> HashedUsers:
+        return await asyncio.to_thread(hash_users, await self._read_user_ids(request), self._context)
+
+    async def _read_user_ids(self, request: Request) -> list[str]:
         body = await read_body(request, api.MAX_JSON_BODY_BYTES)
 
-        def decode_users() -> HashedUsers:
-            erasure_body = api.ErasureBody(tuple(decode_body(body, UserIdList).user_ids))
-            return hash_users(normalize_targets(erasure_body, self._context.ensemble, 0).user_ids, self._context)
+        def decode_user_ids() -> list[str]:
+            id_list = decode_body(body, UserIdList)
+            erasure_body = api.ErasureBody(tuple(id_list.user_ids), verbatim_ids=id_list.verbatim_ids)
+            return normalize_targets(erasure_body, self._context.ensemble, 0).user_ids
 
-        return await asyncio.to_thread(decode_users)
+        return await asyncio.to_thread(decode_user_ids)
 
     async def _read_tombstones(self) -> TombstoneIndex:
         return await self._context.tombstones.load_index(await self._context.leader.call(protocol.GetLedgerHead()))

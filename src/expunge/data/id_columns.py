@@ -1,0 +1,68 @@
+"""Applies `normalize_id` to a column. Arrow kernels skip the ids that it would return unchanged."""
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from expunge.api import MAX_ID_BYTES
+from expunge.config import IdType
+from expunge.data.ids import DAMAGE_PATTERNS, normalize_id
+from expunge.errors import InvalidInputError
+
+_UUID_PATTERN = "[0-9a-f]{8}-[0-9a-f]{4}-[0-9a-f]{4}-[0-9a-f]{4}-[0-9a-f]{12}"
+# An id that matches the pattern of its type needs no conversion.
+_CANONICAL_PATTERNS = {"integer": "0|-?[1-9][0-9]*", "uuid": _UUID_PATTERN}
+# Latin, Greek, Cyrillic, Hebrew and Arabic letters, kana, ideographs and Hangul. Any sequence of them is in NFC.
+_NFC_STABLE_RANGES = (
+    "\x00-\u02ff\u0391-\u03ce\u0400-\u0482\u05d0-\u05ea\u0621-\u064a"  # Alphabets.
+    "\u3041-\u3096\u30a1-\u30fc\u4e00-\u9fff\uac00-\ud7a3"  # East Asian scripts.
+)
+# Arrow compiles the patterns in each call, which takes about 1 ms, or as long as Python needs for this many ids.
+MIN_VECTORIZED_ROW_COUNT = 128
+# A superset of what `auto` respells: other characters, an address that is not lower-case ASCII, and a UUID's variants.
+_AUTO_PATTERNS = (
+    f".*[^{_NFC_STABLE_RANGES}].*",
+    r".*[^\x00-@\[-\x7f].*@.*|.*@.*[^\x00-@\[-\x7f].*",
+    r"[0-9a-f-]*[A-F][0-9a-fA-F-]*|(?i:urn:uuid:).*|\{.*|.*\}",
+)
+
+
+def normalize_id_column(
+    ids: pa.Array, id_type: IdType, *, is_verbatim: bool = False
+) -> tuple[pa.Array, dict[str, np.ndarray]]:
+    """Return the canonical `ids`, a large_string array, and the row indexes of each refusal. A refused id is null."""
+    is_candidate = _select_candidates(ids, id_type, is_verbatim).fill_null(False)
+    if not is_candidate.true_count:
+        return ids, {}
+    encoded = ids.filter(is_candidate).dictionary_encode()
+    values: list[str | None] = []
+    refused_codes: dict[str, list[int]] = {}
+    for code, text in enumerate(encoded.dictionary.to_pylist()):
+        try:
+            values.append(normalize_id(text, id_type, is_verbatim=is_verbatim))
+        except InvalidInputError as error:
+            values.append(None)
+            refused_codes.setdefault(str(error), []).append(code)
+    rows = np.flatnonzero(is_candidate)
+    refused_rows = {reason: rows[np.isin(encoded.indices, codes)] for reason, codes in refused_codes.items()}
+    replacements = pa.array(values, pa.large_string()).take(encoded.indices)
+    return pc.replace_with_mask(ids, is_candidate, replacements), refused_rows
+
+
+def _select_candidates(ids: pa.Array, id_type: IdType, is_verbatim: bool) -> pa.Array:
+    """Return a mask of at least the `ids` that `normalize_id` changes or refuses."""
+    sizes = pc.binary_length(ids)
+    has_invalid_size = pc.or_(pc.equal(sizes, 0), pc.greater(sizes, MAX_ID_BYTES))
+    if id_type in _CANONICAL_PATTERNS:
+        return pc.or_(has_invalid_size, pc.invert(_match_patterns(ids, [_CANONICAL_PATTERNS[id_type]])))
+    patterns = [*(() if is_verbatim else DAMAGE_PATTERNS.values()), *(_AUTO_PATTERNS if id_type == "auto" else ())]
+    # The commonest ids, which are numbers, need no regular expression.
+    if not patterns or not pc.ascii_is_alnum(ids).false_count:
+        return has_invalid_size
+    if len(ids) < MIN_VECTORIZED_ROW_COUNT:
+        return ids.is_valid()
+    return pc.or_(has_invalid_size, _match_patterns(ids, patterns))
+
+
+def _match_patterns(ids: pa.Array, patterns: list[str]) -> pa.Array:
+    return pc.match_substring_regex(ids, f"(?s)^(?:{'|'.join(patterns)})$")

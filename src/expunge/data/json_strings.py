@@ -1,0 +1,26 @@
+"""Decodes JSON whose strings hold half of a surrogate pair, as when JavaScript or Java truncates a text in an emoji."""
+
+import re
+from collections.abc import Callable
+from typing import TypeVar
+
+import msgspec
+
+Value = TypeVar("Value")
+
+# Group 1 matches what stays: an escaped backslash, or a complete pair.
+_SURROGATE_ESCAPE = re.compile(
+    rb"(\\\\|\\ud[89ab][0-9a-f]{2}\\ud[c-f][0-9a-f]{2})++|\\ud[89a-f][0-9a-f]{2}", re.IGNORECASE
+)
+# Each match calls Python, so this bounds the time that an invalid body holds the event loop.
+_MAX_MATCH_COUNT = 65_536
+
+
+def decode_replacing_surrogates(decode: Callable[[bytes], Value], data: bytes) -> Value:
+    """Return `decode(data)`, with U+FFFD for each lone surrogate. `normalize_id` refuses an id that holds one."""
+    try:
+        return decode(data)
+    except msgspec.ValidationError:
+        raise
+    except msgspec.DecodeError:
+        return decode(_SURROGATE_ESCAPE.sub(lambda match: match[0] if match[1] else rb"\ufffd", data, _MAX_MATCH_COUNT))

@@ -1,0 +1,114 @@
+"""Recognizes the tables and rows that have a user id column but request no erasure: records, and totals.
+
+A total's label can be in any language, so a row is recognized by its structure too (journal/erasure-list-checks.md).
+"""
+
+import re
+from collections.abc import Callable, Sequence
+from typing import NamedTuple
+
+from expunge.data.readers.columns import SIMILAR_NAMES, normalize_name
+from expunge.errors import InvalidInputError
+
+TOTAL_LABEL = re.compile(
+    r"\W*(?:(?:grand |sub-?|sous-)?tota(?:l|ls|le|al|lt|ux)|count|sum|(?:gesamt|zwischen)?summe|(?:ins)?gesamt"
+    r"|(?:gesamt)?ergebnis|anzahl|somme|somma|soma|summ?a|eindtotaal|aantal|i alt|yhteensä|razem|celkem|spolu|összesen"
+    r"|ukupno|(?:genel )?toplam|jumlah|tổng|σύνολο|итого?|всего|разом|общий итог|المجموع|الإجمالي|סה\"כ|कुल|รวม"
+    r"|[合总總総小][计計]|합계|총계)(?:[ :].*)?\W*",
+    re.IGNORECASE,
+)
+# What a ticket number, a date or an address has, and a total's label lacks.
+_STRUCTURED_CELL = re.compile(r"[\d@]")
+_NUMBER = re.compile(r"[0-9]{1,30}")
+_BINARY_LABELS = ({"0", "1"}, {"false", "true"}, {"f", "t"}, {"ham", "spam"})
+# A property is usual for a column if this share of the other rows has it. Below 1, so that subtotals cannot hide it.
+_USUAL_SHARE = 0.75
+# One of four signs also occurs in an ordinary request, such as one without a date.
+_MIN_SIGN_COUNT = 2
+# Among fewer ids, such as 1, 2 and 3, one is the sum of the others by chance.
+_MIN_SUMMED_ID_COUNT = 4
+_MAX_SUBTOTAL_CANDIDATES = 8
+_MIN_REPEAT_COUNT = 20
+
+
+class Row(NamedTuple):
+    cells: list[str]
+    line_number: int
+
+
+def check_not_records(names: Sequence[str], rows: Sequence[Row], id_index: int) -> None:
+    """Refuse a table of records, whose erasure would remove nearly all users. `names` are its headings, if any."""
+    if reason := _find_record_evidence([normalize_name(name) for name in names], rows, id_index):
+        raise InvalidInputError(
+            f"this looks like a file of records, not a list of users to erase: {reason}. To erase every user in it,"
+            " permanently and with all of their records, save the user id column as a file of its own"
+        )
+
+
+def _find_record_evidence(names: list[str], rows: Sequence[Row], id_index: int) -> str | None:
+    other_names = {name for index, name in enumerate(names) if index != id_index}
+    if "recordid" in other_names:
+        return "it has a record_id column"
+    columns = list(zip(*(row.cells for row in rows), strict=True))
+    if len(columns) < 2:
+        return None
+    repeat_count = len(rows) - len(set(columns.pop(id_index)))
+    has_label_values = any({cell.strip().lower() for cell in set(column)} in _BINARY_LABELS for column in columns)
+    input_names = other_names & {"text", "features", *SIMILAR_NAMES["text"], *SIMILAR_NAMES["features"]}
+    label_names = other_names & {"label", *SIMILAR_NAMES["label"]}
+    # A list of requests can have a comment and a category too.
+    if input_names and (label_names - {"category"} or (has_label_values and (label_names or "text" in input_names))):
+        return "it has columns of texts or features, and of labels"
+    has_texts = any(2 * len({cell for cell in column if " " in cell}) > len(rows) for column in columns)
+    if repeat_count >= max(_MIN_REPEAT_COUNT, len(rows) / 4) and (input_names or (has_texts and has_label_values)):
+        return f"it has a column of texts, and {repeat_count:,} of its {len(rows):,} rows repeat a user"
+    return None
+
+
+def check_no_total(rows: Sequence[Row], id_index: int) -> None:
+    """Refuse a row that counts or sums the others. Its number would be erased as a user."""
+    # A subtotal counts the rows above it.
+    subtotal_indexes = [index for index, row in enumerate(rows) if row.cells[id_index].strip() == str(index)]
+    for index in (len(rows) - 1, len(rows) - 2, 0, *subtotal_indexes[:_MAX_SUBTOTAL_CANDIDATES]):
+        if len(rows) > 1 and _is_total(rows, index, id_index):
+            raise InvalidInputError(
+                f"line {rows[index].line_number} looks like a total, not a request; delete it."
+                " If it is a request, also pass its id as an argument"
+            )
+
+
+def _is_total(rows: Sequence[Row], row_index: int, id_index: int) -> bool:
+    cells = [cell.strip() for cell in rows[row_index].cells]
+    other_rows = [row.cells for index, row in enumerate(rows) if index != row_index]
+
+    def is_usual(column_index: int, has_property: Callable[[str], object]) -> bool:
+        match_count = sum(bool(has_property(row[column_index].strip())) for row in other_rows)
+        return match_count >= _USUAL_SHARE * len(other_rows)
+
+    user_id, is_last = cells[id_index], row_index == len(other_rows)
+    if not _NUMBER.fullmatch(user_id):
+        # "Summe: 5", or the "(5 rows)" of psql.
+        is_footer = TOTAL_LABEL.fullmatch(user_id) or re.fullmatch(r"\(\d+ \D+\)|\D+: +\d+", user_id)
+        return is_last and bool(is_footer) and is_usual(id_index, re.compile(r"\A\S*[\d@]\S*\Z").match)
+    other_cells = {index: cell for index, cell in enumerate(cells) if index != id_index}
+    # The word is no label in a column that has it in other rows too, such as a scope of "total" or "partial".
+    has_total_label = any(
+        TOTAL_LABEL.fullmatch(cell) and all(row[index].strip() != cell for row in other_rows)
+        for index, cell in other_cells.items()
+    )
+    other_ids = [row[id_index].strip() for row in other_rows]
+    number, numbers = int(user_id), [int(other_id) for other_id in other_ids if _NUMBER.fullmatch(other_id)]
+    if (has_total_label and is_last) or (len(numbers) >= _MIN_SUMMED_ID_COUNT and number == sum(numbers)):
+        return True
+    has_empty_cell = any(not cell and is_usual(index, bool) for index, cell in other_cells.items())
+    structured_cells = [cell for index, cell in other_cells.items() if is_usual(index, _STRUCTURED_CELL.search)]
+    has_label = has_total_label or any(cell and not _STRUCTURED_CELL.search(cell) for cell in structured_cells)
+    if structured_cells and not (has_empty_cell or has_label):
+        return False  # The row has a ticket number or a date wherever the others do.
+    adjacent_ids = other_ids[max(row_index - 1, 0) : row_index + 1]
+    continues_sequence = str(number - 1) in adjacent_ids or str(number + 1) in adjacent_ids
+    is_count = number in (len(other_ids), len(set(other_ids)), row_index) and number > 1 and not continues_sequence
+    has_unique_length = all(len(other_id) != len(user_id) for other_id in other_ids)
+    sign_count = is_count + has_unique_length + has_empty_cell + has_label
+    # Totals are rare above the last row, so those rows need a sign that is specific to a total.
+    return sign_count >= _MIN_SIGN_COUNT and (is_last or is_count or has_total_label)

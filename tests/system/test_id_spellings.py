@@ -1,0 +1,88 @@
+"""On a running cluster, no erasure misses another spelling of its id silently, or reaches an unnamed cluster."""
+
+import gzip
+import json
+import os
+import pty
+import subprocess
+
+import pytest
+
+from expunge.api import MAX_JSON_BODY_BYTES
+from expunge.cluster.temporary import EXPUNGE_COMMAND, TemporaryCluster
+from expunge.errors import InvalidInputError
+from tests.support.commands import get_json_output
+from tests.support.system import create_config, send_request
+from tests.support.waiting import WAIT_SECONDS
+
+pytestmark = pytest.mark.xdist_group("id_spellings")
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with TemporaryCluster(tmp_path_factory.mktemp("ids") / "expunge-data", create_config(), node_count=1) as cluster:
+        yield cluster
+
+
+def create_user_records(*user_ids):
+    return [{"user_id": user_id, "text": f"text {index}", "label": index % 2} for index, user_id in enumerate(user_ids)]
+
+
+def test_new_cluster_treats_both_cases_of_an_address_as_one_user(cluster):
+    with cluster.create_client() as client:
+        client.ingest(create_user_records("sam@example.org", "Sam@example.org", "aB", "Ab"))
+        assert client.preview_erasure(["SAM@example.org", "aB"]).matched_records == [2, 1]
+        assert client.erase(["sam@EXAMPLE.org"], wait="retrained").matched_records == 2
+        assert client.get_receipt(user_id="Sam@example.org").receipt.user_id == "sam@example.org"
+        for call in (client.erase, client.preview_erasure, lambda ids: client.ingest(create_user_records(*ids))):
+            with pytest.raises(InvalidInputError, match="converted to a float"):
+                call(["81.0"])
+
+
+def test_stored_damaged_id_is_found_reported_by_its_erasure_and_erasable(start_cluster, tmp_path):
+    config = create_config().replace("[ensemble]\n", '[ensemble]\nuser_id_type = "string"\n')
+    cluster, path = start_cluster(config, node_count=1), tmp_path / "records.csv"
+    connection = ("--data-directory", cluster.data_directory)
+    path.write_text("user_id,text,label,weight\n81,a,0,1\n81.0,b,1,1\n81.0,c,1,1\nSam@example.org,d,0,1\n82,e,1,1\n")
+    assert get_json_output("import", path, "--verbatim-ids", *connection)["ignored_columns"] == ["weight"]
+    stored_ids = get_json_output("check-ids", *connection, expected_status=1)["ids"]
+    assert [(item["user_id"], item["record_count"]) for item in stored_ids] == [("81.0", 2), ("Sam@example.org", 1)]
+    result = get_json_output("erase", "81", *connection, expected_status=1)
+    assert (result["matched_records"], result["damaged_ids"]) == (1, [{"user_id": "81.0", "record_count": 2}])
+    with cluster.create_client() as client:
+        with pytest.raises(InvalidInputError, match="records remain under a damaged spelling"):
+            client.get_receipt(user_id="81")
+        arguments = ("81.0", "--verbatim-ids", *connection)
+        assert get_json_output("erase", *arguments, "--results", tmp_path / "results.csv")["matched_records"] == 2
+        assert client.get_receipt(user_id="81").receipt.user_id == "81"
+        assert get_json_output("receipt", "--user-id", *arguments)["receipt"]["user_id"] == "81.0"
+
+
+@pytest.mark.parametrize(
+    ("arguments", "answer", "is_asked", "is_erased"),
+    [(["t1", "t2"], "n", True, False), (["t3", "t4"], "y", True, True), (["t5", "t6", "--yes"], "n", False, True)],
+)
+def test_bulk_erasure_names_its_cluster_and_asks_on_a_terminal(cluster, arguments, answer, is_asked, is_erased):
+    command = [*EXPUNGE_COMMAND, "erase", *arguments, "--data-directory", cluster.data_directory]
+    controller, terminal = pty.openpty()
+    with os.fdopen(controller, "wb", buffering=0) as keyboard, os.fdopen(terminal) as stdin:
+        keyboard.write(f"{answer}\n".encode())
+        result = subprocess.run(command, stdin=stdin, capture_output=True, text=True, timeout=WAIT_SECONDS)
+    assert f"2 user(s) from {cluster.read_description().gateway_urls[0]}" in result.stderr
+    assert ("[y/N]" in result.stderr, result.returncode == 0) == (is_asked, is_erased)
+    with cluster.create_client() as client:
+        assert client.preview_erasure(arguments[:2]).is_already_erased == [is_erased] * 2
+
+
+def test_gzip_bodies_are_bounded_and_null_is_an_absent_list(cluster):
+    description = cluster.read_description()
+
+    def post_body(path, body, encoding="gzip"):
+        url, headers = description.gateway_urls[0], {"Content-Encoding": encoding}
+        return send_request(url, "POST", path, description.token, body, headers)
+
+    body = gzip.compress(json.dumps({"records": create_user_records("g1")}).encode())
+    assert post_body("/v1/records", body).body["accepted"] == 1
+    assert post_body("/v1/erasures", gzip.compress(b'{"user_ids": ["g1"], "records": null}')).status == 200
+    assert (post_body("/v1/records", body[:-4]).status, post_body("/v1/records", body, "br").status) == (400, 400)
+    assert post_body("/v1/records", gzip.compress(b" " * (MAX_JSON_BODY_BYTES // 64)) * 65).status == 413
