@@ -18,7 +18,7 @@ from expunge.data.records import get_record_schema
 from expunge.data.tombstones import TombstoneIndex, compute_user_hashes
 from expunge.errors import InvariantError
 from expunge.format_versions import BATCH_FORMAT
-from expunge.formats import ByteRange
+from expunge.formats import BatchObject, ByteRange, ObjectReference
 
 _HEADER = BATCH_FORMAT.version.to_bytes(8, "little")
 _INDEX_ENTRY = np.dtype([("shard_index", "<u8"), ("offset", "<u8"), ("size", "<u8"), ("digest", "V32")])
@@ -88,6 +88,29 @@ def find_shard_range(index: bytes, shard_index: int) -> ByteRange | None:
     for _, offset, size, digest in entries[entries["shard_index"] == shard_index].tolist():
         return ByteRange(offset, size, digest)
     return None
+
+
+def verify_batch(data: bytes | memoryview, key: str, ensemble: EnsembleConfig) -> BatchObject:
+    """Check a whole batch against its own index and return its description, or raise InvariantError."""
+    if data[: len(_HEADER)] != _HEADER or len(data) < len(_HEADER) + _INDEX_ENTRY.itemsize:
+        raise InvariantError(f"{key} is not a batch of format version {BATCH_FORMAT.version}")
+    # The first range starts where the index ends.
+    index_size = int(np.frombuffer(data, _INDEX_ENTRY, 1, len(_HEADER))["offset"][0])
+    index = memoryview(data)[:index_size]
+    entry_count = max(len(index) - len(_HEADER), 0) // _INDEX_ENTRY.itemsize
+    entries = np.frombuffer(data, _INDEX_ENTRY, entry_count, len(_HEADER))
+    expected_offset = len(_HEADER) + entries.nbytes
+    for shard_index, offset, size, digest in entries.tolist():
+        if offset != expected_offset or blake3(data[offset : offset + size]).digest() != digest:
+            raise InvariantError(f"the range of {key} at {expected_offset=} does not match the index")
+        # No digest covers the shard index of a range.
+        first_user_id = decode_shard_range(data[offset : offset + size], ensemble)["user_id"][:1]
+        if int(compute_shard_indexes(first_user_id, ensemble)[0]) != shard_index:
+            raise InvariantError(f"the range of {key} at {offset=} belongs to another shard than {shard_index=}")
+        expected_offset += size
+    if expected_offset != len(data):
+        raise InvariantError(f"{key} has {len(data)} bytes, and its index covers {expected_offset}")
+    return BatchObject(ObjectReference(key, len(data), blake3(data).digest()), index_size, blake3(index).digest())
 
 
 def decode_shard_range(data: bytes | memoryview, ensemble: EnsembleConfig) -> pa.RecordBatch:

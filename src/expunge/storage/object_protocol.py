@@ -1,6 +1,7 @@
 """The calls that a store process answers for objects."""
 
-from expunge.formats import ObjectReference
+from expunge.config import TrainingSpecification
+from expunge.formats import Message, ObjectReference
 from expunge.protocol import Request
 from expunge.transport.rpc import BulkRequest
 
@@ -57,3 +58,29 @@ class ConfirmCopies(Request[list[str]], frozen=True):
     """Verify and fsync this store's copies, and return the keys of the valid ones. Without references, a heartbeat."""
 
     references: list[ObjectReference]
+
+
+# The calls of a restore. A store answers them only while it is restoring, when it sweeps nothing.
+
+
+class DiskDescription(Message, frozen=True):
+    disk_id: str
+    specification: TrainingSpecification
+    # The groups that have an object on this disk.
+    groups: list[str]
+
+
+class DescribeDisk(Request[DiskDescription], frozen=True):
+    pass
+
+
+class ListObjects(BulkRequest[list[str]], frozen=True):
+    """Return the key of each file of `group`."""
+
+    group: str
+
+
+class ReadUnverifiedObject(BulkRequest[memoryview], frozen=True):
+    """Return the file of `key` as it is. Raises NotFoundError if it cannot be read."""
+
+    key: str

@@ -19,6 +19,7 @@ from expunge.services.store.object_service import ObjectService
 from expunge.services.store.options import StoreOptions
 from expunge.services.store.references import References
 from expunge.services.store.repairer import Repairer
+from expunge.services.store.restore_service import create_restore_handlers
 from expunge.services.store.sweeper import Sweeper
 from expunge.storage.durability import create_directory, replace_file
 from expunge.storage.object_backends import open_bucket, open_object_store
@@ -59,11 +60,13 @@ class Store:
         self._references = References()
         objects_directory = get_objects_directory(settings.node_directory)
         self._directory = ObjectDirectory(objects_directory, self._references, options.reserve_bytes)
-        self._sweeper = Sweeper(self._directory, self._references, self._objects)
+        self._sweeper = Sweeper(self._directory, self._references, self._objects, self._disk_id)
         self._repairer = Repairer(node, self._directory, self._references, self._objects, pool, options)
         self._service = ObjectService(node.name, self._directory, self._objects, self._repairer.record_lost_key)
         self._swept_position = (0, 0)
         handlers = self._service.get_handlers()
+        if settings.is_restoring:
+            handlers |= create_restore_handlers(settings, self._disk_id, self._directory, self._service.is_swept)
         self._bucket: tuple[BucketDirectory, Sweeper] | None = None
         if bucket := open_bucket(settings):
             directory = BucketDirectory(

@@ -1,0 +1,36 @@
+"""Lets a restore list and read this node's objects without their references. Only a restoring store answers."""
+
+import asyncio
+from pathlib import Path
+from typing import Any
+
+from expunge.config import ProcessSettings
+from expunge.errors import NotFoundError
+from expunge.protocol import Request
+from expunge.services.readiness import Readiness
+from expunge.services.store.directory import ObjectDirectory
+from expunge.storage.object_files import get_object_path, get_objects_directory
+from expunge.storage.object_protocol import DescribeDisk, DiskDescription, ListObjects, ReadUnverifiedObject
+from expunge.transport.rpc import Handler
+
+
+def create_restore_handlers(
+    settings: ProcessSettings, disk_id: str, directory: ObjectDirectory, is_open: Readiness
+) -> dict[type[Request[Any]], Handler]:
+    async def describe_disk(request: DescribeDisk) -> DiskDescription:
+        await is_open.wait()
+        groups = [group for group, sizes in directory.sizes.items() if sizes]
+        return DiskDescription(disk_id, settings.config.get_specification(), groups)
+
+    async def list_objects(request: ListObjects) -> list[str]:
+        await is_open.wait()
+        return list(directory.sizes.get(request.group, ()))
+
+    async def read_object(request: ReadUnverifiedObject) -> memoryview:
+        path = Path(get_object_path(get_objects_directory(settings.node_directory), request.key))
+        try:
+            return memoryview(await asyncio.to_thread(path.read_bytes))
+        except OSError as error:
+            raise NotFoundError(f"{settings.node.name} cannot read {request.key}: {error.strerror}") from error
+
+    return {DescribeDisk: describe_disk, ListObjects: list_objects, ReadUnverifiedObject: read_object}

@@ -1,0 +1,171 @@
+"""I9: rebuilds one shard from the union of its copy in a backup and its objects on the surviving disks.
+
+A manifest on a disk proves no commit, so it never selects records. Every segment and batch counts: a record is in one
+only if a client sent it, duplicates collapse (I1), and the whole ledger is applied to the result. A checkpoint is valid
+for any chain that contains its key (I2), so those of all manifests are offered. No model from a disk is used.
+"""
+
+from collections.abc import Mapping, Sequence
+from concurrent.futures import Future
+from dataclasses import dataclass, field
+
+import pyarrow as pa
+from blake3 import blake3
+from msgspec.structs import replace
+
+from expunge.config import TrainingSpecification
+from expunge.data.batches import encode_batch
+from expunge.data.object_kinds import ObjectKind, get_object_kind
+from expunge.data.records import get_record_schema
+from expunge.data.tombstones import TombstoneIndex
+from expunge.formats import (
+    Batch,
+    BatchObject,
+    ByteRange,
+    LedgerHead,
+    ObjectReference,
+    ShardCopy,
+    ShardManifest,
+    get_shard_group,
+)
+from expunge.models.base import Model
+from expunge.protocol import ShardSnapshot
+from expunge.training.batch_reader import BatchIndexCache, read_batch_records
+from expunge.training.disk_records import StoredObjects, read_stored_segment
+from expunge.training.manifests import encode_manifest, read_manifest
+from expunge.training.objects import Data, create_completed_future
+from expunge.training.shard_copy import ObjectDestination, ObjectSource, ShardCopier
+
+
+@dataclass(frozen=True)
+class BackupShard:
+    objects: ObjectSource
+    copy: ShardCopy
+
+
+@dataclass(frozen=True)
+class DiskShard:
+    objects: StoredObjects
+    manifests: Mapping[str, ShardManifest]
+    # The verified batches of all shards.
+    batches: Sequence[BatchObject]
+
+
+@dataclass(frozen=True)
+class RestoredShard:
+    copy: ShardCopy
+    # The keys of the disks' segments whose remaining records are all in `copy`.
+    merged_keys: set[str]
+    # The keys of the disks' segments that have no valid copy.
+    damaged_keys: set[str]
+
+
+class _CombinedSource:
+    """An ObjectSource. It selects by reference, because a backup and a disk can hold two objects with one key."""
+
+    def __init__(self) -> None:
+        self.sources: dict[ObjectReference, ObjectSource] = {}
+        self._buffers: dict[ObjectReference, Data] = {}
+
+    def add_buffer(self, key: str, data: Data) -> ObjectReference:
+        reference = ObjectReference(key, len(data), blake3(data).digest())
+        self._buffers[reference] = data
+        return reference
+
+    def start_get(self, reference: ObjectReference) -> Future[Data]:
+        if reference in self._buffers:
+            return create_completed_future(self._buffers[reference])
+        return self.sources[reference].start_get(reference)
+
+    def start_get_ranges(self, ranges: list[tuple[ObjectReference, ByteRange]]) -> Future[list[Data]]:
+        reads = [
+            create_completed_future([self._buffers[reference][part.offset : part.offset + part.size]])
+            if reference in self._buffers
+            else self.sources[reference].start_get_ranges([(reference, part)])
+            for reference, part in ranges
+        ]
+        return create_completed_future([data for read in reads for data in read.result()])
+
+
+@dataclass(frozen=True)
+class ShardRestorer:
+    """Any thread may call `restore_shard`. It holds the shard's records from the disks in memory."""
+
+    specification: TrainingSpecification
+    model: Model
+    # Holds the entries through `ledger_head`.
+    tombstones: TombstoneIndex
+    ledger_head: LedgerHead
+    # Every erasure through this sequence is finished, so none of them needs a count of its records.
+    finished_sequence: int
+    # The attempt id of the new objects, and the batch number of the records from the disks. It is above the batch
+    # number of any model in a backup, so an audit knows that the model was not trained on them.
+    first_number: int
+    batch_indexes: BatchIndexCache = field(default_factory=BatchIndexCache)
+
+    def restore_shard(
+        self, shard_index: int, backup: BackupShard | None, disks: DiskShard | None, destination: ObjectDestination
+    ) -> RestoredShard:
+        source = _CombinedSource()
+        copier = ShardCopier(self.specification, self.model, self.tombstones, source, destination, self.first_number)
+        snapshot = ShardSnapshot(
+            shard_index, None, [], self.first_number, self.ledger_head.sequence, self.ledger_head, None
+        )
+        if backup:
+            snapshot = replace(snapshot, manifest=backup.copy.manifest, model=backup.copy.model)
+            source.sources[backup.copy.manifest] = backup.objects
+        trained_sequence = backup.copy.trained_sequence if backup else self.finished_sequence
+        manifest = replace(read_manifest(snapshot, copier), erasure_sequence=trained_sequence)
+        backup_references = manifest.list_references() + ([snapshot.model.reference] if snapshot.model else [])
+
+        merged_keys: set[str] = set()
+        damaged_keys: set[str] = set()
+        if disks:
+            keys = set(disks.objects.list_keys(get_shard_group(shard_index)))
+            checkpoints = [entry for stored in disks.manifests.values() for entry in stored.checkpoints]
+            checkpoints = [entry for entry in checkpoints if entry.reference.key in keys]
+            source.sources |= dict.fromkeys((entry.reference for entry in checkpoints), disks.objects)
+            source.sources |= dict.fromkeys((batch.reference for batch in disks.batches), disks.objects)
+            merged_keys = _find_copied_segments(disks, manifest)
+            tables = [self._read_batch_records(shard_index, disks, copier)]
+            for key in sorted(keys - merged_keys):
+                if get_object_kind(key) is ObjectKind.SEGMENT:
+                    table = read_stored_segment(disks.objects, key, shard_index, self.specification.ensemble)
+                    if table is None:
+                        damaged_keys.add(key)
+                    else:
+                        merged_keys.add(key)
+                        tables.append(table)
+            snapshot = replace(snapshot, batches=self._create_batches(tables, trained_sequence, source))
+            # Of two checkpoints with one chain key, the later entry is used, and that of the backup is verified.
+            manifest = replace(manifest, checkpoints=[*checkpoints, *manifest.checkpoints])
+        if backup:
+            source.sources |= dict.fromkeys(backup_references, backup.objects)
+        snapshot = replace(snapshot, manifest=source.add_buffer("manifest", encode_manifest(manifest)))
+        return RestoredShard(copier.copy_shard(snapshot), merged_keys, damaged_keys)
+
+    def _read_batch_records(self, shard_index: int, disks: DiskShard, copier: ShardCopier) -> pa.Table:
+        ensemble = self.specification.ensemble
+        schema = get_record_schema(ensemble)
+        batches = [Batch(self.first_number, batch) for batch in disks.batches]
+        table = read_batch_records(batches, shard_index, copier, self.batch_indexes, ensemble)
+        return table.select(schema.names).cast(schema)
+
+    def _create_batches(self, tables: list[pa.Table], trained_sequence: int, source: _CombinedSource) -> list[Batch]:
+        """Return `tables` as one batch in memory, or as none if they are empty.
+
+        The records of erasures after `trained_sequence` stay in it, so that the copy counts them as it removes them.
+        """
+        table = pa.concat_tables(tables)
+        if table.num_rows == 0:
+            return []
+        batch = encode_batch(table, self.specification.ensemble, self.tombstones.key, self.tombstones, trained_sequence)
+        reference = source.add_buffer("batch", batch.data)
+        return [Batch(self.first_number, BatchObject(reference, batch.index_size, batch.index_digest))]
+
+
+def _find_copied_segments(disks: DiskShard, backup_manifest: ShardManifest) -> set[str]:
+    """Return the keys of the disks' segments that the backup holds byte for byte. They need not be read."""
+    digests = {segment.digest for entry in backup_manifest.slices for segment in entry.list_segments()}
+    slices = (entry for manifest in disks.manifests.values() for entry in manifest.slices)
+    return {segment.key for entry in slices for segment in entry.list_segments() if segment.digest in digests}

@@ -1,0 +1,145 @@
+"""I9: a shard that is rebuilt from unreferenced objects has every remaining record, and nothing erased."""
+
+import random
+
+import pytest
+
+from expunge.data.object_kinds import ObjectKind, get_object_kind
+from expunge.formats import BATCH_GROUP, EPOCH_SHIFT, LedgerHead
+from expunge.models.registry import load_model
+from expunge.training.disk_records import read_stored_batch, read_stored_manifests, read_stored_segment
+from expunge.training.jobs import run_job
+from expunge.training.shard_copy import ShardCopier
+from expunge.training.shard_restore import BackupShard, DiskShard, ShardRestorer
+from tests.support.disks import create_canary
+from tests.support.in_memory_shard import (
+    ONE_SHARD,
+    InMemoryObjects,
+    InMemoryShard,
+    compute_expected_digest,
+    create_record,
+)
+from tests.support.system import create_records, remove_users
+
+FIRST_NUMBER = (1 << EPOCH_SHIFT) + 1
+
+
+class InMemoryDisks(InMemoryObjects):
+    """Implements StoredObjects."""
+
+    def __init__(self, data):
+        super().__init__()
+        self.data = dict(data)
+
+    def list_keys(self, group):
+        return [key for key in self.data if key.startswith(f"{group}/")]
+
+    def iterate_copies(self, key):
+        yield self.data[key][:-1]  # The first copy is truncated.
+        yield self.data[key]
+
+
+def create_backup(shard):
+    objects = InMemoryObjects()
+    copier = ShardCopier(ONE_SHARD, load_model(ONE_SHARD), shard.tombstones, shard.objects, objects, 10_000)
+    return BackupShard(objects, copier.copy_shard(shard.create_snapshot()))
+
+
+def restore_shard(shard, backup=None):
+    """Replace the objects and references of `shard` with the restored ones."""
+    disks, head = InMemoryDisks(shard.objects.data), LedgerHead(shard.tombstones.sequence)
+    batches = [read_stored_batch(disks, key, ONE_SHARD.ensemble) for key in disks.list_keys(BATCH_GROUP)]
+    restorer = ShardRestorer(ONE_SHARD, load_model(ONE_SHARD), shard.tombstones, head, 0, FIRST_NUMBER)
+    shard.objects = InMemoryObjects()
+    restored = restorer.restore_shard(
+        0, backup, DiskShard(disks, read_stored_manifests(disks, 0), batches), shard.objects
+    )
+    shard.manifest, shard.model = restored.copy.manifest, restored.copy.model
+    shard.batches, shard.batch_number = [], FIRST_NUMBER
+    return restored
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_union_of_any_history_equals_a_fresh_training_run(seed):
+    generator, shard, backup = random.Random(seed), InMemoryShard(), None
+    records, erased_ids = [create_canary(f"u{index}") for index in range(30)], []
+    shard.ingest(records)
+    for step in range(16):
+        match generator.choice(["ingest", "ingest", "erase", "train", "abandon", "rewrite", "sweep", "backup"]):
+            case "ingest":
+                records += [create_record(f"u{generator.randrange(30)}", generator.randrange(4), f"r{step}")]
+                shard.ingest(records[-3:])
+            case "erase":
+                erased_ids.append(f"u{step}")
+                shard.erase(**{f"erasure-{step}": erased_ids[-1:]})
+            case "train":
+                shard.train()
+            case "abandon":
+                run_job(shard.create_context(shard.create_job("train")))
+            case "rewrite":
+                shard.rewrite()
+            case "sweep":
+                shard.sweep()
+            case "backup":
+                backup = create_backup(shard)
+    restored, remaining_records = restore_shard(shard, backup), remove_users(records, erased_ids)
+    assert (restored.copy.record_count, restored.damaged_keys) == (len(remaining_records), set())
+    stored_bytes = b"".join(shard.objects.data.values())
+    assert not any(create_canary(user_id)["text"].encode() in stored_bytes for user_id in erased_ids)
+    assert shard.train().model.weights_digest == compute_expected_digest(remaining_records)
+
+
+def test_checkpoints_are_reused_up_to_the_first_erased_record_and_the_model_is_not():
+    shard = InMemoryShard()
+    shard.ingest(create_records(12))
+    shard.train()
+    shard.erase(late=["u4"])
+    copy = restore_shard(shard).copy
+    assert (copy.model, [result.matched_records for result in copy.results]) == (None, [2])
+    assert len(shard.read_manifest().checkpoints) == 4
+    assert shard.train().trained_slice_count == 2
+
+
+def test_model_of_the_backup_passes_an_audit_beside_newer_records():
+    shard = InMemoryShard()
+    shard.ingest(create_records(12))
+    shard.train()
+    backup = create_backup(shard)
+    shard.ingest([create_canary("late")])
+    shard.train()
+    shard.sweep()
+    copy = restore_shard(shard, backup).copy
+    assert copy.record_count == copy.model.record_count + 1
+    outcome = shard.audit()
+    assert outcome.served_digest == outcome.computed_digest
+
+
+@pytest.mark.parametrize("has_backup", [False, True])
+def test_segment_without_a_valid_copy_is_reported_unless_the_backup_has_it(has_backup):
+    shard = InMemoryShard()
+    shard.ingest([create_canary("u0", 0), create_canary("u1", 1)])
+    shard.train()
+    shard.sweep()
+    backup = create_backup(shard) if has_backup else None
+    key = shard.read_manifest().slices[0].segment.key
+    shard.objects.data[key] = shard.objects.data[key].replace(b"canary-of-u0", b"canary-of-u9")
+    restored = restore_shard(shard, backup)
+    assert (restored.copy.record_count, restored.damaged_keys) == ((2, set()) if has_backup else (1, {key}))
+
+
+@pytest.mark.parametrize("kind", [ObjectKind.BATCH, ObjectKind.SEGMENT])
+def test_flipped_bit_never_changes_a_record(kind):
+    shard, generator = InMemoryShard(), random.Random(0)
+    shard.ingest([create_canary(f"u{index}") for index in range(3)])
+    shard.train()
+    key = next(key for key in shard.objects.data if get_object_kind(key) is kind)
+    data = shard.objects.data[key]
+    expected_table = read_stored_segment(InMemoryDisks({key: data}), key, 0, ONE_SHARD.ensemble)
+    for offset in range(len(data)):
+        damaged_byte = data[offset] ^ 1 << generator.randrange(8)
+        disks = InMemoryDisks({key: data[:offset] + bytes([damaged_byte]) + data[offset + 1 :]})
+        if kind is ObjectKind.BATCH:
+            assert read_stored_batch(disks, key, ONE_SHARD.ensemble) is None, f"{offset=}"
+        else:
+            table = read_stored_segment(disks, key, 0, ONE_SHARD.ensemble)
+            assert table is None or table.equals(expected_table), f"{offset=}"
