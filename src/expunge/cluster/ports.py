@@ -6,6 +6,8 @@ import socket
 from contextlib import ExitStack, suppress
 from typing import get_args
 
+import psutil
+
 from expunge.config import PORTS_PER_NODE, NodeConfig, ProcessRole, ProcessSettings, Service
 from expunge.errors import ExpungeError
 
@@ -47,6 +49,20 @@ async def is_listening(node: NodeConfig, service: Service) -> bool:
         return False
     writer.close()
     return True
+
+
+def has_listening_socket(pid: int, port: int) -> bool:
+    """Return whether the process `pid` listens on `port`. A descendant counts, since a program may be a wrapper."""
+
+    def is_listener(process: psutil.Process) -> bool:
+        sockets = process.net_connections("tcp")
+        return any(item.status == psutil.CONN_LISTEN and item.laddr.port == port for item in sockets)
+
+    try:
+        process = psutil.Process(pid)
+        return is_listener(process) or any(map(is_listener, process.children(recursive=True)))
+    except psutil.Error:  # The process has exited.
+        return False
 
 
 def reserve_ports(node_count: int, reservations: ExitStack) -> int:

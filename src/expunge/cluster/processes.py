@@ -13,7 +13,7 @@ from pathlib import Path
 import msgspec
 
 from expunge.cluster.files import create_private_directory, open_private
-from expunge.cluster.ports import is_listening, list_services
+from expunge.cluster.ports import has_listening_socket, is_listening, list_services
 from expunge.config import ProcessSettings
 
 logger = logging.getLogger(__name__)
@@ -82,8 +82,12 @@ class SupervisedProcess:
                 os.kill(pid, signal_number)
 
     async def is_listening(self) -> bool:
+        node, pid = self.settings.node, self.get_pid()
         for service in list_services(self.settings)[:1]:
-            if not await is_listening(self.settings.node, service):
+            if pid is None or not await is_listening(node, service):
+                return False
+            # Another program may have taken the port since the supervisor found it free.
+            if not await asyncio.to_thread(has_listening_socket, pid, node.get_port(service)):
                 return False
         return self.get_pid() is not None
 
