@@ -1,6 +1,7 @@
 from expunge.api import ClusterStatus, NodeStatus, ShardStatus
 from expunge.cli.commands.status import format_status
 from expunge.control.health import add_verdict
+from tests.support.commands import run_expunge
 
 
 def create_shard_status(index: int) -> ShardStatus:
@@ -55,3 +56,9 @@ def test_1024_shards_fit_on_one_screen() -> None:
     ):
         assert expected in text
     assert len(format_status(status, lists_all_shards=True).splitlines()) > 1024
+
+
+def test_ignore_refuses_an_unknown_problem_code() -> None:
+    result = run_expunge("status", "--wait-healthy", "--ignore", "disk_ful")
+    assert result.returncode == 1
+    assert "--ignore got ['disk_ful']" in result.stderr

@@ -40,13 +40,14 @@ def test_page_needs_the_monitor_token_and_keeps_it_out_of_urls(start_cluster, pa
     assert b"node-0" not in shell.body
     page.on("request", lambda request: requested_urls.append(request.url))
     page.goto(url)
-    for token, message in (("wrong", "valid token"), ("é", "ASCII"), (description.predict_token, "monitor scope")):
+    for token, message in (("wrong", "not a valid token"), ("é", "ASCII"), (description.predict_token, "cannot view")):
         sign_in(page, token)
         expect(page.get_by_role("alert")).to_contain_text(message)
         expect(page.locator("#dashboard")).to_be_hidden()
     sign_in(page, description.monitor_token)
     expect(page.locator("#shards .empty")).to_have_count(SHARD_COUNT)
     expect(page.locator("#warnings")).to_contain_text("SQLite")
+    expect(page.locator("#state")).to_have_text("Empty")
     page.reload()
     expect(page.locator("#nodes tr")).to_have_count(3)
     page.get_by_role("button", name="Sign out").click()
@@ -75,15 +76,25 @@ def test_page_follows_a_wave_a_silent_node_and_a_lost_leader(start_cluster, page
         expect(page.locator("#deadline-text")).to_contain_text("1 queued. The oldest is")
         page.locator("#shards div").nth(get_shard_index("u0")).hover()
         expect(page.locator("#shard-details")).to_contain_text(f"Shard {get_shard_index('u0')}: dropped")
+        expect(page.locator("#shard-details")).to_contain_text("dropped for an erasure")
+        expect(page.locator("#shard-details")).to_contain_text("number 1 in the queue")
+        expect(page.locator("#wave")).to_contain_text("0 of 99 users acknowledged")
+        expect(page.locator("#wave")).to_contain_text("no trainer is up")
+        expect(page.locator("#state")).to_have_text("Degraded")
         for chart in ("voter-chart", "queue-chart", "age-chart"):
             series = page.locator(f"#{chart} .series")
             wait_until(lambda series=series: series.evaluate("path => path.getBBox().height") > 0)
         cluster.signal_processes(signal.SIGCONT)
         expect(page.locator("#state")).to_have_text("Settled")
         expect(page.locator("#shards .voting")).to_have_count(4)
+        expect(page.locator("#wave")).to_be_hidden()
+    # Headless Chromium never hides a tab.
+    page.evaluate("() => { Object.defineProperty(document, 'hidden', {value: true, configurable: true}); }")
     cluster.signal_processes(signal.SIGSTOP, "node-2", "store")
-    expect(page.locator("#warnings")).to_contain_text("store on node-2, ledger on node-2")
-    expect(page.locator("#state")).to_have_text("Degraded")
+    expect(page).to_have_title("Degraded · Expunge")
+    page.evaluate("() => delete document.hidden")
+    for service in ("store on node-2", "ledger on node-2"):
+        expect(page.locator("#warnings")).to_contain_text(service)
     cluster.signal_processes(signal.SIGSTOP, role="controller")
     expect(page.locator("#state")).to_have_text("No leader")
     expect(page.locator("#warnings")).to_contain_text("The values below are from")
@@ -94,7 +105,7 @@ def test_page_follows_a_wave_a_silent_node_and_a_lost_leader(start_cluster, page
 
 
 @pytest.mark.parametrize("shard_count", [16, 4096])
-def test_grid_fits_the_window(start_cluster, page, shard_count):
+def test_grid_fits_the_window_and_keeps_a_shard_selected(start_cluster, page, shard_count):
     description = start_cluster(f"[ensemble]\nshard_count = {shard_count}", node_count=1).read_description()
     page.goto(description.gateway_urls[0])
     sign_in(page, description.monitor_token)
@@ -107,3 +118,16 @@ def test_grid_fits_the_window(start_cluster, page, shard_count):
     cells.last.hover()
     page.locator("#shards").press("ArrowLeft")
     expect(page.locator("#shard-details")).to_contain_text(f"Shard {shard_count - 2}: empty")
+    page.get_by_label("Find shard").fill(str(shard_count))
+    expect(page.locator("#shard-details")).to_have_text(f"Enter a shard index from 0 to {shard_count - 1}.")
+    assert "#" not in page.url
+    page.get_by_label("Find shard").fill("11")
+    cells.first.hover()
+    expect(page.locator("#shard-details")).to_contain_text(
+        "Shard 11: empty. It does not vote because it has no records"
+    )
+    page.reload()
+    expect(page.locator("#shards .selected")).to_have_attribute("data-index", "11")
+    cells.nth(5).click()
+    cells.first.hover()
+    expect(page.locator("#shard-details")).to_contain_text("Shard 5:")
