@@ -216,6 +216,7 @@ def run_on_full_disk(directory, metadata):
             fill_disk(filler, shutil.disk_usage(directory).total // 16)
             reply = ingest_record("refused")
             assert (reply.status, reply.body["code"]) == (503, DiskFullError.code)
+            wait_until(lambda: "disk_full" in [problem.code for problem in client.get_status().problems])
             client.erase(["u0"], wait="purged")
             assert find_canary(cluster.data_directory, "u0") == []
 

@@ -148,6 +148,7 @@ class Store:
             lost_keys=self._repairer.list_lost_keys(),
             free_bytes=self._directory.get_free_bytes(),
             protocol_version=PROTOCOL.version,
+            is_disk_full=self._directory.is_full(),
         )
         try:
             return await self._poll_leader(request)
