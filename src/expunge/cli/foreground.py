@@ -5,6 +5,7 @@ import logging
 from expunge.cli.output import print_result
 from expunge.client.description import DESCRIPTION_FILE_NAME, ClusterDescription
 from expunge.cluster.deployment import Deployment
+from expunge.cluster.kernel_cache import select_kernel_cache
 from expunge.cluster.supervisor import run_deployment
 
 
@@ -29,4 +30,5 @@ def run_in_foreground(deployment: Deployment, as_json: bool) -> None:
         print_result(result, "\n".join(lines), as_json)
 
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
+    select_kernel_cache(deployment.data_directory)  # A container may have no other writable directory.
     run_deployment(deployment, print_urls)

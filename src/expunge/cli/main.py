@@ -9,6 +9,7 @@ from collections.abc import Sequence
 from cyclopts import App, CycloptsError, Parameter, UnknownCommandError
 
 from expunge.cli.output import print_error
+from expunge.cluster.kernel_cache import select_kernel_cache
 from expunge.errors import ExpungeError, InvalidInputError
 
 # Command name, module in `expunge.cli.commands`, summary. A module is imported only when its command runs.
@@ -95,4 +96,5 @@ def run_command(arguments: Sequence[str]) -> int:
 
 
 def main() -> None:
+    select_kernel_cache()
     sys.exit(run_command(sys.argv[1:]))
