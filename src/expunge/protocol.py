@@ -212,6 +212,9 @@ class SweepView(Message, frozen=True):
     nodes: list[NodeConfig]
     protocol_version: int = 1
     unread_data: UnreadData | None = None
+    # These two concern the receiving store alone. `control/membership.py` defines the terms.
+    is_draining: bool = False
+    previous_directories: tuple[str, ...] = ()
 
 
 class PollSweep(Request[SweepView], frozen=True):
@@ -233,6 +236,12 @@ class PollSweep(Request[SweepView], frozen=True):
     # The processes that the node is configured to run.
     trainer_count: int = 0
     predictor_count: int = 0
+    # The node directory's absolute path. Empty under `expunge up`, whose nodes move together with their metadata.
+    directory: str = ""
+    # Those of `SweepView.previous_directories` that no longer hold objects.
+    deleted_directories: tuple[str, ...] = ()
+    # False once a removed disk is drained, and for a store of release 0.1, which cannot drain.
+    may_hold_objects: bool = False
 
 
 # Gateways
