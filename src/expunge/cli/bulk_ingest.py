@@ -1,5 +1,6 @@
 """Sends a stream of record tables to the gateways as large Arrow requests, several at once."""
 
+import itertools
 from collections.abc import Iterable, Iterator
 
 import pyarrow as pa
@@ -8,6 +9,7 @@ from expunge.api import IngestResult
 from expunge.client.sync_client import Client
 from expunge.data.arrow_records import encode_arrow_records
 from expunge.data.parallel import DEFAULT_THREAD_COUNT, map_in_threads
+from expunge.errors import RequestTooLargeError
 
 # Each request becomes one batch object with a range for every shard, so larger requests mean fewer small reads.
 REQUEST_BYTES = 64 * 1024**2
@@ -22,10 +24,21 @@ def send_tables(
 ) -> Iterator[IngestResult]:
     """Yield the result of each request once its records are durable. `tables` must have one schema."""
 
-    def send_table(table: pa.Table) -> IngestResult:
-        return client.ingest_arrow(bytes(encode_arrow_records(table)))
+    # A proxy does not announce its body limit, so each 413 lowers this for all later requests.
+    max_bytes = request_bytes
 
-    return map_in_threads(send_table, _group_tables(tables, request_bytes), concurrency)
+    def send_table(table: pa.Table) -> list[IngestResult]:
+        nonlocal max_bytes
+        if table.nbytes <= max_bytes or len(table) == 1:
+            try:
+                return [client.ingest_arrow(bytes(encode_arrow_records(table)))]
+            except RequestTooLargeError:
+                if len(table) == 1:
+                    raise
+                max_bytes = min(max_bytes, table.nbytes * 3 // 4)
+        return send_table(table[: len(table) // 2]) + send_table(table[len(table) // 2 :])
+
+    return itertools.chain.from_iterable(map_in_threads(send_table, _group_tables(tables, request_bytes), concurrency))
 
 
 def _group_tables(tables: Iterable[pa.Table], max_bytes: int) -> Iterator[pa.Table]:

@@ -28,6 +28,7 @@ from expunge.client.bodies import (
     encode_receipt_request,
     encode_record_chunks,
     encode_user_ids,
+    split_record_chunk,
 )
 from expunge.client.endpoints import parse_urls
 from expunge.client.gateways import Gateways
@@ -35,7 +36,7 @@ from expunge.client.predictors import Predictors
 from expunge.client.session import JSON_HEADERS, HttpRequest, HttpSession, decode_reply
 from expunge.client.version_order import VersionOrder
 from expunge.config import TrainingSpecification
-from expunge.errors import InvalidInputError, NotFoundError
+from expunge.errors import InvalidInputError, NotFoundError, RequestTooLargeError
 from expunge.formats import ERASURE_STATES, ErasureState
 from expunge.privacy.bodies import DamagedId, DamagedIdList, ErasureReport, ReceiptKey, SignedReceipt, UserMatches
 
@@ -161,6 +162,9 @@ class AsyncClient:
         try:
             reply = await self._gateways.call(HttpRequest("POST", "/v1/records", chunk.body), waits_for_capacity=True)
         except InvalidInputError as error:
+            # A proxy may have a lower body limit than the gateway.
+            if isinstance(error, RequestTooLargeError) and (halves := split_record_chunk(chunk)):
+                return sum_ingest_results([await self._ingest_chunk(half) for half in halves])
             if chunk.first_index == 0:
                 raise
             detail = f"indexes count from records[{chunk.first_index}]; the earlier records were stored"

@@ -129,6 +129,18 @@ def encode_record(record: Record, index: int) -> bytes:
     return encode_json(fields, location)
 
 
+def split_record_chunk(chunk: RecordChunk) -> list[RecordChunk]:
+    """Return the two halves of `chunk`, or nothing if it has only one record."""
+    fields = msgspec.json.decode(chunk.body, type=dict[str, msgspec.Raw])
+    records = msgspec.json.decode(fields["records"], type=list[msgspec.Raw])
+    if (middle_index := len(records) // 2) == 0:
+        return []
+    return [
+        RecordChunk(chunk.first_index + start, _encoder.encode(fields | {"records": records[start:end]}))
+        for start, end in ((0, middle_index), (middle_index, len(records)))
+    ]
+
+
 def encode_record_chunks(records: Iterable[Record], verbatim_ids: bool = False) -> Iterator[RecordChunk]:
     """Yield bodies for POST /v1/records, reading `records` one chunk at a time."""
     check_collection(records, "records")

@@ -14,7 +14,14 @@ import msgspec
 
 from expunge.api import ErrorBody
 from expunge.client.failover import CertificateError, RetryableError
-from expunge.errors import ExpungeError, InvalidInputError, NoCleanModelError, OverloadedError, create_error
+from expunge.errors import (
+    ExpungeError,
+    InvalidInputError,
+    NoCleanModelError,
+    OverloadedError,
+    RequestTooLargeError,
+    create_error,
+)
 
 JSON_HEADERS = {"Content-Type": "application/json"}
 RETRYABLE_STATUSES = frozenset({408, 409, 429, 502, 503, 504})
@@ -52,6 +59,8 @@ def create_reply_error(base_url: str, response: aiohttp.ClientResponse, body: by
         code = OverloadedError.code if response.status == 429 else "unavailable"
         message = f"{base_url} answered HTTP {response.status} {response.reason}"
         error = create_error(code, message) if response.status in RETRYABLE_STATUSES else ExpungeError(message)
+        if response.status == RequestTooLargeError.http_status:
+            error = RequestTooLargeError(f"{message}; raise the proxy's body limit (nginx: client_max_body_size)")
     # Every predictor has the same voters, so failover cannot resolve NoCleanModelError.
     if response.status not in RETRYABLE_STATUSES or isinstance(error, NoCleanModelError):
         return error
