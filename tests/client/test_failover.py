@@ -8,7 +8,7 @@ from expunge import AsyncClient
 from expunge.client import predictors, session
 from expunge.client.endpoints import SUSPICION_SECONDS, EndpointPool
 from expunge.errors import DiskFullError, InvalidInputError, NoCleanModelError, UnauthorizedError, UnavailableError
-from tests.support.fake_cluster import TOKEN, FakeCluster, ReceivedRequest, create_error_reply
+from tests.support.fake_cluster import TOKEN, FakeCluster, ReceivedRequest, create_error_reply, create_prediction_reply
 
 SERVER_COUNT = 3
 
@@ -156,3 +156,17 @@ async def test_arrow_body_leaves_a_frozen_gateway(
     cluster.gateways[0].is_frozen = True
     while not cluster.gateways[0].requests:
         assert (await client.ingest_arrow(b"arrow")).accepted == 1
+
+
+async def test_large_batch_is_not_hedged_at_the_latency_of_small_ones(
+    cluster: FakeCluster, client: AsyncClient
+) -> None:
+    async def answer_slowly(request: ReceivedRequest) -> web.Response:
+        await asyncio.sleep(0.5)
+        return create_prediction_reply(cluster.version)
+
+    await client.predict(["a"])
+    for predictor in cluster.predictors:
+        predictor.handler = answer_slowly
+    await client.predict(["a" * 500] * 1024, timeout_seconds=60)
+    assert sum(len(request.body) > 500 for request in cluster.list_requests("/v1/predict")) == 1

@@ -5,6 +5,7 @@ The default run is quick and seeded. For a search with new seeds and with bounds
     EXPUNGE_FUZZ_EXAMPLES=5000 NUMBA_BOUNDSCHECK=1 NUMBA_CACHE_DIR=$(mktemp -d) pytest tests/fuzzing
 """
 
+import asyncio
 import io
 import json
 import os
@@ -38,8 +39,8 @@ from expunge.models.weights import decode_weights, encode_weights
 from expunge.privacy.receipt_page import verify_receipt
 from expunge.privacy.signing import InvalidReceiptError, ReceiptSigner
 from expunge.services.authorization import Authorizer
-from expunge.services.predictor.batcher import ServedVersion
 from expunge.services.predictor.connections import HttpLimits, HttpServer
+from expunge.services.predictor.request_groups import ServedVersion
 from expunge.services.predictor.routes import Routes
 from expunge.training.state_delta import apply_delta, compute_delta, copy_state
 from expunge.transport.frames import FrameProtocol
@@ -158,8 +159,17 @@ def test_predictor_http(data: bytes, feature_count: int, segment_size: int) -> N
     server, output = HttpServer(routes.route_request, HttpLimits(10), Mock()), io.BytesIO()
     connection = server.create_connection()
     connection.connection_made(Mock(write=output.write, is_closing=lambda: False))
-    for start in range(0, len(data), segment_size):
-        connection.data_received(data[start : start + segment_size])
+
+    async def send_segments() -> None:
+        for start in range(0, len(data), segment_size):
+            connection.data_received(data[start : start + segment_size])
+        while server.steps:
+            await asyncio.sleep(0)
+
+    with asyncio.Runner() as runner:
+        runner.get_loop().set_exception_handler(handle_exception := Mock())
+        runner.run(send_segments())
+    handle_exception.assert_not_called()
     connection.connection_lost(None)
     assert server.buffered_bytes == 0
     assert not re.search(rb"HTTP/1.1 5\d\d ", output.getvalue())

@@ -77,9 +77,10 @@ async def test_slow_batch_delays_the_confirmation_but_not_other_requests(
 ) -> None:
     started, may_finish = threading.Event(), threading.Event()
     pack_inputs = scoring.pack_inputs
+    slow_texts = [f"{word} " * 10_000 for word in ("free", "money", "hello")]
 
     def pack_slowly(inputs: list[Any]) -> Any:
-        if inputs == ["slow"]:
+        if inputs[0] in slow_texts:
             started.set()
             may_finish.wait(30)
         return pack_inputs(inputs)
@@ -87,8 +88,8 @@ async def test_slow_batch_delays_the_confirmation_but_not_other_requests(
     monkeypatch.setattr(scoring, "pack_inputs", pack_slowly)
     async with start_predictor(tmp_path) as running:
         plane = running.plane
-        old_scores = plane.compute_scores(["slow"])
-        slow_request = asyncio.create_task(running.predict_texts(["slow"]))
+        old_scores = plane.compute_scores(slow_texts)
+        slow_request = asyncio.create_task(running.predict_texts(slow_texts))
         await wait_until_async(started.is_set)
         version = plane.commit_version({0: None})
         assert (await running.predict_texts()).parse_json()["version"] == version

@@ -102,3 +102,11 @@ async def test_sweep_removes_exactly_the_unreferenced_objects_of_closed_attempts
             await objects.get(reference)
     for reference in [*kept, checkpoint, shard.manifest]:
         await objects.get(reference)
+
+
+async def test_model_loads_while_the_local_store_is_frozen(tmp_path: Path) -> None:
+    async with run_store_cluster(tmp_path, 3) as cluster:
+        await cluster.freeze_node(0)
+        reference = await cluster.open_objects(1).put("shard-0/1-model", b"weights")
+        mapping = await cluster.open_objects(0).map(reference)
+    assert mapping.readonly and bytes(mapping) == b"weights"

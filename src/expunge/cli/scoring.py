@@ -1,5 +1,6 @@
 """Scores labelled records through the predictors."""
 
+import time
 from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
@@ -14,6 +15,9 @@ from expunge.errors import InvalidInputError
 
 MAX_REQUEST_BYTES = 1024**2
 REQUEST_THREAD_COUNT = 4
+# Requests grow until they take this long. A running request delays the acknowledgment of erasures (I6).
+REQUEST_SECONDS = 0.25
+INITIAL_ROW_COUNT = 16
 
 
 class ScoredRecords(NamedTuple):
@@ -24,18 +28,23 @@ class ScoredRecords(NamedTuple):
     min_voting_shards: int
 
 
-def split_requests(table: pa.Table) -> Iterator[pa.Table]:
-    """Yield the rows of `table` in order, in parts that fit one request."""
-    for start in range(0, len(table), MAX_PREDICT_INPUTS):
-        yield from split_table(table.slice(start, MAX_PREDICT_INPUTS), MAX_REQUEST_BYTES)
-
-
 def score_records(client: Client, tables: Iterable[pa.Table]) -> ScoredRecords:
+    row_count = INITIAL_ROW_COUNT
+
+    def split_requests(table: pa.Table) -> Iterator[pa.Table]:
+        while len(table):
+            rows, table = table.slice(0, row_count), table.slice(min(row_count, len(table)))
+            yield from split_table(rows, MAX_REQUEST_BYTES)
+
     def score_part(part: pa.Table) -> tuple[np.ndarray, Prediction]:
+        nonlocal row_count
+        start_time = time.perf_counter()
         if "features" in part.column_names:
             prediction = client.predict(features=part["features"].to_pylist())
         else:
             prediction = client.predict(part["text"].to_pylist())
+        rows_per_second = len(part) / (time.perf_counter() - start_time)
+        row_count = min(max(INITIAL_ROW_COUNT, round(rows_per_second * REQUEST_SECONDS)), MAX_PREDICT_INPUTS)
         return part["label"].to_numpy().copy(), prediction
 
     labels, scores, versions, voter_counts = [], [], [], []

@@ -20,6 +20,8 @@ MIN_HEDGE_DELAY_SECONDS = 0.05
 # The hedge delay follows the mean latency, so that a slow model or an overloaded cluster gets few duplicates.
 HEDGE_LATENCY_FACTOR = 3
 LATENCY_SMOOTHING = 0.1
+# The assumed latency until a body of a similar size has been answered.
+INITIAL_SECONDS_PER_BYTE = 1e-5
 MAX_CONCURRENT_ATTEMPTS = 3
 
 
@@ -30,7 +32,8 @@ class Predictors:
         self._session = session
         self._gateways = gateways
         self._pool = EndpointPool("predictor", urls, random.getrandbits(16))
-        self._mean_latency_seconds = 0.0
+        # By the bit length of the body's size: a large batch is slow on every predictor, and must not be sent to three.
+        self._mean_latency_seconds: dict[int, float] = {}
         self._discovery_lock = asyncio.Lock()
         self._refresh_task: asyncio.Task[None] | None = None
 
@@ -38,15 +41,22 @@ class Predictors:
         if not self._pool.endpoints:
             await self._discover_predictors(timeout_seconds)
         headers = JSON_HEADERS if min_version is None else {**JSON_HEADERS, "Expunge-Min-Version": str(min_version)}
-        send = functools.partial(self._send, HttpRequest("POST", "/v1/predict", body, headers))
-        hedge_delay_seconds = max(MIN_HEDGE_DELAY_SECONDS, HEDGE_LATENCY_FACTOR * self._mean_latency_seconds)
+        size_class = len(body).bit_length()
+        send = functools.partial(self._send, size_class, HttpRequest("POST", "/v1/predict", body, headers))
+        latency_seconds = self._mean_latency_seconds.get(size_class, len(body) * INITIAL_SECONDS_PER_BYTE)
+        # The upper bound leaves a hedge the time to finish.
+        hedge_delay_seconds = max(
+            MIN_HEDGE_DELAY_SECONDS, min(HEDGE_LATENCY_FACTOR * latency_seconds, timeout_seconds / 2)
+        )
         policy = RetryPolicy(timeout_seconds, hedge_delay_seconds, MAX_CONCURRENT_ATTEMPTS)
         return decode_reply(await FailoverCall(self._pool, send, policy).run(), Prediction)
 
-    async def _send(self, request: HttpRequest, base_url: str) -> bytes:
+    async def _send(self, size_class: int, request: HttpRequest, base_url: str) -> bytes:
         start_time = time.monotonic()
         reply = await self._session.send(request, base_url)
-        self._mean_latency_seconds += LATENCY_SMOOTHING * (time.monotonic() - start_time - self._mean_latency_seconds)
+        latency_seconds = time.monotonic() - start_time
+        mean_seconds = self._mean_latency_seconds.get(size_class, latency_seconds)
+        self._mean_latency_seconds[size_class] = mean_seconds + LATENCY_SMOOTHING * (latency_seconds - mean_seconds)
         return reply
 
     async def _discover_predictors(self, timeout_seconds: float) -> None:

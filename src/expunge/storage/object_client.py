@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import os
 import time
 from abc import ABC, abstractmethod
@@ -35,6 +36,8 @@ _TIMEOUT_SECONDS = 15
 # An object with one copy is recomputable, so its reader does not wait long.
 _SINGLE_COPY_TIMEOUT_SECONDS = 1
 _READ_HEDGE_SECONDS = 0.05
+# How long `map` waits for this node's store. After a timeout it waits _READ_HEDGE_SECONDS, until the store answers.
+_CACHE_HEDGE_SECONDS = 1
 # Hedge delays and timeouts grow with the size of the transfer at these rates.
 EXPECTED_BYTES_PER_SECOND = 50e6
 _MIN_BYTES_PER_SECOND = 4e6
@@ -87,9 +90,33 @@ class ObjectClient(ABC):
         data = (
             await self._run_in_thread(map_file, self._directory, reference) if self._has_file(reference.key) else None
         )
-        if data is None:
-            await self._call(self._node, CacheObject(reference), reference.size)
-            data = await self._run_in_thread(map_file, self._directory, reference)
+        if data is not None:
+            return data
+        # A cached file is shared by the node's predictors. A private copy keeps them serving while their store is down.
+        readers = [self._cache_and_map, self._read_private_copy]
+        is_store_down = self._slow_until.get(self._node.name, 0) > time.monotonic()
+        hedge_seconds = _READ_HEDGE_SECONDS if is_store_down else _CACHE_HEDGE_SECONDS
+        try:
+            copies = await gather_quorum(
+                lambda read_object: read_object(reference),
+                readers,
+                required_count=1,
+                initial_count=1,
+                hedge_seconds=hedge_seconds + reference.size / EXPECTED_BYTES_PER_SECOND,
+            )
+        except QuorumError as quorum_error:
+            raise quorum_error.errors[-1] from None
+        return copies[0]
+
+    async def _read_private_copy(self, reference: ObjectReference) -> memoryview:
+        data = await self.get(reference)
+        self._slow_until[self._node.name] = math.inf
+        return memoryview(data).toreadonly()
+
+    async def _cache_and_map(self, reference: ObjectReference) -> memoryview:
+        await self._call(self._node, CacheObject(reference), reference.size)
+        self._slow_until.pop(self._node.name, None)
+        data = await self._run_in_thread(map_file, self._directory, reference)
         if data is None:
             raise ObjectUnavailableError(f"{reference.key}: the cached copy was removed before it was mapped")
         return data

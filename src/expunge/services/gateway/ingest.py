@@ -28,10 +28,14 @@ class Ingestor:
     def __init__(self, context: GatewayContext) -> None:
         self._context = context
         self.queue = GroupQueue(self._ingest_tables, GROUP_BYTES, MAX_QUEUED_BYTES)
+        self._decoding_lock = asyncio.Lock()
 
     async def ingest_json(self, body: bytes) -> IngestResult:
         if len(body) < MIN_THREAD_BYTES:
-            table = decode_json_records(body, self._context.ensemble)
+            # One body in each iteration, so that thousands of small ingests cannot delay an erasure.
+            async with self._decoding_lock:
+                await asyncio.sleep(0)
+                table = decode_json_records(body, self._context.ensemble)
         else:
             table = await asyncio.to_thread(decode_json_records, body, self._context.ensemble)
         return await self.queue.submit_item(table, len(body) + REQUEST_OVERHEAD_BYTES)

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import gc
+import socket
 from collections.abc import Generator
 
 import uvicorn
@@ -15,6 +16,7 @@ from expunge.services.gateway.http import GatewayApplication
 from expunge.services.gateway.http_protocol import BoundedHttpProtocol
 from expunge.services.gateway.monitoring import MonitoringRoutes
 from expunge.services.gateway.routes import CoreRoutes
+from expunge.services.listener import Listener
 
 KEEP_ALIVE_SECONDS = 120
 DRAIN_TIMEOUT_SECONDS = 2
@@ -26,6 +28,18 @@ class _Server(uvicorn.Server):
     def capture_signals(self) -> Generator[None, None, None]:
         """Leave signals to the process's entry point."""
         yield
+
+    async def startup(self, sockets: list[socket.socket] | None = None) -> None:
+        """Replace uvicorn's listening socket with one that accepts connections in batches."""
+        await super().startup(sockets=[])
+        config = self.config
+        self._listener = Listener(
+            lambda: BoundedHttpProtocol(config, self.server_state, {}), config.host, config.port, config.ssl
+        )
+
+    async def shutdown(self, sockets: list[socket.socket] | None = None) -> None:
+        self._listener.close()
+        await super().shutdown()
 
 
 async def run_gateway(settings: ProcessSettings, stop: asyncio.Event) -> None:
@@ -75,7 +89,6 @@ def _create_server_config(settings: ProcessSettings, application: GatewayApplica
         proxy_headers=False,
         server_header=False,
         timeout_keep_alive=KEEP_ALIVE_SECONDS,
-        backlog=4096,
         ssl_certfile=tls.certificate_file if tls else None,
         ssl_keyfile=tls.key_file if tls else None,
     )

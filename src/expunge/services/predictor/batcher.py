@@ -1,45 +1,28 @@
-"""Answers all predictions of one event-loop turn with one lease check and one kernel call.
+"""Admits all predictions of one event-loop iteration with one lease check, or makes them wait for a version.
 
-The clock and the sync number are read after the requests were (I5, I7). Nothing awaits between that check and the
-choice of the ensemble, so a batch uses exactly one version.
+The clock and the sync number are read after the requests were (I5, I7). The applied version never falls, so a request
+stays admitted while it waits in the scoring queue.
 """
 
 import asyncio
 import bisect
-import math
-from collections.abc import Callable, Sequence
-from dataclasses import dataclass, field
+from collections.abc import Sequence
 from typing import Any, NamedTuple
 
 from expunge.config import Config
 from expunge.control.lease import Lease
-from expunge.errors import ExpungeError, NoCleanModelError, OverloadedError, UnavailableError
-from expunge.models.ensemble import Ensemble
+from expunge.errors import ExpungeError, OverloadedError, UnavailableError
 from expunge.services.clock import read_lease_clock
 from expunge.services.predictor.connections import HttpConnection
 from expunge.services.predictor.metrics import PredictorMetrics
-from expunge.services.predictor.scoring import Scorer
+from expunge.services.predictor.request_groups import Encoder, RequestGroup
+from expunge.services.predictor.scoring_queue import NO_LEASE_ERROR, ScoringQueue
 from expunge.services.predictor.synchronizer import Synchronizer
 from expunge.services.predictor.version_checker import VersionChecker
 from expunge.services.predictor.versions import VersionLoader
 
-# A batch that is expected to take longer runs in a thread, so that it delays neither other requests nor renewals.
-MAX_INLINE_SECONDS = 0.02
-# With this many batches in threads, the next one runs on the event loop, which stops the reading of requests.
-MAX_THREADED_BATCH_COUNT = 2
 # A request that no version check has admitted after this delay starts a sync.
 SYNC_DELAY_SECONDS = 0.01
-
-
-class ServedVersion(NamedTuple):
-    version: int
-    voting_shards: int
-    total_shards: int
-    threshold: float
-
-
-# Returns the HTTP response for one request's scores and labels, or raises ExpungeError.
-Encoder = Callable[[ServedVersion, list[float], list[int]], bytes]
 
 
 class WaitLimits(NamedTuple):
@@ -47,21 +30,6 @@ class WaitLimits(NamedTuple):
     timeout_seconds: float = 2
     max_request_count: int = 65536
     max_body_bytes: int = 256 * 1024**2
-
-
-@dataclass(slots=True)
-class RequestGroup:
-    """The requests of one turn that carry the same version token."""
-
-    min_version: int | None
-    arrived_at: float
-    arrival_sync_number: int = 0
-    # When `arrival_sync_number` was read.
-    deferred_at: float = 0
-    body_bytes: int = 0
-    # The connection, the request index on it, the input count and the encoder.
-    requests: list[tuple[HttpConnection, int, int, Encoder]] = field(default_factory=list)
-    inputs: list[Any] = field(default_factory=list)
 
 
 class PredictionBatcher:
@@ -76,18 +44,14 @@ class PredictionBatcher:
         limits: WaitLimits,
         tasks: asyncio.TaskGroup,
     ) -> None:
-        self._config = config
         self._lease = lease
         self._loader = loader
         self._synchronizer = synchronizer
         self._checker = checker
         self._sync_timer: asyncio.TimerHandle | None = None
         self._sync_requested_at = 0.0
-        self._metrics = metrics
         self._limits = limits
-        self._tasks = tasks
-        self._scorer = Scorer()
-        self._threaded_batch_count = 0
+        self._queue = ScoringQueue(config, lease, loader, metrics, tasks)
         self._loop = asyncio.get_running_loop()
         self._new_groups: dict[int | None, RequestGroup] = {}
         self._waiting_groups: list[RequestGroup] = []
@@ -113,7 +77,7 @@ class PredictionBatcher:
         if group is None:
             group = self._new_groups[min_version] = RequestGroup(min_version, read_lease_clock())
             self._schedule_flush()
-        group.requests.append((connection, index, len(inputs), encoder))
+        group.requests.append((connection, index, len(inputs), body_size, encoder))
         group.inputs.extend(inputs)
         group.body_bytes += body_size
 
@@ -147,7 +111,7 @@ class PredictionBatcher:
             elif self._defer_group(group, now) and group_index >= len(groups) - new_group_count:
                 self._request_admission(group)
         if ready_groups:
-            self._answer_groups(ready_groups)
+            self._queue.submit_groups(ready_groups, now)
 
     def _request_admission(self, group: RequestGroup) -> None:
         if group.min_version is not None:
@@ -177,7 +141,7 @@ class PredictionBatcher:
         limits = self._limits
         error: ExpungeError
         if not self._lease.is_held(now):
-            error = UnavailableError("this predictor holds no lease")
+            error = NO_LEASE_ERROR
         elif now - group.arrived_at >= limits.timeout_seconds:
             target = "the committed version" if group.min_version is None else f"version {group.min_version}"
             error = UnavailableError(f"this predictor did not reach {target} in {limits.timeout_seconds} s")
@@ -188,60 +152,5 @@ class PredictionBatcher:
             self.waiting_request_count += len(group.requests)
             self._waiting_body_bytes += group.body_bytes
             return True
-        self._refuse_groups([group], error)
+        group.refuse_requests(error)
         return False
-
-    def _answer_groups(self, groups: list[RequestGroup]) -> None:
-        ensemble, config = self._loader.ensemble, self._config
-        threshold = self._loader.get_threshold(config.serving.threshold)
-        served = ServedVersion(
-            self._lease.applied_version, ensemble.voter_count, config.ensemble.shard_count, threshold
-        )
-        if not served.voting_shards:
-            self._refuse_groups(groups, NoCleanModelError(f"no shard votes in version {served.version}"))
-            return
-        inputs = groups[0].inputs if len(groups) == 1 else [value for group in groups for value in group.inputs]
-        body_bytes = sum(group.body_bytes for group in groups)
-        is_slow = self._scorer.estimate_seconds(body_bytes) > MAX_INLINE_SECONDS
-        if is_slow and self._threaded_batch_count < MAX_THREADED_BATCH_COUNT:
-            self._threaded_batch_count += 1
-            self._loader.pin_version()
-            self._tasks.create_task(self._answer_in_thread(groups, served, ensemble, inputs, body_bytes))
-        else:
-            self._send_scores(groups, served, self._scorer.compute_scores(ensemble, inputs, body_bytes))
-
-    async def _answer_in_thread(
-        self, groups: list[RequestGroup], served: ServedVersion, ensemble: Ensemble, inputs: list[Any], body_bytes: int
-    ) -> None:
-        scores = await asyncio.to_thread(self._scorer.compute_scores, ensemble, inputs, body_bytes)
-        self._send_scores(groups, served, scores)
-        self._threaded_batch_count -= 1
-        self._loader.unpin_version(served.version)
-
-    def _send_scores(
-        self, groups: list[RequestGroup], served: ServedVersion, scores: list[float] | ExpungeError
-    ) -> None:
-        if isinstance(scores, ExpungeError):
-            self._refuse_groups(groups, scores)
-            return
-        threshold = served.threshold
-        has_nan = math.isnan(sum(scores))
-        labels = [1 if score >= threshold else 0 for score in scores]
-        end = 0
-        for group in groups:
-            answered_count = len(group.requests)
-            for connection, index, input_count, encoder in group.requests:
-                start, end = end, end + input_count
-                try:
-                    if has_nan and math.isnan(sum(scores[start:end])):
-                        raise ExpungeError("the model returned NaN for an input")
-                    connection.send_response(index, encoder(served, scores[start:end], labels[start:end]))
-                except ExpungeError as error:
-                    connection.send_error(index, error)
-                    answered_count -= 1
-            self._metrics.count_answers(answered_count, len(group.inputs), read_lease_clock() - group.arrived_at)
-
-    def _refuse_groups(self, groups: list[RequestGroup], error: ExpungeError) -> None:
-        for group in groups:
-            for connection, index, _, _ in group.requests:
-                connection.send_error(index, error)

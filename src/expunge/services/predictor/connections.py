@@ -2,6 +2,9 @@
 
 Handlers may answer in any order, and the connection writes the responses in the order of the requests. One periodic
 call of `HttpServer.enforce_timeouts` serves all connections.
+
+A read can hold thousands of pipelined requests, and libuv repeats a full read up to 32 times in one iteration. So only
+the start of a read is parsed at once. The rest waits in a round-robin queue, and its connection is not read meanwhile.
 """
 
 import asyncio
@@ -15,19 +18,26 @@ from expunge.errors import ExpungeError, InvalidInputError, OverloadedError, Req
 from expunge.services.predictor.metrics import PredictorMetrics
 from expunge.services.predictor.responses import HeadersTooLargeError, RequestTimeoutError, encode_error
 from expunge.services.request_heads import encode_head_without_upgrade, parse_content_length
+from expunge.services.step_queue import StepQueue
 
 MAX_HEAD_BYTES = 16 * 1024
 MAX_CACHED_HEAD_BYTES = 1024
 MAX_CACHED_HEAD_COUNT = 4096
 MAX_PIPELINED_REQUEST_COUNT = 256
+# Connections above the limit that get a 503. Further ones are closed without a response.
+MAX_REFUSED_CONNECTION_COUNT = 64
 # A body up to this size is always read, even to be refused, so that its connection stays usable.
 SMALL_BODY_BYTES = 64 * 1024
 # One byte of a chunked body may need five bytes of framing.
 MAX_FRAMING_RATIO = 8
+# One step parses this much, which is a few requests, and then the rest of a body of known length.
+PARSE_STEP_BYTES = 512
 
+# A large body is not copied into `bytes`.
+Body = bytes | bytearray
 # Called with the connection, the index of the request on it, and the body. It raises ExpungeError, or calls
 # `connection.send_response` exactly once, then or later.
-Handler = Callable[["HttpConnection", int, bytes], None]
+Handler = Callable[["HttpConnection", int, Body], None]
 # Called with the method, the request target and the headers (names in lower case). It raises ExpungeError, and must
 # be a pure function, because its results are cached.
 Router = Callable[[bytes, bytes, dict[bytes, bytes]], Handler]
@@ -55,11 +65,15 @@ class HttpServer:
         self.connections: set[HttpConnection] = set()
         self.buffered_bytes = 0
         self.is_draining = False
+        self.steps = StepQueue()
         # The handler and the body size of heads that were parsed before (journal/predictor-http.md).
         self.head_cache: dict[bytes, tuple[Handler, int]] = {}
 
     def create_connection(self) -> "HttpConnection":
         return HttpConnection(self)
+
+    def count_free_slots(self) -> int:
+        return self.limits.max_connection_count + MAX_REFUSED_CONNECTION_COUNT - len(self.connections)
 
     def enforce_timeouts(self, elapsed_seconds: float) -> None:
         for connection in list(self.connections):
@@ -76,7 +90,10 @@ class HttpConnection(asyncio.Protocol):
 
     def __init__(self, server: HttpServer) -> None:
         self._server = server
+        self.steps = server.steps
         self._head_cache = server.head_cache
+        self._unparsed = memoryview(b"")
+        self._is_step_queued = False
         self._parser = httptools.HttpRequestParser(self)
         self._request_count = 0
         self._written_count = 0
@@ -98,6 +115,7 @@ class HttpConnection(asyncio.Protocol):
         self._received_size = 0
         self._route: Handler | ExpungeError | None = None
         self._body = bytearray()
+        self._content_length = 0
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
@@ -116,8 +134,12 @@ class HttpConnection(asyncio.Protocol):
         del self._parser
 
     def data_received(self, data: bytes) -> None:
-        if not self._is_between_requests or self._last_index is not None:
-            self._parse_data(data)
+        if self._unparsed or self._is_step_queued:
+            # A TLS transport delivers what it has already decrypted, even while it is paused.
+            self._unparsed = memoryview(b"".join((self._unparsed, data)))
+            return
+        if not self._is_between_requests or self._last_index is not None or len(data) > SMALL_BODY_BYTES:
+            self._start_parsing(data)
             return
         head, separator, body = data.partition(b"\r\n\r\n")
         handler, body_size = self._head_cache.get(head, (None, -1))
@@ -125,8 +147,8 @@ class HttpConnection(asyncio.Protocol):
             self._dispatch_request(handler, body)
             return
         request_count = self._request_count
-        self._parse_data(data)
-        is_one_request = self._request_count == request_count + 1 and self._is_between_requests
+        self._start_parsing(data)
+        is_one_request = self._request_count == request_count + 1 and self._is_between_requests and not self._unparsed
         if is_one_request and self._last_index is None and len(head) <= MAX_CACHED_HEAD_BYTES:
             self._cache_head(head, len(body))
 
@@ -164,7 +186,7 @@ class HttpConnection(asyncio.Protocol):
 
     def is_idle(self) -> bool:
         is_answered = self._written_count == self._request_count and not self._transport.get_write_buffer_size()
-        return is_answered and (self._is_between_requests or self._last_index is not None)
+        return is_answered and ((self._is_between_requests and not self._unparsed) or self._last_index is not None)
 
     def close(self) -> None:
         self._transport.abort()
@@ -209,7 +231,7 @@ class HttpConnection(asyncio.Protocol):
             return
         headers, method = self._headers, self._parser.get_method()
         self._omits_last_body = method == b"HEAD"
-        body_size = parse_content_length(headers.get(b"content-length", b""))
+        body_size = self._content_length = parse_content_length(headers.get(b"content-length", b""))
         expects_continue = headers.get(b"expect", b"").lower() == b"100-continue"
         try:
             self._route = self._server.route_request(b"GET" if method == b"HEAD" else method, self._target, headers)
@@ -242,7 +264,7 @@ class HttpConnection(asyncio.Protocol):
         is_persistent = parser.should_keep_alive() and parser.get_http_version() == "1.1"
         if not is_persistent or self._omits_last_body or self._server.is_draining:
             self._last_index = self._request_count
-        body = bytes(self._body)
+        body = self._body
         self._release_body()
         if isinstance(self._route, ExpungeError):
             self._request_count += 1
@@ -251,7 +273,26 @@ class HttpConnection(asyncio.Protocol):
         else:
             self._dispatch_request(self._route, body)
 
-    def _parse_data(self, data: bytes) -> None:
+    def _start_parsing(self, data: bytes) -> None:
+        self._unparsed = memoryview(data)
+        if len(data) > SMALL_BODY_BYTES:
+            self._update_reading()
+        else:
+            self._run_parse_step()
+
+    def _run_parse_step(self) -> None:
+        # A response that is sent during the step must not queue another.
+        self._is_step_queued = True
+        self._parse_prefix(PARSE_STEP_BYTES if self._last_index is None else len(self._unparsed))
+        if self._content_length:
+            self._parse_prefix(self._content_length - len(self._body))
+        self._is_step_queued = False
+        self._update_reading()
+
+    def _parse_prefix(self, size: int) -> None:
+        data: bytes | memoryview = self._unparsed[:size]
+        # An empty slice would keep the whole read in memory.
+        self._unparsed = self._unparsed[size:] or memoryview(b"")
         while data and self._last_index is None:
             self._received_size += len(data)
             try:
@@ -295,9 +336,9 @@ class HttpConnection(asyncio.Protocol):
 
     def _release_body(self) -> None:
         self._server.buffered_bytes -= len(self._body)
-        self._body.clear()
+        self._body, self._content_length = bytearray(), 0
 
-    def _dispatch_request(self, handler: Handler, body: bytes) -> None:
+    def _dispatch_request(self, handler: Handler, body: Body) -> None:
         index = self._request_count
         self._request_count = index + 1
         try:
@@ -317,6 +358,10 @@ class HttpConnection(asyncio.Protocol):
 
     def _update_reading(self) -> None:
         is_paused = self._is_write_paused or self._request_count - self._written_count > MAX_PIPELINED_REQUEST_COUNT
+        if self._unparsed and not is_paused and not self._is_step_queued:
+            self._is_step_queued = True
+            self.steps.add_step(self._run_parse_step)
+        is_paused = is_paused or bool(self._unparsed)
         if is_paused != self._is_read_paused and not self._transport.is_closing():
             self._is_read_paused = is_paused
             if is_paused:

@@ -13,10 +13,11 @@ from msgspec import Meta, Struct
 from expunge.api import MAX_PREDICT_INPUTS
 from expunge.data.json_limits import check_value_count
 from expunge.errors import InvalidInputError, NotFoundError
-from expunge.services.predictor.batcher import PredictionBatcher, ServedVersion
-from expunge.services.predictor.connections import Handler, HttpConnection
+from expunge.services.predictor.batcher import PredictionBatcher
+from expunge.services.predictor.connections import Body, Handler, HttpConnection
 from expunge.services.predictor.inputs import check_input_count, check_text_sizes, convert_features, parse_version
 from expunge.services.predictor.predict_route import create_body_error
+from expunge.services.predictor.request_groups import ServedVersion
 from expunge.services.predictor.responses import JSON_CONTENT_TYPE, encode_response
 
 MODEL_NAME = "expunge"
@@ -201,7 +202,7 @@ def create_infer_handler(
     if json_size_header is not None and not (json_size_header.isdigit() and len(json_size_header) < 16):
         raise InvalidInputError("Inference-Header-Content-Length must be a non-negative integer")
 
-    def handle_inference(connection: HttpConnection, index: int, body: bytes) -> None:
+    def handle_inference(connection: HttpConnection, index: int, body: Body) -> None:
         json_size = len(body) if json_size_header is None else int(json_size_header)
         if json_size > len(body):
             raise InvalidInputError(f"Inference-Header-Content-Length exceeds the body's {len(body)} bytes")
@@ -209,7 +210,7 @@ def create_infer_handler(
         check_value_count(json_body, MAX_PREDICT_INPUTS * max(feature_count, 1))
         try:
             request = decode_request(json_body)
-            inputs = read_inputs(request.inputs[0], body[json_size:], feature_count)
+            inputs = read_inputs(request.inputs[0], bytes(body[json_size:]), feature_count)
         except (msgspec.DecodeError, ValueError) as error:
             raise create_body_error(error) from None
         except RecursionError:

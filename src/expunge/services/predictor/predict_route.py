@@ -1,18 +1,27 @@
 """POST /v1/predict."""
 
-from typing import Annotated
+import re
+from collections.abc import Callable, Iterator
+from functools import partial
+from typing import Annotated, Any
 
 import msgspec
+import numpy as np
 from msgspec import Meta, Struct
 
 from expunge.api import MAX_PREDICT_INPUTS, MAX_TEXT_BYTES, Prediction
-from expunge.data.json_limits import check_value_count
+from expunge.data.json_limits import check_value_count, find_item_separator
 from expunge.errors import InvalidInputError
-from expunge.services.predictor.batcher import PredictionBatcher, ServedVersion
-from expunge.services.predictor.connections import Handler, HttpConnection
+from expunge.services.predictor.batcher import PredictionBatcher
+from expunge.services.predictor.connections import Body, Handler, HttpConnection
 from expunge.services.predictor.inputs import check_text_sizes, convert_features
+from expunge.services.predictor.request_groups import ServedVersion
 
 INPUT_COUNT_LIMITS = Meta(min_length=1, max_length=MAX_PREDICT_INPUTS)
+# Above the size of one read, so that bodies are decoded at least as fast as they are received.
+DECODE_STEP_BYTES = 256 * 1024
+LIST_OPENING_PATTERN = re.compile(rb'\s*\{\s*"\w+"\s*:\s*\[')
+LIST_CLOSING_PATTERN = re.compile(rb"\]\s*\}\s*")
 RESPONSE_TEMPLATE = (
     b"HTTP/1.1 200 OK\r\nContent-Type: application/json\r\nContent-Length: %d\r\nExpunge-Version: %d\r\n\r\n%b"
 )
@@ -42,30 +51,78 @@ def create_body_error(error: ValueError | msgspec.DecodeError) -> InvalidInputEr
     return InvalidInputError(f"invalid request body: {'not UTF-8' if isinstance(error, UnicodeError) else error}")
 
 
+def decode_texts(body: Body) -> list[str]:
+    is_large = len(body) > MAX_TEXT_BYTES
+    if is_large:
+        check_value_count(body, MAX_PREDICT_INPUTS)
+    try:
+        texts = decode_text_body(body).texts
+    except (msgspec.DecodeError, UnicodeError) as error:
+        raise create_body_error(error) from None
+    if is_large:
+        check_text_sizes(texts)
+    return texts
+
+
+def decode_features(feature_count: int, body: Body) -> list[Any]:
+    check_value_count(body, MAX_PREDICT_INPUTS * feature_count)
+    try:
+        rows = decode_feature_body(body).features
+    except (msgspec.DecodeError, UnicodeError) as error:
+        expected = f"this ensemble takes `features`, vectors of {feature_count} numbers"
+        raise InvalidInputError(f"{create_body_error(error)}; {expected}") from None
+    for row_index, row in enumerate(rows):
+        if len(row) != feature_count:
+            raise InvalidInputError(f"feature vector {row_index} has {len(row)} values, not {feature_count}")
+    return convert_features(rows, feature_count)
+
+
+def split_body(body: Body) -> Iterator[Body]:
+    """Yield bodies of about DECODE_STEP_BYTES that hold the inputs of `body`, and are all valid only if it is.
+
+    The decoder holds the GIL, so a thread would not keep a large body from stalling the event loop.
+    """
+    opening = LIST_OPENING_PATTERN.match(body)
+    if opening is None:
+        yield body
+        return
+    data, start = np.frombuffer(body, np.uint8), opening.end()
+    while body[(end := find_item_separator(data, start, DECODE_STEP_BYTES)) : end + 1] == b",":
+        yield b"".join((opening[0], body[start:end], b"]}"))
+        start = end + 1
+    if not LIST_CLOSING_PATTERN.fullmatch(body, end):
+        raise InvalidInputError("invalid request body: expected a JSON object with one list and no other field")
+    yield opening[0] + body[start:]
+
+
 def create_predict_handler(batcher: PredictionBatcher, feature_count: int, min_version: int | None) -> Handler:
-    def predict_texts(connection: HttpConnection, index: int, body: bytes) -> None:
+    decode_inputs: Callable[[Body], list[Any]] = (
+        partial(decode_features, feature_count) if feature_count else decode_texts
+    )
+
+    def handle_request(connection: HttpConnection, index: int, body: Body) -> None:
         body_size = len(body)
-        if body_size > MAX_TEXT_BYTES:
-            check_value_count(body, MAX_PREDICT_INPUTS)
-        try:
-            texts = decode_text_body(body).texts
-        except (msgspec.DecodeError, UnicodeError) as error:
-            raise create_body_error(error) from None
-        if body_size > MAX_TEXT_BYTES:
-            check_text_sizes(texts)
-        batcher.submit_request(connection, index, texts, body_size, min_version, encode_prediction)
+        if body_size < 2 * DECODE_STEP_BYTES:
+            batcher.submit_request(connection, index, decode_inputs(body), body_size, min_version, encode_prediction)
+        else:
+            decode_next_part(connection, index, split_body(body), [], body_size)
 
-    def predict_features(connection: HttpConnection, index: int, body: bytes) -> None:
-        check_value_count(body, MAX_PREDICT_INPUTS * feature_count)
+    def decode_next_part(
+        connection: HttpConnection, index: int, parts: Iterator[Body], inputs: list[Any], body_size: int
+    ) -> None:
+        first_index = len(inputs)
         try:
-            rows = decode_feature_body(body).features
-        except (msgspec.DecodeError, UnicodeError) as error:
-            expected = f"this ensemble takes `features`, vectors of {feature_count} numbers"
-            raise InvalidInputError(f"{create_body_error(error)}; {expected}") from None
-        for row_index, row in enumerate(rows):
-            if len(row) != feature_count:
-                raise InvalidInputError(f"feature vector {row_index} has {len(row)} values, not {feature_count}")
-        vectors = convert_features(rows, feature_count)
-        batcher.submit_request(connection, index, vectors, len(body), min_version, encode_prediction)
+            if (part := next(parts, None)) is not None:
+                inputs += decode_inputs(part)
+        except InvalidInputError as error:
+            detail = f" (indexes and offsets count from input {first_index})" if first_index else ""
+            connection.send_error(index, InvalidInputError(f"{error}{detail}"))
+            return
+        if len(inputs) > MAX_PREDICT_INPUTS:
+            connection.send_error(index, InvalidInputError(f"a request must have 1 to {MAX_PREDICT_INPUTS} inputs"))
+        elif part is None:
+            batcher.submit_request(connection, index, inputs, body_size, min_version, encode_prediction)
+        else:
+            connection.steps.add_step(partial(decode_next_part, connection, index, parts, inputs, body_size))
 
-    return predict_features if feature_count else predict_texts
+    return handle_request

@@ -8,7 +8,7 @@ from expunge.errors import InvalidInputError, NotFoundError, UnavailableError
 from expunge.services.authorization import Authorizer
 from expunge.services.predictor import open_inference
 from expunge.services.predictor.batcher import PredictionBatcher
-from expunge.services.predictor.connections import Handler, HttpConnection
+from expunge.services.predictor.connections import Body, Handler, HttpConnection
 from expunge.services.predictor.inputs import parse_version
 from expunge.services.predictor.predict_route import create_predict_handler
 from expunge.services.predictor.responses import MethodNotAllowedError, encode_json_response, encode_response
@@ -30,7 +30,7 @@ class PredictorStatus(Protocol):
 def create_get_handler(method: bytes, create_response: Callable[[], bytes]) -> Handler:
     check_method(method, b"GET")
 
-    def handle_request(connection: HttpConnection, index: int, body: bytes) -> None:
+    def handle_request(connection: HttpConnection, index: int, body: Body) -> None:
         connection.send_response(index, create_response())
 
     return handle_request

@@ -1,39 +1,107 @@
-"""Scores batches, and estimates their CPU time."""
+"""Scores batches, and estimates how long that takes."""
 
+import asyncio
+import contextlib
 import logging
+import math
 import time
+from concurrent.futures import Executor
 from typing import Any
 
 from expunge.errors import ExpungeError
 from expunge.models.ensemble import Ensemble
+from expunge.models.validation import create_probe_input
 from expunge.services.predictor.inputs import pack_inputs
 
 logger = logging.getLogger(__name__)
 
-COST_DECAY = 0.9
+# A batch that is expected to take longer runs in a thread, so that it delays neither other requests nor renewals.
+MAX_INLINE_SECONDS = 0.002
+PROBE_COUNT = 3
+MAX_INLINE_PROBE_SECONDS = 0.02
+# What a real batch costs beyond the fastest probe: packing, and caches that other work has evicted.
+CALL_OVERHEAD_SECONDS = 50e-6
+# The cost of a call is measured again when the number of voters has changed by this factor.
+MAX_VOTER_COUNT_RATIO = 1.5
+TYPICAL_INPUT_BYTES = 100
+# A rate is corrected in proportion to its share of an estimate, so one that reached 0 could never rise again.
+MIN_INPUT_SECONDS = 1e-7
+MIN_BYTE_SECONDS = 1e-9
+# One batch changes a rate by at most this factor, because its thread may have been preempted.
+MAX_CORRECTION_RATIO = 2
 
 
 class Scorer:
-    """Threads may share an instance: a lost update only makes the estimate less exact."""
+    """Estimates a batch as one call with one input, which is measured, plus learned rates for inputs and bytes.
 
-    def __init__(self) -> None:
-        # Decayed sums over recent batches. The initial values send the first batch of any size to a thread.
-        self._cpu_seconds = 1e-3
-        self._body_bytes = 1e-3
+    The call's cost is not learned: batches of similar sizes cannot separate it from the rates. Durations are wall
+    time, since a plug-in may wait for other threads or a device. Threads may share an instance, because a lost update
+    only makes the estimate less exact.
+    """
 
-    def estimate_seconds(self, body_bytes: int) -> float:
-        """Return the expected time to score requests whose bodies have `body_bytes` in total."""
-        return body_bytes * self._cpu_seconds / self._body_bytes
+    def __init__(self, feature_count: int) -> None:
+        self.call_seconds = self._input_seconds = self._byte_seconds = 0.0
+        self._probe_input = create_probe_input(feature_count)
+        self._calibrated_voter_count = 0
 
-    def compute_scores(self, ensemble: Ensemble, inputs: list[Any], body_bytes: int) -> list[float] | ExpungeError:
+    def is_calibrated(self, ensemble: Ensemble) -> bool:
+        return 1 / MAX_VOTER_COUNT_RATIO <= self._calibrated_voter_count / ensemble.voter_count <= MAX_VOTER_COUNT_RATIO
+
+    async def calibrate_costs(self, ensemble: Ensemble) -> None:
+        """Measure one call. Until batches show otherwise, each further input is assumed to cost as much."""
+        seconds = math.inf
+        for _ in range(PROBE_COUNT):
+            # A thread's time includes its waits for the GIL, which would make a quick model look slow.
+            if seconds <= MAX_INLINE_PROBE_SECONDS:
+                seconds = min(seconds, self._time_probe(ensemble))
+            else:
+                seconds = min(seconds, await asyncio.to_thread(self._time_probe, ensemble))
+        self.call_seconds = seconds + CALL_OVERHEAD_SECONDS
+        if not self._calibrated_voter_count:
+            self._input_seconds = self.call_seconds / 2
+            self._byte_seconds = self._input_seconds / TYPICAL_INPUT_BYTES
+        self._calibrated_voter_count = ensemble.voter_count
+
+    def _time_probe(self, ensemble: Ensemble) -> float:
+        start_time = time.perf_counter()
+        with contextlib.suppress(Exception):  # `compute_scores` reports a model that raises.
+            ensemble.compute_scores(self._probe_input)
+        return time.perf_counter() - start_time
+
+    def estimate_seconds(self, input_count: int, body_bytes: float) -> float:
+        """Return what `input_count` inputs of `body_bytes` in total add to a call."""
+        return input_count * self._input_seconds + body_bytes * self._byte_seconds
+
+    def can_run_inline(self, input_count: int, body_bytes: float) -> bool:
+        return self.call_seconds + self.estimate_seconds(input_count - 1, body_bytes) <= MAX_INLINE_SECONDS
+
+    async def run_batch(
+        self, ensemble: Ensemble, inputs: list[Any], body_bytes: float, executor: Executor
+    ) -> list[float] | ExpungeError:
+        """Like `compute_scores`, on `executor` if the batch is slow."""
+        if self.can_run_inline(len(inputs), body_bytes):
+            return self.compute_scores(ensemble, inputs, body_bytes)
+        return await asyncio.get_running_loop().run_in_executor(
+            executor, self.compute_scores, ensemble, inputs, body_bytes
+        )
+
+    def compute_scores(self, ensemble: Ensemble, inputs: list[Any], body_bytes: float) -> list[float] | ExpungeError:
         """Return the scores of the validated `inputs`, or the error with which to answer their requests."""
-        start_seconds = time.thread_time()
+        start_time = time.perf_counter()
         try:
             scores: list[float] = ensemble.compute_scores(pack_inputs(inputs)).tolist()
         except Exception as error:
             # A plug-in model may raise anything, and its message may quote an input.
             logger.error("the model raised %s", type(error).__name__)
             return ExpungeError(f"the model raised {type(error).__name__}")
-        self._cpu_seconds = COST_DECAY * self._cpu_seconds + time.thread_time() - start_seconds
-        self._body_bytes = COST_DECAY * self._body_bytes + body_bytes
+        self._correct_rates(len(inputs), body_bytes, time.perf_counter() - start_time)
         return scores
+
+    def _correct_rates(self, input_count: int, body_bytes: float, actual_seconds: float) -> None:
+        # No batch costs less than a call, so this corrects probes that were all preempted.
+        self.call_seconds = min(self.call_seconds, actual_seconds + CALL_OVERHEAD_SECONDS)
+        input_seconds, byte_seconds = (input_count - 1) * self._input_seconds, body_bytes * self._byte_seconds
+        expected_seconds = self.call_seconds + input_seconds + byte_seconds
+        ratio = min(max(actual_seconds / expected_seconds, 1 / MAX_CORRECTION_RATIO), MAX_CORRECTION_RATIO)
+        self._input_seconds = max(MIN_INPUT_SECONDS, self._input_seconds * ratio ** (input_seconds / expected_seconds))
+        self._byte_seconds = max(MIN_BYTE_SECONDS, self._byte_seconds * ratio ** (byte_seconds / expected_seconds))

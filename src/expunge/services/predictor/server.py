@@ -17,9 +17,9 @@ from expunge.models.weights import decode_weights, encode_weights
 from expunge.services.authorization import Authorizer
 from expunge.services.clock import LEASE_CLOCK, read_clock, read_lease_clock
 from expunge.services.leader_client import LeaderClient
+from expunge.services.listener import Listener
 from expunge.services.predictor.batcher import PredictionBatcher, WaitLimits
 from expunge.services.predictor.connections import HttpLimits, HttpServer
-from expunge.services.predictor.listener import Listener
 from expunge.services.predictor.metrics import PredictorMetrics
 from expunge.services.predictor.registration import Registration
 from expunge.services.predictor.routes import Routes
@@ -121,7 +121,8 @@ class Predictor:
         config, node = self._settings.config, self._settings.node
         tls_context = create_server_context(config.cluster.tls)
         is_shared = config.serving.processes_per_node > 1
-        listener = Listener(self._http, node.host, node.get_port("predictor"), tls_context, is_shared)
+        http, port = self._http, node.get_port("predictor")
+        listener = Listener(http.create_connection, node.host, port, tls_context, is_shared, http.count_free_slots)
         try:
             async with self._tasks:
                 self._tasks.create_task(self._registration.run())

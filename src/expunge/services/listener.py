@@ -1,33 +1,43 @@
 """Accepts connections in batches.
 
-libuv accepts one connection for each turn of the event loop. A busy predictor's turn takes milliseconds, so the clients
-that fail over to it would queue for hundreds of milliseconds (journal/predictor-http.md).
+libuv accepts one connection for each iteration of the event loop. A busy server's iteration takes milliseconds, so
+the clients that fail over to it would queue for hundreds of milliseconds (journal/predictor-http.md).
 """
 
 import asyncio
 import contextlib
 import logging
+import math
 import socket
 import ssl
-
-from expunge.services.predictor.connections import HttpServer
+from collections.abc import Callable
 
 logger = logging.getLogger(__name__)
 
 BACKLOG = 4096
 MAX_ACCEPTS_PER_TURN = 128
-# Connections above the limit that get a 503. Further ones are closed without a response.
-MAX_REFUSED_CONNECTION_COUNT = 64
+HANDSHAKE_TIMEOUT_SECONDS = 10
 ACCEPT_RETRY_SECONDS = 0.1
 
 
 class Listener:
-    """Listens from its construction until `close`. If `is_shared`, other processes may listen on the same port."""
+    """Listens from its construction until `close`.
+
+    If `is_shared`, other processes may listen on the same port. `count_free_slots` returns how many more connections
+    the server takes; further ones are closed without a response.
+    """
 
     def __init__(
-        self, server: HttpServer, host: str, port: int, tls_context: ssl.SSLContext | None, is_shared: bool
+        self,
+        create_connection: Callable[[], asyncio.Protocol],
+        host: str,
+        port: int,
+        tls_context: ssl.SSLContext | None,
+        is_shared: bool = False,
+        count_free_slots: Callable[[], float] = lambda: math.inf,
     ) -> None:
-        self._server = server
+        self._create_connection = create_connection
+        self._count_free_slots = count_free_slots
         self._tls_context = tls_context
         self._loop = asyncio.get_running_loop()
         self._opening_tasks: set[asyncio.Task[None]] = set()
@@ -48,7 +58,6 @@ class Listener:
             self._loop.add_reader(self._socket.fileno(), self._accept_connections)
 
     def _accept_connections(self) -> None:
-        max_count = self._server.limits.max_connection_count + MAX_REFUSED_CONNECTION_COUNT
         for _ in range(MAX_ACCEPTS_PER_TURN):
             try:
                 connection, _ = self._socket.accept()
@@ -59,7 +68,7 @@ class Listener:
                 self._loop.remove_reader(self._socket.fileno())
                 self._loop.call_later(ACCEPT_RETRY_SECONDS, self._resume_accepting)
                 return
-            if len(self._server.connections) + len(self._opening_tasks) >= max_count:
+            if len(self._opening_tasks) >= self._count_free_slots():
                 connection.close()
                 continue
             task = self._loop.create_task(self._open_connection(connection))
@@ -67,10 +76,10 @@ class Listener:
             task.add_done_callback(self._opening_tasks.discard)
 
     async def _open_connection(self, connection: socket.socket) -> None:
-        timeout_seconds = self._server.limits.head_timeout_seconds if self._tls_context else None
+        timeout_seconds = HANDSHAKE_TIMEOUT_SECONDS if self._tls_context else None
         # The client may disconnect or fail the TLS handshake.
         with contextlib.suppress(OSError):
             connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             await self._loop.connect_accepted_socket(
-                self._server.create_connection, connection, ssl=self._tls_context, ssl_handshake_timeout=timeout_seconds
+                self._create_connection, connection, ssl=self._tls_context, ssl_handshake_timeout=timeout_seconds
             )

@@ -1,0 +1,195 @@
+"""Measure one predictor beside an abusive client, beside `expunge evaluate`, and at three times its capacity.
+
+The built-in model meets a client that loops the largest valid request, and 64 connections that pipeline 1,000 requests.
+A slow plug-in meets `evaluate` at half of its capacity, and then three times its capacity while users are erased.
+The exit status is 1 if one version gave one message two scores.
+"""
+
+import contextlib
+import dataclasses
+import itertools
+import os
+import socket
+import sys
+import time
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+from urllib.parse import urlsplit
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
+
+import asyncio
+
+from benchmarks.harness.clusters import open_loaded_cluster, read_attached_endpoints
+from benchmarks.harness.load import (
+    LoadGenerator,
+    LoadOptions,
+    create_predict_bodies,
+    summarize_requests,
+    summarize_seconds,
+)
+from benchmarks.harness.output import print_result
+from benchmarks.harness.profiles import Profile, create_parser, create_profile
+from benchmarks.prediction_load import list_predictor_urls
+from expunge import Client
+from expunge.api import MAX_PREDICT_INPUTS, MAX_TEXT_BYTES
+from expunge.cli.scoring import score_records
+from expunge.data.synthetic import SyntheticData
+from expunge.errors import ExpungeError
+
+PLUGIN_NAME = "benchmarks.harness.slow_model:TrigramModel"
+DATA_SCALE = 0.0001
+MESSAGE_COUNT = 4096
+OTHER_CLIENTS_RATE = 1000
+PIPELINED_CONNECTION_COUNT = 64
+PIPELINED_REQUEST_COUNT = 1000
+# A closed loop of this many connections saturates the model without filling its queue.
+CAPACITY_CONNECTION_COUNT = 64
+CAPACITY_OFFERED_RATE = 20_000
+ERASURE_INTERVAL_SECONDS = 0.25
+
+
+class Target:
+    """The first predictor of a cluster. Each load lasts `seconds`."""
+
+    def __init__(self, client: Client, url: str, token: str, table: pa.Table, seed: int, seconds: float) -> None:
+        self.client, self.url, self.token, self.seed, self.seconds = client, url, token, seed, seconds
+        self.table = table
+        self.texts = self.table["text"].to_pylist()
+        self.user_ids = iter(dict.fromkeys(self.table["user_id"].to_pylist()))
+        self.answers: set[tuple[int, int, float]] = set()
+
+    def repeat_for_duration(self) -> Iterator[int]:
+        end_time = time.monotonic() + self.seconds
+        return itertools.takewhile(lambda _: time.monotonic() < end_time, itertools.count())
+
+    def measure_load(self, rate: float, run_beside: Callable[[], Any], connection_count: int = 1024) -> dict[str, Any]:
+        """Send single messages at `rate` while `run_beside` runs."""
+        options = LoadOptions(
+            rate=rate, max_seconds=self.seconds, seed=self.seed, connection_count=connection_count, timeout_seconds=3
+        )
+        with LoadGenerator([self.url], self.token, create_predict_bodies(self.texts), options) as load:
+            beside = run_beside()
+            records = load.wait()
+        answered = records[records["status"] == 200]
+        self.answers.update(answered[["version", "message_index", "score"]].tolist())
+        # Answers that arrive after the load has ended do not count toward the rate.
+        timely_count = np.count_nonzero(answered["replied_at"] <= records["scheduled_at"][-1])
+        summary = summarize_requests(records) | {
+            "answered_per_second": round(timely_count / self.seconds),
+            "refused_with_429_count": int(np.count_nonzero(records["status"] == 429)),
+        }
+        return {"predictions": summary, "beside": beside}
+
+    def loop_largest_request(self) -> dict[str, float]:
+        text = " ".join(self.texts).encode("ascii", "ignore")[:MAX_TEXT_BYTES].decode()
+        return self._loop_requests(msgspec.json.encode({"texts": [text] * MAX_PREDICT_INPUTS}), 1, 1)
+
+    def pipeline_requests(self) -> dict[str, float]:
+        body = create_predict_bodies(self.texts[:1])[0]
+        return self._loop_requests(body, PIPELINED_CONNECTION_COUNT, PIPELINED_REQUEST_COUNT)
+
+    def _loop_requests(self, body: bytes, connection_count: int, request_count: int) -> dict[str, float]:
+        address = urlsplit(self.url)
+        head = (
+            f"POST /v1/predict HTTP/1.1\r\nHost: expunge\r\nAuthorization: Bearer {self.token}\r\n"
+            f"Expunge-Min-Version: 0\r\nContent-Length: {len(body)}\r\n\r\n"
+        )
+        data = (head.encode() + body) * request_count
+
+        def run_connection(_: int) -> int:
+            answered_count = 0
+            with socket.create_connection((address.hostname, address.port), timeout=120) as connection:
+                for _ in self.repeat_for_duration():
+                    connection.sendall(data)
+                    replies, reply_count = bytearray(), 0
+                    while reply_count < request_count and (part := connection.recv(2**18)):
+                        replies += part
+                        reply_count += part.count(b"}")
+                    answered_count += replies.count(b"HTTP/1.1 200")
+            return answered_count
+
+        start_time = time.monotonic()
+        with ThreadPoolExecutor(connection_count) as executor:
+            answered_count = sum(executor.map(run_connection, range(connection_count)))
+        return {"answered_per_second": round(answered_count / (time.monotonic() - start_time), 2)}
+
+    def evaluate_records(self) -> dict[str, Any]:
+        start_time = time.monotonic()
+        try:
+            scored = score_records(
+                self.client, (self.table.slice(0, MAX_PREDICT_INPUTS) for _ in self.repeat_for_duration())
+            )
+        except ExpungeError as error:
+            return {"error": str(error)}
+        return {"records_per_second": round(len(scored.scores) / (time.monotonic() - start_time))}
+
+    def erase_users(self) -> dict[str, float]:
+        """Return the percentiles of the time to an acknowledgment."""
+        durations = []
+        for _ in self.repeat_for_duration():
+            time.sleep(ERASURE_INTERVAL_SECONDS)
+            start_time = time.monotonic()
+            self.client.erase([next(self.user_ids)])
+            durations.append(time.monotonic() - start_time)
+        return summarize_seconds(durations)
+
+    def count_conflicting_scores(self) -> int:
+        return len(self.answers) - len({(version, message_index) for version, message_index, _ in self.answers})
+
+
+@contextlib.contextmanager
+def start_target(profile: Profile, seconds: float) -> Iterator[Target]:
+    table = SyntheticData(DATA_SCALE, profile.seed).generate_held_out(MESSAGE_COUNT)
+    with open_loaded_cluster(profile, [table]) as (endpoints, _):
+        while not (urls := asyncio.run(list_predictor_urls(endpoints))):
+            time.sleep(0.1)
+        with Client(endpoints.gateway_urls, token=endpoints.token, predictor_urls=urls[:1]) as client:
+            client.predict(["wait for the lease"])
+            yield Target(client, urls[0], endpoints.token, table, profile.seed, seconds)
+
+
+def measure_abusive_clients(target: Target) -> dict[str, Any]:
+    return {
+        "quiet": target.measure_load(OTHER_CLIENTS_RATE, dict),
+        "largest_request": target.measure_load(OTHER_CLIENTS_RATE, target.loop_largest_request),
+        "pipelining": target.measure_load(OTHER_CLIENTS_RATE, target.pipeline_requests),
+    }
+
+
+def measure_slow_plugin(target: Target) -> dict[str, Any]:
+    saturated = target.measure_load(CAPACITY_OFFERED_RATE, dict, CAPACITY_CONNECTION_COUNT)
+    capacity = saturated["predictions"]["answered_per_second"]
+    return {
+        "capacity_per_second": capacity,
+        "half_capacity_with_erasures": target.measure_load(capacity / 2, target.erase_users),
+        "half_capacity_with_evaluate": target.measure_load(capacity / 2, target.evaluate_records),
+        "triple_capacity_with_erasures": target.measure_load(3 * capacity, target.erase_users),
+    }
+
+
+def main() -> int:
+    parser = create_parser(__doc__, ("seed", "shards", "nodes", "metadata"))
+    parser.add_argument("--seconds", type=float, default=10, help="duration of each load")
+    arguments = parser.parse_args()
+    if read_attached_endpoints():
+        parser.error("this benchmark starts its own clusters; unset EXPUNGE_GATEWAY_URLS")
+    # The cluster's processes import the plug-in.
+    os.environ["PYTHONPATH"] = sys.path[0]
+    result: dict[str, Any] = {"conflicting_score_count": 0}
+    for model, measure_target in (("logistic", measure_abusive_clients), (PLUGIN_NAME, measure_slow_plugin)):
+        with start_target(dataclasses.replace(create_profile(arguments), model=model), arguments.seconds) as target:
+            result |= measure_target(target)
+            result["conflicting_score_count"] += target.count_conflicting_scores()
+    print_result(result, arguments.json)
+    return 1 if result["conflicting_score_count"] else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

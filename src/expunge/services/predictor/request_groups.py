@@ -1,0 +1,46 @@
+"""Validated prediction requests on their way to the model."""
+
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass, field
+from typing import Any, NamedTuple
+
+from expunge.errors import ExpungeError
+from expunge.services.predictor.connections import HttpConnection
+
+
+class ServedVersion(NamedTuple):
+    version: int
+    voting_shards: int
+    total_shards: int
+    threshold: float
+
+
+# Returns the HTTP response for one request's scores and labels, or raises ExpungeError.
+Encoder = Callable[[ServedVersion, list[float], list[int]], bytes]
+
+
+@dataclass(slots=True)
+class RequestGroup:
+    """Requests of one event-loop iteration that carry the same version token."""
+
+    min_version: int | None
+    arrived_at: float
+    body_bytes: int = 0
+    # The connection, the request index on it, the input count, the body's size and the encoder.
+    requests: list[tuple[HttpConnection, int, int, int, Encoder]] = field(default_factory=list)
+    inputs: list[Any] = field(default_factory=list)
+    arrival_sync_number: int = 0
+    # When `arrival_sync_number` was read.
+    deferred_at: float = 0
+
+    def split_requests(self) -> Iterator["RequestGroup"]:
+        """Yield a group for each request."""
+        end = 0
+        for request in self.requests:
+            _, _, input_count, body_bytes, _ = request
+            start, end = end, end + input_count
+            yield RequestGroup(self.min_version, self.arrived_at, body_bytes, [request], self.inputs[start:end])
+
+    def refuse_requests(self, error: ExpungeError) -> None:
+        for connection, index, _, _, _ in self.requests:
+            connection.send_error(index, error)

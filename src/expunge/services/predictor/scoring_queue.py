@@ -1,0 +1,246 @@
+"""Shares the model's time between admitted requests, and refuses the excess with 429.
+
+The requests of one event-loop iteration normally form one quick batch, which runs at once. Otherwise each enters one of
+two queues. Short requests are batched in order of arrival. Long ones are scored in chunks, round-robin, and a chunk
+yields to a batch of short requests. journal/overload.md has the measurements.
+"""
+
+import asyncio
+import math
+from collections import deque
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass, field
+
+from expunge.config import Config
+from expunge.control.lease import Lease
+from expunge.errors import ExpungeError, NoCleanModelError, OverloadedError, UnavailableError
+from expunge.models.ensemble import Ensemble
+from expunge.services.clock import read_lease_clock
+from expunge.services.predictor.metrics import PredictorMetrics
+from expunge.services.predictor.request_groups import RequestGroup, ServedVersion
+from expunge.services.predictor.scoring import MAX_INLINE_SECONDS, Scorer
+from expunge.services.predictor.versions import VersionLoader
+
+# The inputs of a full batch cost this many calls, so at most 1/17 of the model's time goes to the calls' fixed cost.
+BATCH_CALL_COUNT = 16
+MIN_BATCH_SECONDS = 0.01
+# This bounds the responses that one iteration writes.
+MAX_BATCH_REQUEST_COUNT = 1024
+# The same for a chunk of a long request, while short requests are arriving. Otherwise a chunk is a full batch.
+CHUNK_CALL_COUNT = 2
+MIN_CHUNK_SECONDS = 0.0005
+SHORT_TRAFFIC_SECONDS = 1
+# The short queue absorbs a burst of this much work. Once it has not been empty for as long, the load exceeds the
+# capacity, and a queue of more than STANDING_BATCH_COUNT batches would only add latency.
+BURST_SECONDS = 0.5
+STANDING_BATCH_COUNT = 4
+# Beyond MIN_LONG_REQUEST_COUNT, a long request is refused if its share of the time would not finish it within this.
+MAX_LONG_REQUEST_SECONDS = 2
+MIN_LONG_REQUEST_COUNT = 2
+MAX_LONG_BODY_BYTES = 256 * 1024**2
+OVERLOAD_ERROR = OverloadedError("this predictor is at its capacity; retry at another one, or later")
+NO_LEASE_ERROR = UnavailableError("this predictor holds no lease")
+
+
+@dataclass(slots=True)
+class LongRequest:
+    """All chunks use one version, which stays pinned until the last has been scored (I6)."""
+
+    group: RequestGroup
+    served: ServedVersion
+    ensemble: Ensemble
+    bytes_per_input: float
+    scores: list[float] = field(default_factory=list)
+
+
+class ScoringQueue:
+    def __init__(
+        self, config: Config, lease: Lease, loader: VersionLoader, metrics: PredictorMetrics, tasks: asyncio.TaskGroup
+    ) -> None:
+        self._config = config
+        self._lease = lease
+        self._loader = loader
+        self._metrics = metrics
+        self._tasks = tasks
+        self._scorer = Scorer(config.ensemble.feature_count)
+        # One thread for each queue. The default executor is left to the loading of versions.
+        self._executor = ThreadPoolExecutor(2, "scoring")
+        self._uncalibrated_groups: list[RequestGroup] = []
+        # Each short request with its estimated seconds.
+        self._short_requests: deque[tuple[RequestGroup, float]] = deque()
+        self._short_queue_seconds = 0.0
+        # None while no task serves the short queue.
+        self._short_busy_since: float | None = None
+        self._short_batch_finished = asyncio.Event()
+        self._last_short_time = -math.inf
+        self._long_requests: deque[LongRequest] = deque()
+        self._long_body_bytes = 0
+
+    def submit_groups(self, groups: list[RequestGroup], now: float) -> None:
+        """Answer `groups`, which the lease has admitted at the applied version, at that version or a later one."""
+        served = self._select_version(groups, now)
+        if served is None:
+            return
+        scorer, ensemble = self._scorer, self._loader.ensemble
+        if not scorer.is_calibrated(ensemble):
+            if not self._uncalibrated_groups:
+                self._tasks.create_task(self._calibrate_scorer(ensemble))
+            self._uncalibrated_groups += groups
+            return
+        inputs = groups[0].inputs if len(groups) == 1 else [value for group in groups for value in group.inputs]
+        body_bytes = sum(group.body_bytes for group in groups)
+        if (
+            self._short_busy_since is None
+            and scorer.can_run_inline(len(inputs), body_bytes)
+            and (len(inputs) <= MAX_BATCH_REQUEST_COUNT or _count_requests(groups) <= MAX_BATCH_REQUEST_COUNT)
+        ):
+            self._last_short_time = now
+            self._send_scores(groups, served, scorer.compute_scores(ensemble, inputs, body_bytes))
+            return
+        for request in (request for group in groups for request in group.split_requests()):
+            seconds = scorer.estimate_seconds(len(request.inputs), request.body_bytes)
+            if len(request.inputs) == 1 or seconds <= max(MAX_INLINE_SECONDS, self._get_chunk_seconds()):
+                self._queue_short_request(request, seconds, now)
+            else:
+                self._queue_long_request(request, seconds, served)
+
+    def _select_version(self, groups: list[RequestGroup], now: float) -> ServedVersion | None:
+        """Return the version of `loader.ensemble`, or refuse `groups`."""
+        config, loader, version = self._config, self._loader, self._lease.applied_version
+        is_held, voter_count = self._lease.is_held(now), loader.ensemble.voter_count
+        if is_held and voter_count:
+            return ServedVersion(
+                version, voter_count, config.ensemble.shard_count, loader.get_threshold(config.serving.threshold)
+            )
+        for group in groups:
+            group.refuse_requests(
+                NoCleanModelError(f"no shard votes in version {version}") if is_held else NO_LEASE_ERROR
+            )
+        return None
+
+    async def _calibrate_scorer(self, ensemble: Ensemble) -> None:
+        await self._scorer.calibrate_costs(ensemble)
+        groups, self._uncalibrated_groups = self._uncalibrated_groups, []
+        self.submit_groups(groups, read_lease_clock())
+
+    def _get_batch_seconds(self) -> float:
+        return max(MIN_BATCH_SECONDS, BATCH_CALL_COUNT * self._scorer.call_seconds)
+
+    def _get_chunk_seconds(self) -> float:
+        return max(MIN_CHUNK_SECONDS, CHUNK_CALL_COUNT * self._scorer.call_seconds)
+
+    # Short requests
+
+    def _queue_short_request(self, request: RequestGroup, seconds: float, now: float) -> None:
+        self._last_short_time = now
+        if self._short_busy_since is None:
+            self._short_busy_since = now
+            self._tasks.create_task(self._serve_short_requests())
+        burst_seconds = BURST_SECONDS if now < self._short_busy_since + BURST_SECONDS else 0
+        if self._short_queue_seconds >= max(burst_seconds, STANDING_BATCH_COUNT * self._get_batch_seconds()):
+            request.refuse_requests(OVERLOAD_ERROR)
+        else:
+            self._short_requests.append((request, seconds))
+            self._short_queue_seconds += seconds
+
+    async def _serve_short_requests(self) -> None:
+        while self._short_requests:
+            groups = self._take_short_batch()
+            if served := self._select_version(groups, read_lease_clock()):
+                inputs = [value for group in groups for value in group.inputs]
+                body_bytes = sum(group.body_bytes for group in groups)
+                self._loader.pin_version()
+                scores = await self._scorer.run_batch(self._loader.ensemble, inputs, body_bytes, self._executor)
+                self._send_scores(groups, served, scores)
+                self._loader.unpin_version(served.version)
+            self._short_batch_finished.set()
+            await asyncio.sleep(0)
+        self._short_busy_since = None
+        self._short_batch_finished.set()
+
+    def _take_short_batch(self) -> list[RequestGroup]:
+        groups: list[RequestGroup] = []
+        remaining_seconds = self._get_batch_seconds()
+        while self._short_requests and remaining_seconds > 0 and len(groups) < MAX_BATCH_REQUEST_COUNT:
+            group, seconds = self._short_requests.popleft()
+            groups.append(group)
+            remaining_seconds -= seconds
+            self._short_queue_seconds -= seconds
+        if not self._short_requests:
+            self._short_busy_since, self._short_queue_seconds = read_lease_clock(), 0
+        return groups
+
+    # Long requests
+
+    def _queue_long_request(self, request: RequestGroup, seconds: float, served: ServedVersion) -> None:
+        request_count = len(self._long_requests) + 1
+        is_late = request_count > MIN_LONG_REQUEST_COUNT and request_count * seconds > MAX_LONG_REQUEST_SECONDS
+        if is_late or self._long_body_bytes > MAX_LONG_BODY_BYTES:
+            request.refuse_requests(OVERLOAD_ERROR)
+            return
+        if not self._long_requests:
+            self._tasks.create_task(self._serve_long_requests())
+        self._loader.pin_version()
+        bytes_per_input = request.body_bytes / len(request.inputs)
+        self._long_requests.append(LongRequest(request, served, self._loader.ensemble, bytes_per_input))
+        self._long_body_bytes += request.body_bytes
+
+    async def _serve_long_requests(self) -> None:
+        while self._long_requests:
+            await asyncio.sleep(0)
+            if self._short_busy_since is not None:
+                self._short_batch_finished.clear()
+                await self._short_batch_finished.wait()
+            request = self._long_requests[0]
+            error = await self._score_chunk(request)
+            if error is None and request.group.inputs:
+                self._long_requests.rotate(-1)
+                continue
+            self._long_requests.popleft()
+            self._long_body_bytes -= request.group.body_bytes
+            self._send_scores([request.group], request.served, error or request.scores)
+            self._loader.unpin_version(request.served.version)
+
+    async def _score_chunk(self, request: LongRequest) -> ExpungeError | None:
+        """Remove the first inputs of `request`, and append their scores."""
+        now, remaining_inputs = read_lease_clock(), request.group.inputs
+        if not self._lease.is_held(now):
+            return NO_LEASE_ERROR
+        has_short_traffic = now < self._last_short_time + SHORT_TRAFFIC_SECONDS
+        seconds = self._get_chunk_seconds() if has_short_traffic else self._get_batch_seconds()
+        inputs = remaining_inputs[: math.ceil(seconds / self._scorer.estimate_seconds(1, request.bytes_per_input))]
+        del remaining_inputs[: len(inputs)]
+        body_bytes = len(inputs) * request.bytes_per_input
+        scores = await self._scorer.run_batch(request.ensemble, inputs, body_bytes, self._executor)
+        if isinstance(scores, ExpungeError):
+            return scores
+        request.scores += scores
+        return None
+
+    def _send_scores(
+        self, groups: list[RequestGroup], served: ServedVersion, scores: list[float] | ExpungeError
+    ) -> None:
+        if isinstance(scores, ExpungeError):
+            for group in groups:
+                group.refuse_requests(scores)
+            return
+        threshold = served.threshold
+        has_nan = math.isnan(sum(scores))
+        labels = [1 if score >= threshold else 0 for score in scores]
+        end = 0
+        for group in groups:
+            answered_count, group_start = len(group.requests), end
+            for connection, index, input_count, _, encoder in group.requests:
+                start, end = end, end + input_count
+                try:
+                    if has_nan and math.isnan(sum(scores[start:end])):
+                        raise ExpungeError("the model returned NaN for an input")
+                    connection.send_response(index, encoder(served, scores[start:end], labels[start:end]))
+                except ExpungeError as error:
+                    connection.send_error(index, error)
+                    answered_count -= 1
+            self._metrics.count_answers(answered_count, end - group_start, read_lease_clock() - group.arrived_at)
+
+
+def _count_requests(groups: list[RequestGroup]) -> int:
+    return sum(len(group.requests) for group in groups)

@@ -1,0 +1,115 @@
+"""A predictor stays fair, bounds each event-loop iteration, and refuses excess load. No assertion measures time."""
+
+import asyncio
+import json
+import random
+import threading
+import time
+from unittest.mock import Mock
+
+import pytest
+
+from expunge.config import EnsembleConfig, ModelConfig
+from expunge.errors import InvalidInputError
+from expunge.models.base import count_inputs, unpack_texts
+from expunge.models.validation import create_probe_input
+from expunge.services.predictor import predict_route
+from expunge.services.predictor.connections import HttpLimits, HttpServer
+from tests.support.fake_serving import create_config, encode_request, read_response, start_predictor
+from tests.support.model_plugins import ByteModel
+from tests.support.waiting import wait_until_async
+
+PLUGIN = ModelConfig("tests.support.model_plugins:ByteModel")
+
+
+def slow_down_plugin(monkeypatch):
+    """Make each input take 1 ms for each voter. Return the list of the threads that score requests."""
+    threads, compute_logits = [], ByteModel.compute_logits
+
+    def compute_slowly(model, weights, inputs):
+        if unpack_texts(inputs) != unpack_texts(create_probe_input(0)):
+            threads.append(threading.current_thread())
+        time.sleep(0.001 * count_inputs(inputs))
+        return compute_logits(model, weights, inputs)
+
+    monkeypatch.setattr(ByteModel, "compute_logits", compute_slowly)
+    return threads
+
+
+async def test_short_requests_overtake_long_ones_which_never_run_on_the_event_loop(tmp_path, monkeypatch):
+    texts = [f"free {index}" for index in range(1024)]
+    async with start_predictor(tmp_path, create_config(model=PLUGIN)) as running:
+        expected_scores = running.plane.compute_scores(texts)
+        threads = slow_down_plugin(monkeypatch)
+        long_requests = [asyncio.create_task(running.predict_texts(texts, min_version=0)) for _ in range(4)]
+        await wait_until_async(lambda: sum(task.done() for task in long_requests) == 2)
+        version = running.plane.commit_version({0: None})
+        assert (await running.predict_texts()).parse_json()["version"] == version
+        assert [task.result().status for task in long_requests if task.done()] == [429, 429]
+        predictions = [reply.parse_json() for reply in await asyncio.gather(*long_requests) if reply.status == 200]
+        assert [(item["version"], item["scores"]) for item in predictions] == [(1, expected_scores)] * 2
+        assert threading.current_thread() not in threads
+
+
+async def test_excess_short_requests_get_429_and_later_ones_are_answered(tmp_path, monkeypatch):
+    async def send_burst():
+        async with running.connect() as (reader, writer):
+            writer.write(encode_request({"texts": ["hello"]}, Expunge_Min_Version=0) * 200)
+            return [await read_response(reader) for _ in range(200)]
+
+    async with start_predictor(tmp_path, create_config(model=PLUGIN)) as running:
+        threads = slow_down_plugin(monkeypatch)
+        replies = [reply for burst in await asyncio.gather(*(send_burst() for _ in range(10))) for reply in burst]
+        assert {(reply.status, reply.headers.get("retry-after")) for reply in replies} == {(200, None), (429, "1")}
+        assert (await running.predict_texts()).status == 200
+        assert threading.current_thread() not in threads
+
+
+async def test_pipelined_requests_are_parsed_round_robin_over_many_iterations():
+    bodies = []
+
+    def handle_request(connection, index, body):
+        bodies.append(bytes(body))
+        connection.send_response(index, b"")
+
+    server = HttpServer(lambda *head: handle_request, HttpLimits(10), Mock())
+    transports = [Mock(is_closing=lambda: False) for _ in range(3)]
+    for transport, body, count in zip(transports, (b"first", b"second", b"single"), (400, 400, 1), strict=True):
+        connection = server.create_connection()
+        connection.connection_made(transport)
+        connection.data_received(encode_request(body) * count)
+    assert [transport.pause_reading.call_count for transport in transports] == [1, 1, 0]
+    await wait_until_async(lambda: len(bodies) == 801)
+    assert bodies.index(b"single") < 20
+    assert 190 < bodies[:400].count(b"second") < 210
+    assert [transport.resume_reading.call_count for transport in transports] == [1, 1, 0]
+
+
+@pytest.mark.parametrize("feature_count", [0, 100])
+async def test_body_that_is_decoded_in_parts_keeps_its_scores_and_limits(tmp_path, feature_count):
+    generator = random.Random(0)
+    texts = ["".join(generator.choices(["free ", '","', "\\", "]}", "é"], k=500)) for _ in range(1025)]
+    name, inputs = ("features", [[generator.random()] * 100 for _ in texts]) if feature_count else ("texts", texts)
+    async with start_predictor(
+        tmp_path, create_config(ensemble=EnsembleConfig(feature_count=feature_count))
+    ) as running:
+        reply = await running.send_request(encode_request({name: inputs[:1024]}))
+        assert reply.parse_json()["scores"] == running.plane.compute_scores(inputs[:1024])
+        for body in ({name: inputs}, {name: [*inputs[:1000], None]}, {name: inputs[:1000], "other": 1}):
+            assert (await running.send_request(encode_request(body))).status == 400
+
+
+def test_parts_of_a_damaged_body_are_valid_only_if_the_whole_is(monkeypatch):
+    def decode_parts(parts):
+        try:
+            return [text for part in parts for text in predict_route.decode_texts(part)]
+        except InvalidInputError:
+            return None
+
+    monkeypatch.setattr(predict_route, "DECODE_STEP_BYTES", 3)
+    generator = random.Random(0)
+    for _ in range(5000):
+        body = bytearray(json.dumps({"texts": ["a,b", '"]', "\\", "", "c"]}).encode())
+        index = generator.randrange(len(body) + 1)
+        body[index : index + generator.randrange(3)] = generator.choices(b'[]{}",\\ x', k=generator.randrange(3))
+        assert decode_parts(predict_route.split_body(body)) == decode_parts([body]), body
