@@ -43,10 +43,13 @@ def read_secrets(path: Path) -> Secrets:
     return secrets
 
 
-def write_certificates(output_directory: Path, nodes: Sequence[NodeConfig], lifetime: timedelta) -> list[Path]:
+def write_certificates(
+    output_directory: Path, nodes: Sequence[NodeConfig], lifetime: timedelta, shared_names: Sequence[str] = ()
+) -> list[Path]:
     """Write `NAME/{ca,certificate,key}.pem` for each of `nodes` that has none, and return the new directories.
 
     `ca.secret` determines the authority's key. It stays in `output_directory`, so that later nodes can be added.
+    So do `shared_names`, which every certificate carries besides its host. A change to them renews all certificates.
     """
     from expunge.transport.certificates import CertificateAuthority
 
@@ -54,9 +57,16 @@ def write_certificates(output_directory: Path, nodes: Sequence[NodeConfig], life
     if not secret_path.exists():
         write_private_file(secret_path, token_hex(32).encode())
     authority = CertificateAuthority(secret_path.read_text())
-    new_nodes = [node for node in nodes if not (output_directory / node.name / "key.pem").exists()]
+    names_path = output_directory / "shared-names.txt"
+    stored_names = names_path.read_text().split() if names_path.exists() else []
+    names = sorted(set(shared_names)) or stored_names
+    new_nodes = [
+        node for node in nodes if names != stored_names or not (output_directory / node.name / "key.pem").exists()
+    ]
     for node in new_nodes:
-        credentials = authority.issue_credentials(node.name, [node.host], lifetime)
+        credentials = authority.issue_credentials(node.name, [node.host, *names], lifetime)
         for file_name, data in zip(("ca.pem", "certificate.pem", "key.pem"), credentials, strict=True):
             write_private_file(output_directory / node.name / file_name, data)
+    if names != stored_names:
+        write_private_file(names_path, "\n".join(names).encode())
     return [output_directory / node.name for node in new_nodes]

@@ -1,5 +1,6 @@
 """`expunge init-certificates`."""
 
+import re
 from datetime import timedelta
 from pathlib import Path
 
@@ -9,9 +10,13 @@ from expunge.config import load_config
 from expunge.errors import InvalidInputError
 
 MAX_VALID_DAYS = 7300
+# A DNS name, perhaps with a wildcard, an IPv4 address or an IPv6 address.
+HOST_PATTERN = re.compile(r"(\*\.)?[\w-]+(\.[\w-]+)*|([0-9a-fA-F]*:){2,7}[0-9a-fA-F.]*", re.ASCII)
 
 
-def run_init_certificates(*, config: Path, output: Path, valid_days: int = 825, json: bool = False) -> None:
+def run_init_certificates(
+    *, config: Path, output: Path, shared_name: tuple[str, ...] = (), valid_days: int = 825, json: bool = False
+) -> None:
     """Create a private certificate authority, and a TLS certificate for each node that has none yet.
 
     Parameters
@@ -20,6 +25,9 @@ def run_init_certificates(*, config: Path, output: Path, valid_days: int = 825, 
         The cluster's TOML file, whose cluster section lists the nodes.
     output
         The directory for the authority's secret and one subdirectory a node. Delete a subdirectory to renew it.
+    shared_name
+        A name that every certificate also carries, such as a load balancer's. Repeat the flag for several. Later
+        runs keep the names.
     valid_days
         The lifetime of the new certificates.
     json
@@ -30,7 +38,10 @@ def run_init_certificates(*, config: Path, output: Path, valid_days: int = 825, 
         raise InvalidInputError(f"{config} lists no [cluster] nodes")
     if not 1 <= valid_days <= MAX_VALID_DAYS:
         raise InvalidInputError(f"--valid-days must be from 1 to {MAX_VALID_DAYS}, not {valid_days}")
-    directories = write_certificates(output, nodes, timedelta(days=valid_days))
+    for name in shared_name:
+        if not HOST_PATTERN.fullmatch(name):
+            raise InvalidInputError(f"--shared-name {name!r} is not an ASCII host name or an IP address")
+    directories = write_certificates(output, nodes, timedelta(days=valid_days), shared_name)
     text = (
         f"Wrote {len(directories)} new certificates under {output}. Copy each node's directory to its machine, and "
         "name ca.pem, certificate.pem and key.pem in [cluster.tls]. No machine needs ca.secret."

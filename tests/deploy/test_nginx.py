@@ -1,0 +1,119 @@
+"""Three machines behind nginx: with the shipped configuration, and with nginx's defaults."""
+
+import json
+import os
+import shutil
+import socket
+import subprocess
+from contextlib import contextmanager
+
+import pytest
+
+from expunge import Client
+from expunge.errors import RequestTooLargeError
+from tests.support.commands import get_json_output
+from tests.support.fake_serving import find_free_port
+from tests.support.machines import DEPLOY_DIRECTORY, NODE_NAMES, MachineCluster
+from tests.support.waiting import WAIT_SECONDS, wait_until
+
+pytestmark = [
+    pytest.mark.xdist_group("nginx"),
+    pytest.mark.skipif(not shutil.which("nginx") and not os.environ.get("CI"), reason="nginx is not on PATH"),
+]
+
+RECORD_COUNT = 2000
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with MachineCluster(directory := tmp_path_factory.mktemp("machines")) as cluster:
+        arguments = ["--config", directory / "expunge.toml", "--output", directory / "certificates"]
+        get_json_output("init-certificates", *arguments, "--shared-name", "expunge.example.com")
+        # A renewal keeps the shared name without the flag.
+        shutil.rmtree(directory / "certificates" / "b")
+        assert len(get_json_output("init-certificates", *arguments)["directories"]) == 1
+        for name in NODE_NAMES:
+            shutil.copytree(directory / "certificates" / name, directory / name / "etc" / "tls", dirs_exist_ok=True)
+        cluster.start_nodes()
+        yield cluster
+
+
+@contextmanager
+def run_nginx(directory, port, http_config):
+    paths = [f"{name}_temp_path {directory / name};" for name in ("client_body", "proxy", "fastcgi", "uwsgi", "scgi")]
+    (directory / "nginx.conf").write_text(f"""
+        daemon off; master_process off; pid {directory}/pid; error_log {directory}/error.log warn; events {{}}
+        http {{ access_log off; {" ".join(paths)}\n{http_config} }}
+    """)
+
+    def is_listening():
+        assert process.poll() is None, process.stderr.read()
+        with socket.socket() as probe:
+            return probe.connect_ex(("127.0.0.1", port)) == 0
+
+    with subprocess.Popen(["nginx", "-c", directory / "nginx.conf"], stderr=subprocess.PIPE) as process:
+        try:
+            wait_until(is_listening)
+            yield
+        finally:
+            process.kill()
+
+
+def create_server_config(cluster, port):
+    text = (DEPLOY_DIRECTORY / "nginx.conf").read_text()
+    for name, node in cluster.nodes.items():
+        for default_port, service in ((8700, "gateway"), (8701, "predictor")):
+            text = text.replace(f"{name}.example.com:{default_port}", f"127.0.0.1:{node.get_port(service)}")
+    text = text.replace("/etc/nginx/expunge", str(cluster.ca_file.parent))
+    return text.replace("listen 443", f"listen 127.0.0.1:{port}")
+
+
+def create_large_records():
+    """Return about 5 MB of records. nginx refuses bodies over 1 MiB by default."""
+    return [
+        {"user_id": f"u{index}", "record_id": "1", "text": f"word{index % 2} " * 400, "label": index % 2}
+        for index in range(RECORD_COUNT)
+    ]
+
+
+def import_records(cluster, url, path):
+    path.write_text("\n".join(map(json.dumps, create_large_records())))
+    environment = {"EXPUNGE_GATEWAY_URLS": url, "EXPUNGE_TOKEN": cluster.secrets.token}
+    return get_json_output("import", path, environment=environment | {"EXPUNGE_CA_FILE": str(cluster.ca_file)})
+
+
+def test_every_certificate_has_the_shared_name(cluster):
+    for node in cluster.nodes.values():
+        connection = socket.create_connection((node.host, node.get_port("gateway")), WAIT_SECONDS)
+        with cluster.tls_context.wrap_socket(connection, server_hostname=node.host) as secure:
+            assert ("DNS", "expunge.example.com") in secure.getpeercert()["subjectAltName"]
+
+
+def test_ingest_adapts_to_the_default_body_limit(cluster, tmp_path):
+    port = find_free_port()
+    url = f"http://127.0.0.1:{port}"
+    config = f"server {{ listen 127.0.0.1:{port}; location / {{ proxy_pass {cluster.get_url('a')}; }} }}"
+    with run_nginx(tmp_path, port, config), Client(url, cluster.secrets.token) as client:
+        assert import_records(cluster, url, tmp_path / "records.jsonl")["accepted"] == RECORD_COUNT
+        assert client.ingest(create_large_records()).accepted == RECORD_COUNT
+        with pytest.raises(RequestTooLargeError, match="client_max_body_size"):
+            client.ingest_arrow(bytes(64 * 1024**2))
+
+
+def test_shipped_configuration_serves_through_the_loss_of_a_node(cluster, tmp_path):
+    port, token = find_free_port(), cluster.secrets.token
+    url = f"https://127.0.0.1:{port}"
+    with (
+        run_nginx(tmp_path, port, create_server_config(cluster, port)),
+        Client(url, token, predictor_urls=url, ca_file=cluster.ca_file) as client,
+    ):
+        assert import_records(cluster, url, tmp_path / "records.jsonl")["accepted"] == RECORD_COUNT
+        client.wait_until_settled(WAIT_SECONDS)
+        assert len(client.predict(["word1 " * 1000] * 500).scores) == 500
+        version = client.erase(["u0"], wait="purged").first_clean_version
+        cluster.stop_node("c")
+        for _ in range(2 * len(NODE_NAMES)):  # Unlike the SDK, this client repeats no request.
+            reply = cluster.send_request(f"{url}/v1/predict", token, {"texts": ["word1"]})
+            assert reply.status == 200 and json.loads(reply.body)["version"] >= version
+            assert cluster.send_request(f"{url}/v1/specification", token).status == 200
+    assert "temporary file" not in (tmp_path / "error.log").read_text()
