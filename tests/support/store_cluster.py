@@ -41,6 +41,7 @@ class StoreCluster:
         self.view = SweepView(1, 1, 0, [], [], [], self.nodes)
         self.is_leader_up = True
         self.removed_disk_ids: set[str] = set()
+        self.draining_names: set[str] = set()
         self.last_polls: dict[str, PollSweep] = {}
         self.tasks: dict[int, asyncio.Task[None]] = {}
         self._directory = directory
@@ -165,7 +166,7 @@ class StoreCluster:
             raise UnavailableError("no leader")
         if request.disk_id in self.removed_disk_ids:
             raise ForbiddenError("removed")
-        return self.view
+        return msgspec.structs.replace(self.view, is_draining=request.node.name in self.draining_names)
 
 
 @contextlib.asynccontextmanager

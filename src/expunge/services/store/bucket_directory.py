@@ -55,9 +55,12 @@ class BucketDirectory:
         self._is_closed = True
         if self._uploads:
             await asyncio.wait(self._uploads, timeout=_SHUTDOWN_TIMEOUT_SECONDS)
-        if not (self._uploads or self._may_follow_crash or self.late_uploads.has_unknown_outcome):
+        if not self.has_unfinished_uploads():
             with contextlib.suppress(OSError):  # Without the file, the next process only delays its first purge.
                 self._shutdown_path.touch()
+
+    def has_unfinished_uploads(self) -> bool:
+        return bool(self._uploads) or self._may_follow_crash or self.late_uploads.has_unknown_outcome
 
     async def upload_object(self, request: UploadObject) -> None:
         await self._is_swept.wait()

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import logging
-import secrets
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import Any
@@ -14,18 +13,20 @@ from expunge.format_versions import PROTOCOL
 from expunge.protocol import PollSweep, Request, SweepView
 from expunge.services.leader_client import LeaderClient
 from expunge.services.store.bucket_directory import BucketDirectory
+from expunge.services.store.concurrency import repeat_forever
 from expunge.services.store.directory import ObjectDirectory
+from expunge.services.store.drainer import Drainer
+from expunge.services.store.node_directory import load_disk_id, may_hold_other_objects
 from expunge.services.store.object_service import ObjectService
 from expunge.services.store.options import StoreOptions
 from expunge.services.store.references import References
 from expunge.services.store.repairer import Repairer
 from expunge.services.store.restore_service import create_restore_handlers
 from expunge.services.store.sweeper import Sweeper
-from expunge.storage.durability import create_directory, replace_file
 from expunge.storage.object_backends import open_bucket, open_object_store
 from expunge.storage.object_files import get_objects_directory
 from expunge.storage.object_protocol import UploadObject
-from expunge.transport.rpc import RpcPool, RpcServer
+from expunge.transport.rpc import Handler, RpcPool, RpcServer
 
 logger = logging.getLogger(__name__)
 
@@ -33,15 +34,6 @@ logger = logging.getLogger(__name__)
 _HEARTBEAT_INTERVAL_SECONDS = 0.5
 # The leader answers at once while a purge waits, so a round that was not confirmed is not retried at once.
 _RETRY_SECONDS = 0.2
-
-
-def load_disk_id(node_directory: Path) -> str:
-    """Return the random id of this disk. An empty `node_directory` gets a new one."""
-    path = node_directory / "disk_id"
-    if not path.exists():
-        create_directory(node_directory)
-        replace_file(str(path), secrets.token_hex(16).encode(), should_sync=True)
-    return path.read_text(errors="replace").strip()
 
 
 class Store:
@@ -63,6 +55,9 @@ class Store:
         self._sweeper = Sweeper(self._directory, self._references, self._objects, self._disk_id)
         self._repairer = Repairer(node, self._directory, self._references, self._objects, pool, options)
         self._service = ObjectService(node.name, self._directory, self._objects, self._repairer.record_lost_key)
+        self._drainer = Drainer(self._directory, self._references, pool, holds_replicas=cluster.s3 is None)
+        self._repair_task: asyncio.Task[None] | None = None
+        self._is_draining = False
         self._swept_position = (0, 0)
         handlers = self._service.get_handlers()
         if settings.is_restoring:
@@ -79,6 +74,7 @@ class Store:
             self._bucket = (directory, Sweeper(directory, self._references, self._objects))
             handlers[UploadObject] = directory.upload_object
         self.request_types = list(handlers)
+        handlers = {request_type: self._refuse_while_draining(handler) for request_type, handler in handlers.items()}
         self._server = RpcServer(settings.secrets.internal_token, cluster.tls, handlers)
 
     async def run(self, stop: asyncio.Event) -> None:
@@ -113,17 +109,42 @@ class Store:
                     await asyncio.sleep(_RETRY_SECONDS)
                     continue
                 self._objects.set_nodes(view.nodes)
+                if view.is_draining and not self._is_draining:
+                    self._start_draining(tasks)
                 sweep = tasks.create_task(self._sweep_objects())
                 while not (await asyncio.wait([sweep], timeout=_HEARTBEAT_INTERVAL_SECONDS))[0]:
                     await self._send_heartbeat()
                 if not self._service.is_swept.is_set():
                     # An incomplete sweep counts too: the manifest that it lacks may be on a peer in the same state.
                     self._service.is_swept.set()
-                    if self._bucket is None:
-                        tasks.create_task(self._repairer.run())
+                    if self._bucket is None and not self._is_draining:
+                        self._repair_task = tasks.create_task(self._repairer.run())
                 self._swept_position = sweep.result()
                 if self._swept_position != (view.leader_term, view.round):
                     await asyncio.sleep(_RETRY_SECONDS)
+
+    def _start_draining(self, tasks: asyncio.TaskGroup) -> None:
+        logger.warning("this disk was removed from the cluster, so its objects move to the members")
+        self._is_draining = True
+        if self._repair_task is not None:
+            self._repair_task.cancel()
+        tasks.create_task(repeat_forever(self._drainer.drain_objects, _RETRY_SECONDS))
+
+    def _refuse_while_draining(self, handler: Handler) -> Handler:
+        async def handle_request(request: Request[Any]) -> Any:
+            if self._is_draining:
+                raise UnavailableError(f"the disk of {self._settings.node.name} was removed from the cluster")
+            return await handler(request)
+
+        return handle_request
+
+    def _is_drained(self) -> bool:
+        has_uploads = self._bucket is not None and self._bucket[0].has_unfinished_uploads()
+        return self._is_draining and not has_uploads and not any(self._directory.sizes.values())
+
+    def _list_deleted_directories(self) -> tuple[str, ...]:
+        paths = self._references.view.previous_directories
+        return tuple(path for path in paths if not may_hold_other_objects(path, self._settings.node_directory))
 
     async def _sweep_objects(self) -> tuple[int, int]:
         """Return the term and round of the last view whose garbage has left this disk and, with s3, the bucket."""
@@ -148,6 +169,9 @@ class Store:
             lost_keys=self._repairer.list_lost_keys(),
             free_bytes=self._directory.get_free_bytes(),
             protocol_version=PROTOCOL.version,
+            directory="" if self._settings.is_local_cluster else self._settings.node_directory,
+            deleted_directories=self._list_deleted_directories(),
+            may_hold_objects=not self._is_drained(),
             is_disk_full=self._directory.is_full(),
         )
         try:
@@ -157,7 +181,7 @@ class Store:
             return None
         except ForbiddenError as error:
             raise ForbiddenError(
-                f"the disk of {self._settings.node.name} was removed from the cluster, and may hold erased records:"
+                f"the disk of {self._settings.node.name} was removed from the cluster:"
                 f" delete the contents of {self._settings.node_directory} to rejoin ({error})"
             ) from error
 
