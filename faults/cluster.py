@@ -150,6 +150,7 @@ class Cluster:
         self._group = self._resources.enter_context(ProcessGroup())
         write_secrets(run_directory / "secrets.json", self.secrets)
         config_text += '\n[cluster]\nsecrets_file = "secrets.json"\nallow_plaintext = true\n'
+        config_text += 'ledger_archive = "ledger-archive"\n'
         config_text += f'metadata = "{"sqlite" if node_count == 1 else "etcd"}"\n'
         base_port = _NAMESPACE_BASE_PORT if has_namespaces else reserve_ports(node_count, self._resources)
         for index in range(node_count):

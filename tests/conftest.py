@@ -14,6 +14,14 @@ from tests.support.garage import Garage, run_garage
 from tests.support.mock_s3 import MockS3, run_mock_s3
 
 
+@pytest.fixture(scope="session", autouse=True)
+def isolate_state_directory(tmp_path_factory: pytest.TempPathFactory) -> Iterator[None]:
+    """Keep the default ledger archive of a bare `expunge up` out of the user's home directory."""
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("XDG_STATE_HOME", str(tmp_path_factory.mktemp("state")))
+        yield
+
+
 @pytest.fixture
 def start_cluster(tmp_path: Path) -> Iterator[Callable[..., TemporaryCluster]]:
     """Return a function that starts a cluster from `config_text`, `node_count` and `metadata`, for one test."""

@@ -170,6 +170,8 @@ class ClusterConfig(Section, frozen=True):
     allow_plaintext: bool = False
     object_store: Literal["replicated", "s3"] = "replicated"
     s3: S3Config | None = None
+    # A directory, a bucket or "none". If it is not set, `expunge up` has a default and `expunge node` has no archive.
+    ledger_archive: Annotated[str, Meta(min_length=1)] | S3Config | None = None
 
     def get_quorum_nodes(self) -> tuple[NodeConfig, ...]:
         return self.nodes[:QUORUM_NODE_COUNT]
@@ -240,6 +242,10 @@ class ProcessSettings(Struct, frozen=True, kw_only=True):
     bucket_prefix: BucketPrefix | None = None
     # `expunge up` runs every node in one data directory, which is moved and copied as a whole.
     is_local_cluster: bool = False
+    # Under `expunge up`, the directory that applies if `config.cluster.ledger_archive` is not set.
+    default_ledger_archive: str | None = None
+    # The operator accepts a start without the ledger archive, if that is unreachable or lost.
+    skips_archive_check: bool = False
 
     def get_public_role(self) -> Role:
         """Return the role under which `--roles` selects this process and `cluster.json` lists it."""

@@ -154,7 +154,8 @@ def test_nodes_form_a_cluster_over_tls(tmp_path):
         nodes = ", ".join(f'{{name = "{name}", base_port = {base_port + 50 * i}}}' for i, name in enumerate(names))
         for name in names:
             (tmp_path / f"{name}.toml").write_text(
-                f'{SMALL_CONFIG}[cluster]\nnodes = [{nodes}]\nsecrets_file = "secrets.json"\n[cluster.tls]\n'
+                f'{SMALL_CONFIG}[cluster]\nnodes = [{nodes}]\nsecrets_file = "secrets.json"\n'
+                'ledger_archive = "archive"\n[cluster.tls]\n'
                 f'certificate_file = "tls/{name}/certificate.pem"\nkey_file = "tls/{name}/key.pem"\n'
                 f'ca_file = "tls/{name}/ca.pem"'
             )

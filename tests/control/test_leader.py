@@ -18,9 +18,9 @@ SUBMISSION = protocol.SubmitErasures([protocol.ErasureRequest("erasure", 0, byte
 class ScriptedDriver:
     """Collects the leader's commands, so that a test decides when each one finishes."""
 
-    def __init__(self):
+    def __init__(self, has_archive=False):
         self.now, self.commit_number, self.commands = 0.0, 1, []
-        self.machine = ControlMachine(Config(cluster=ClusterConfig(NODES)), {}, self.commit_number, 0, 0)
+        self.machine = ControlMachine(Config(cluster=ClusterConfig(NODES)), {}, self.commit_number, 0, 0, has_archive)
         self.leader = Leader(self.machine, b"fingerprint")
 
     def send_event(self, event):

@@ -125,6 +125,8 @@ class MachineCluster:
         for name, node in self.nodes.items():
             text = text.replace(f'"{name}.example.com"', f'"127.0.0.1", base_port = {node.base_port}')
         text = re.sub(r"shard_count = \d+", f"shard_count = {SHARD_COUNT}", text)
+        archive_key = "" if "ledger_archive" in extra_tables else f'ledger_archive = "{self.directory / "archive"}"'
+        text = re.sub(r"ledger_archive = .*", archive_key, text)
         text = text.replace("[cluster]\n", f"[cluster]\n{cluster_keys}\n")
         config_path, secrets_path = self.directory / "expunge.toml", self.directory / "secrets.json"
         config_path.write_text(f"{text}\n[training]\nslots_per_node = 1\n{extra_tables}")

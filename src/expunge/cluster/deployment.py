@@ -12,6 +12,7 @@ from typing import TYPE_CHECKING, Literal, get_args
 import msgspec
 from msgspec.structs import asdict, replace
 
+from expunge.cluster.archive_location import get_default_archive_directory
 from expunge.cluster.credentials import generate_secrets, read_secrets, write_secrets
 from expunge.cluster.files import read_versioned_json, write_private_file
 from expunge.cluster.founding import fill_omitted_keys, list_omitted_keys
@@ -67,6 +68,7 @@ class Deployment:
     roles: tuple[Role, ...] = ALL_ROLES
     is_restoring: bool = False
     trusts_disk: bool = False
+    skips_archive_check: bool = False
     start_id: str = field(default_factory=lambda: token_hex(16), compare=False)
     # The keys of the training specification that the configuration file does not set, as in "ensemble.seed".
     omitted_keys: tuple[str, ...] = ()
@@ -94,6 +96,7 @@ class Deployment:
 
     def list_processes(self) -> list[ProcessSettings]:
         sqlite_path, stored = self.get_sqlite_path(), read_stored_cluster(self.data_directory)
+        default_archive = None if self.node_name else str(get_default_archive_directory(self.data_directory))
         return [
             ProcessSettings(
                 role=role,
@@ -108,6 +111,8 @@ class Deployment:
                 start_id=self.start_id,
                 bucket_prefix=self.bucket_prefix,
                 is_local_cluster=self.node_name is None,
+                default_ledger_archive=default_archive,
+                skips_archive_check=self.skips_archive_check,
                 # A restore replaces the metadata, and decides by itself how many ledger nodes it needs.
                 trusts_disk=self.trusts_disk or self.is_restoring,
             )
@@ -238,6 +243,13 @@ def load_cluster_config(path: Path) -> Config:
     def resolve_tls(tls: TlsConfig | None) -> TlsConfig | None:
         return TlsConfig(*map(resolve_path, msgspec.structs.astuple(tls))) if tls else None
 
+    if isinstance(cluster.ledger_archive, str) and cluster.ledger_archive != "none":
+        if "://" in cluster.ledger_archive:
+            raise InvalidInputError(
+                f"{path}: [cluster] ledger_archive takes no URL. For a bucket, write a [cluster.ledger_archive] table"
+                " with the keys of [cluster.s3]"
+            )
+        cluster = replace(cluster, ledger_archive=resolve_path(cluster.ledger_archive))
     secrets_file = resolve_path(cluster.secrets_file) if cluster.secrets_file else None
     tls, etcd_tls = resolve_tls(cluster.tls), resolve_tls(cluster.etcd_tls)
     return replace(config, cluster=replace(cluster, secrets_file=secrets_file, tls=tls, etcd_tls=etcd_tls))

@@ -12,6 +12,7 @@ from pathlib import Path
 import msgspec
 
 from expunge.client.description import DESCRIPTION_FILE_NAME, ClusterDescription, ProcessDescription
+from expunge.cluster.archive_location import check_archive_location
 from expunge.cluster.deployment import Deployment, read_stored_cluster, store_deployment
 from expunge.cluster.files import write_private_file
 from expunge.cluster.founding import fetch_leader_specification, wait_for_cluster_specification
@@ -154,7 +155,9 @@ def run_deployment(deployment: Deployment, on_ready: Callable[[ClusterDescriptio
     """Run `deployment` until a stop signal arrives. A second one skips the draining."""
     # A supervisor that was killed leaves its description behind.
     (deployment.data_directory / DESCRIPTION_FILE_NAME).unlink(missing_ok=True)
-    check_machine(deployment.list_processes())
+    processes = deployment.list_processes()
+    check_machine(processes)
+    check_archive_location(processes[0], is_new_directory=read_stored_cluster(deployment.data_directory) is None)
     soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     open_file_limit = MAX_OPEN_FILES if hard_limit == resource.RLIM_INFINITY else min(MAX_OPEN_FILES, hard_limit)
     resource.setrlimit(resource.RLIMIT_NOFILE, (max(soft_limit, open_file_limit), hard_limit))

@@ -10,7 +10,8 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Literal, Self
 
 from expunge.client.description import DESCRIPTION_FILE_NAME, ClusterDescription, read_description
-from expunge.cluster.files import open_private, write_private_file
+from expunge.cluster.archive_location import TEMPORARY_ARCHIVE_NAME
+from expunge.cluster.files import create_private_directory, open_private, write_private_file
 from expunge.cluster.ports import reserve_ports
 from expunge.cluster.process_group import ProcessGroup
 from expunge.config import Role
@@ -59,15 +60,17 @@ class TemporaryCluster:
     def __exit__(self, *exception_info: object) -> None:
         self.close()
 
-    def start(self) -> None:
-        """Return when every process is listening, or raise ExpungeError with the supervisor's output."""
+    def start(self, *flags: str) -> None:
+        """Run `up` with `flags`. Return when every process is listening, or raise ExpungeError with its output."""
         self.stop()
+        create_private_directory(self.data_directory / TEMPORARY_ARCHIVE_NAME)
         config_path = self.data_directory / "config.toml"
         write_private_file(config_path, self.config_text.encode(), is_durable=False)
         description_path = self.data_directory / DESCRIPTION_FILE_NAME
         description_path.unlink(missing_ok=True)
         command = [*EXPUNGE_COMMAND, "up", "--data-directory", str(self.data_directory), "--config", str(config_path)]
         command += ["--nodes", str(self.node_count), "--metadata", self.metadata, "--base-port", str(self.base_port)]
+        command += flags
         self._group = ProcessGroup()
         with open(self.log_path, "ab", opener=open_private) as log_file:
             self.supervisor = subprocess.Popen(

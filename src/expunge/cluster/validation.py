@@ -32,11 +32,13 @@ def check_cluster_config(cluster: ClusterConfig) -> None:
         if node.host == other_node.host and abs(node.base_port - other_node.base_port) < len(get_args(Service)):
             raise InvalidInputError(f"the ports of {node.name} and {other_node.name} overlap: change a base_port")
     plaintext_hosts = [] if cluster.tls else [node.host for node in cluster.nodes]
-    if cluster.s3 is not None:
-        check_s3_config("s3", cluster.s3)
-        parts = urlsplit(cluster.s3.endpoint)
+    for section, s3 in (("s3", cluster.s3), ("ledger_archive", cluster.ledger_archive)):
+        if not isinstance(s3, S3Config):
+            continue
+        check_s3_config(section, s3)
+        parts = urlsplit(s3.endpoint)
         if parts.scheme not in ("http", "https") or not parts.hostname:
-            raise InvalidInputError(f"[cluster.s3] endpoint: {cluster.s3.endpoint!r} is not of the form https://HOST")
+            raise InvalidInputError(f"[cluster.{section}] endpoint: {s3.endpoint!r} is not of the form https://HOST")
         if parts.scheme == "http":
             plaintext_hosts.append(parts.hostname)
     for endpoint in cluster.etcd_endpoints:

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from expunge.control.acknowledgment import PredictorRegistry
 from expunge.control.ages import AgeTracker
+from expunge.control.archive_progress import ArchiveProgress
 from expunge.control.journal import Journal, load_values
 from expunge.control.state import (
     ERASURE_PREFIX,
@@ -37,6 +38,7 @@ class Enforcement:
 
     erasures: list[Erasure]
     version: int
+    last_sequence: int
     commit_number: int | None = None
     commit_time: float = math.inf
 
@@ -76,7 +78,8 @@ class ErasureTracker:
             "retrained_at": self.unretrained,
             "purged_at": self.unpurged,
         }
-        self.forgotten_count = 0
+        # How many erasures, in the order of `purged`, have left this tracker and have reached the ledger archive.
+        self.forgotten_count = self.archived_count = 0
         # The highest sequence that has been in `clean`.
         self.last_clean_sequence = 0
         # Shards with an erasure above their trained sequence.
@@ -197,7 +200,8 @@ class ErasureTracker:
             for erasure in self._newly_enforced:
                 if erasure.record.status.first_clean_version is None:
                     self._update_status(erasure, first_clean_version=version)
-            self._enforcements.append(Enforcement(self._newly_enforced, version))
+            last_sequence = max(erasure.sequence for erasure in self._newly_enforced)
+            self._enforcements.append(Enforcement(self._newly_enforced, version, last_sequence))
             self._newly_enforced = []
 
     def handle_commit(self, commit_number: int, now: float) -> bool:
@@ -208,13 +212,24 @@ class ErasureTracker:
         self._enforcements[-1].commit_time = now
         return True
 
+    def get_awaited_version(self) -> int:
+        """Return the highest version for which an acknowledgment waits, or 0."""
+        return self._enforcements[-1].version if self._enforcements else 0
+
     def acknowledge_erasures(
-        self, predictors: PredictorRegistry, marked_commit_number: int, now: float, unix_time: float
+        self,
+        predictors: PredictorRegistry,
+        marked_commit_number: int,
+        archive: ArchiveProgress,
+        now: float,
+        unix_time: float,
     ) -> None:
         while self._enforcements:
             enforcement = self._enforcements[0]
             # I4: the number of the enforcing commit is in the ledger.
             if enforcement.commit_number is None or enforcement.commit_number > marked_commit_number:
+                return
+            if archive.delays_acknowledgment(enforcement.last_sequence, enforcement.version, now):
                 return
             if not predictors.is_version_enforced(enforcement.version, enforcement.commit_time, now):
                 return

@@ -80,9 +80,32 @@ class StoreVersionHistory(Struct, frozen=True):
     history: VersionHistory
 
 
+class AppendToArchive(Struct, frozen=True):
+    """Make the committed chain through `head` durable in the ledger archive, with `version` if that takes a write."""
+
+    head: LedgerHead
+    version: int
+    # The last entries through `head`. The driver reads any earlier ones from the ledger.
+    recent_entries: list[LedgerEntry]
+
+
+class WriteArchiveVersion(Struct, frozen=True):
+    """Make the committed `version` durable in the ledger archive."""
+
+    version: int
+
+
+class ArchiveFinishedErasures(Struct, frozen=True):
+    """Make `erasures` durable in the ledger archive."""
+
+    erasures: list[ErasureDetails]
+
+
+# The driver reports ArchiveUpdated or ArchiveCommandFailed.
+ArchiveCommand = AppendToArchive | WriteArchiveVersion | ArchiveFinishedErasures
 # These are idempotent. If one fails, the driver reports LedgerCommandFailed, and the leader issues it again.
 LedgerCommand = AppendEntry | WriteWatermark | ReadFinishedErasures | StoreFinishedErasures | StoreVersionHistory
-Command = SendReply | Commit | StepDown | LedgerCommand
+Command = SendReply | Commit | StepDown | LedgerCommand | ArchiveCommand
 
 
 # Events
@@ -138,6 +161,18 @@ class LedgerCommandFailed(Struct, frozen=True):
     message: str
 
 
+class ArchiveUpdated(Struct, frozen=True):
+    command: ArchiveCommand
+    # The last sequence and the highest version that the archive now holds.
+    sequence: int
+    version: int
+
+
+class ArchiveCommandFailed(Struct, frozen=True):
+    command: ArchiveCommand
+    message: str
+
+
 Event = (
     Tick
     | RequestReceived
@@ -149,4 +184,6 @@ Event = (
     | FinishedErasuresStored
     | VersionHistoryStored
     | LedgerCommandFailed
+    | ArchiveUpdated
+    | ArchiveCommandFailed
 )

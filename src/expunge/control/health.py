@@ -16,6 +16,9 @@ from expunge.errors import ExpungeError
 PROBLEM_SEVERITIES: dict[str, Severity] = {
     "no_leader": "down",
     "metadata_rolled_back": "down",
+    "ledger_rolled_back": "down",
+    "archive_unreadable": "down",
+    "archive_forked": "down",
     "no_predictors": "down",
     "no_voters": "down",
     "overloaded": "degraded",
@@ -30,6 +33,7 @@ PROBLEM_SEVERITIES: dict[str, Severity] = {
     "disk_full": "degraded",
     "deadline_missed": "degraded",
     "purge_stalled": "degraded",
+    "archive_lagging": "degraded",
     "below_vote_floor": "degraded",
     "audit_failed": "degraded",
     "jobs_failing": "degraded",

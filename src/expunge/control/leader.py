@@ -13,6 +13,8 @@ Ordering requirements:
    unnoticed (I4).
 5. The leader's lease counts from before its commit was sent, because a standby's timeout may start at any time after
    that (I7).
+6. The ledger archive receives only committed state. An acknowledgment waits for it for a bounded time, and a purge
+   without a bound, so a rollback of every disk cannot undo them unnoticed either (`archive_writer.py`).
 """
 
 import math
@@ -25,6 +27,7 @@ from typing import Any
 from expunge import protocol
 from expunge.control import events
 from expunge.control.admission import ErasureAdmission
+from expunge.control.archive_writer import ArchiveWriter
 from expunge.control.events import Caller, ClockReading, Command, Event, LedgerCommand, SendReply
 from expunge.control.history import HistoryOffloader
 from expunge.control.leader_lease import LeaderLease
@@ -60,6 +63,7 @@ class Leader:
         self._commands: list[Command] = []
         self.admission = ErasureAdmission(machine, key_fingerprint, self._commands)
         self._history = HistoryOffloader(machine, self._commands)
+        self._archive = ArchiveWriter(machine, self._commands)
         # A request is in these before its iteration, during the commit, and afterwards if it is a poll.
         self._queued_requests: list[_PendingRequest] = []
         self._applied_requests: list[_PendingRequest] = []
@@ -80,7 +84,7 @@ class Leader:
         """Whether a Tick would find work now, so that the driver should not wait for the periodic one."""
         if self._commit_start is not None:
             return False
-        has_input = bool(self._queued_requests) or self._has_new_watermark
+        has_input = bool(self._queued_requests) or self._has_new_watermark or self._archive.needs_iteration
         return has_input or self.admission.needs_iteration or self._history.needs_iteration
 
     def handle_event(self, event: Event, clock: ClockReading) -> list[Command]:
@@ -103,6 +107,10 @@ class Leader:
                 self._history.handle_confirmation(event)
             case events.LedgerCommandFailed():
                 self._handle_ledger_failure(event, clock.monotonic_time)
+            case events.ArchiveUpdated():
+                self._archive.handle_update(event)
+            case events.ArchiveCommandFailed():
+                self._archive.handle_failure(event, clock.monotonic_time)
         commands = self._commands.copy()
         self._commands.clear()
         return commands
@@ -173,7 +181,7 @@ class Leader:
 
     def _start_iteration(self, clock: ClockReading) -> None:
         self.machine.start_turn(clock.monotonic_time, clock.unix_time)
-        self._has_new_watermark = False
+        self._has_new_watermark = self._archive.needs_iteration = False
         self._applied_requests, self._queued_requests = self._queued_requests, []
         must_commit = clock.monotonic_time >= self.last_commit_time + HEARTBEAT_SECONDS
         for request in self._applied_requests:
@@ -205,6 +213,7 @@ class Leader:
         """Act on the machine's state, which now equals the committed one."""
         self.machine.handle_commit(self._commit_number, now)
         self._write_watermark(now)
+        self._archive.start_writes(now)
         self._release_replies(now)
         self.admission.handle_commit(self._commit_number)
         self._history.start_write(now)

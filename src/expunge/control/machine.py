@@ -16,6 +16,7 @@ import msgspec
 from expunge import protocol
 from expunge.config import Config
 from expunge.control.acknowledgment import PredictorRegistry
+from expunge.control.archive_progress import ArchiveProgress
 from expunge.control.dispatcher import Dispatcher
 from expunge.control.erasures import ErasureTracker
 from expunge.control.ingest import IngestTracker
@@ -38,7 +39,13 @@ RESERVED_ATTEMPT_COUNT = 1024
 
 class ControlMachine:
     def __init__(
-        self, config: Config, stored: Mapping[str, bytes], leader_term: int, now: float, unix_time: float
+        self,
+        config: Config,
+        stored: Mapping[str, bytes],
+        leader_term: int,
+        now: float,
+        unix_time: float,
+        has_archive: bool = False,
     ) -> None:
         """Take over from the state in `stored`. `now` is after the commit that made this controller the leader."""
         self.config = config
@@ -66,6 +73,7 @@ class ControlMachine:
         self.predictors = PredictorRegistry(self.journal, stored, config.serving.lease_seconds, now)
         self.purge = PurgeTracker(self.journal, stored, config.cluster.nodes, leader_term)
         self.unread_data = next(load_values(stored, UNREAD_DATA_KEY, protocol.UnreadData), None)
+        self.archive = ArchiveProgress(has_archive, config.erasure.deadline_seconds)
         self.trainers = TrainerPool()
         self.transitions = ShardTransitions(self.journal, self.versions, self.erasures, self.ingest, self.trainers)
         self.publisher = ModelPublisher(self.trainers, self.predictors, self.transitions, leader_term)
@@ -99,6 +107,7 @@ class ControlMachine:
         if LedgerHead(entry.sequence - 1, entry.parent_digest) != self.header.ledger_head:
             raise InvariantError(f"the entry does not extend the ledger: {entry.sequence=}, {self.header.ledger_head=}")
         self.header.ledger_head = head
+        self.archive.recent_entries.append(entry)
         self._save_header()
         self.erasures.admit_entry(entry, requested_times or {}, self.now, self.unix_time)
 
@@ -215,7 +224,9 @@ class ControlMachine:
             self._handle_timeouts()
         self.dispatcher.schedule_turn(self.now, self.unix_time)
         self.versions.finish_turn()
-        self.erasures.acknowledge_erasures(self.predictors, self.marked_commit_number, self.now, self.unix_time)
+        self.erasures.acknowledge_erasures(
+            self.predictors, self.marked_commit_number, self.archive, self.now, self.unix_time
+        )
         self.erasures.finish_turn(self.versions.header.version)
         if self.journal.has_changes():
             self._save_header()  # Keeps `saved_at` current.
@@ -224,6 +235,7 @@ class ControlMachine:
     def handle_commit(self, commit_number: int, now: float) -> None:
         """The state equals that of commit `commit_number`, which landed before `now`."""
         self.predictors.handle_commit(now)
+        self.archive.record_commit(self.header.ledger_head.sequence, self.versions.header.version, now)
         is_mark_needed = self.erasures.handle_commit(commit_number, now)
         if self.purge.start_round(now):
             self.purge.stage_view(commit_number, self._create_sweep_view())
@@ -238,7 +250,9 @@ class ControlMachine:
         self.transitions.fail_hung_jobs(self.now)
         self.predictors.remove_silent_predictors(self.now)
         self.ingest.close_expired_attempts(self.now)
-        self.purge.advance_erasures(self.erasures, self.ingest.get_filtered_sequence(), self.now, self.unix_time)
+        self.purge.advance_erasures(
+            self.erasures, self.ingest.get_filtered_sequence(), self.archive, self.now, self.unix_time
+        )
 
     def _create_job(self, shard: Shard, kind: JobKind) -> protocol.Job:
         attempt_id = self._create_attempt_id()

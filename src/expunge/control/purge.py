@@ -12,6 +12,7 @@ from dataclasses import dataclass
 from msgspec import Struct
 
 from expunge.config import NodeConfig
+from expunge.control.archive_progress import ArchiveProgress
 from expunge.control.erasures import ErasureTracker
 from expunge.control.journal import Journal, load_values
 from expunge.control.state import Erasure
@@ -100,7 +101,7 @@ class PurgeTracker:
         self.pins[pin_id] = OpenPin(snapshot, clean_sequence, now + PIN_TIMEOUT_SECONDS)
 
     def advance_erasures(
-        self, erasures: ErasureTracker, filtered_sequence: float, now: float, unix_time: float
+        self, erasures: ErasureTracker, filtered_sequence: float, archive: ArchiveProgress, now: float, unix_time: float
     ) -> None:
         """`filtered_sequence` is the sequence through which all batches are filtered."""
         self.pins = {pin_id: pin for pin_id, pin in self.pins.items() if now < pin.expiry_time}
@@ -109,6 +110,9 @@ class PurgeTracker:
             self.sweeping.append((self.round + 1, list(erasures.clean.pop(clean_sequence).values())))
         swept_round = min(member.swept_round for member in self.members.values())
         while self.sweeping and self.sweeping[0][0] <= swept_round:
+            # Until the archive has an erasure, a rollback of every disk would bring its records back unnoticed.
+            if not all(archive.covers_erasure(erasure.record.status) for erasure in self.sweeping[0][1]):
+                return
             for erasure in self.sweeping.popleft()[1]:
                 erasures.mark_purged(erasure, unix_time)
 

@@ -6,6 +6,7 @@ from collections.abc import Iterable, Iterator
 from msgspec.structs import replace
 
 from expunge.api import ClusterStatus, NodeStatus, Problem, ShardStatus, WaveProgress, convert_time
+from expunge.control.archive_progress import MAX_ACKNOWLEDGMENT_DELAY_SECONDS
 from expunge.control.health import CONTACT_TIMEOUT_SECONDS, add_verdict, create_problem
 from expunge.control.machine import ControlMachine
 from expunge.control.recovery import estimate_recovery_seconds, estimate_recovery_work
@@ -66,6 +67,14 @@ def _list_leader_problems(machine: ControlMachine) -> Iterator[Problem]:
     reports = [member.report for member in machine.purge.members.values() if member.report]
     if lost_keys := sorted({key for report in reports for key in report.lost_keys}):
         yield create_problem("objects_lost", f"{len(lost_keys)} object(s) have no valid copy, such as {lost_keys[0]}.")
+    archive_lag_seconds = machine.archive.get_lag_seconds(machine.now)
+    if machine.archive.error or archive_lag_seconds >= MAX_ACKNOWLEDGMENT_DELAY_SECONDS:
+        cause = f"fails ({machine.archive.error})" if machine.archive.error else "is slow or is being back-filled"
+        yield create_problem(
+            "archive_lagging",
+            f"The ledger archive {cause}, and is {archive_lag_seconds:.0f} s behind. Purges wait for it, and later"
+            " erasures would not survive a rollback of every disk.",
+        )
     missed_at = machine.erasures.last_deadline_miss_at
     if missed_at is not None and (elapsed_seconds := machine.unix_time - missed_at) < DEADLINE_MISS_NOTICE_SECONDS:
         yield create_problem(
@@ -151,6 +160,8 @@ def _list_nodes(machine: ControlMachine) -> list[NodeStatus]:
 
 def _list_warnings(machine: ControlMachine) -> list[str]:
     config, warnings = machine.config, []
+    if not machine.archive.is_enabled and config.cluster.ledger_archive is None:
+        warnings.append("[cluster] ledger_archive is not set, so a rollback of every disk would undo erasures.")
     if config.cluster.metadata == "sqlite":
         warnings.append("The metadata store is SQLite, which does not survive the loss of its machine.")
     if len(machine.purge.members) < 3:

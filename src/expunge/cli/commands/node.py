@@ -21,6 +21,7 @@ def run_node(
     roles: Annotated[tuple[Role, ...], Parameter(consume_multiple=True)] = ALL_ROLES,
     restore: bool = False,
     trust_disk: bool = False,
+    skip_archive_check: bool = False,
     json: bool = False,
 ) -> None:
     """Run one machine's processes of a multi-machine cluster, in the foreground.
@@ -39,12 +40,14 @@ def run_node(
         Run only the store and etcd, for `expunge restore --config`. Restart without this flag afterwards.
     trust_disk
         Start although another of the first three nodes is down. Use it once, and only if this disk was not rolled back.
+    skip_archive_check
+        Start although the ledger archive is unreachable or lost. Use it once, and only if no disk was rolled back.
     json
         Print the URLs as JSON.
     """
     with lock_data_directory(data_directory):
         deployment = resolve_node_deployment(data_directory, config, name, roles)
-        deployment = dataclasses.replace(deployment, trusts_disk=trust_disk)
+        deployment = dataclasses.replace(deployment, trusts_disk=trust_disk, skips_archive_check=skip_archive_check)
         if restore:
             deployment = dataclasses.replace(deployment, roles=("store", "etcd"), is_restoring=True)
         run_in_foreground(deployment, json)

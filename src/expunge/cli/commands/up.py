@@ -1,5 +1,6 @@
 """`expunge up`."""
 
+import dataclasses
 from pathlib import Path
 from typing import Literal
 
@@ -16,6 +17,7 @@ def run_up(
     nodes: int | None = None,
     metadata: Literal["sqlite", "etcd"] | None = None,
     base_port: int | None = None,
+    skip_archive_check: bool = False,
     json: bool = False,
 ) -> None:
     """Run a cluster on this machine, in the foreground.
@@ -34,8 +36,11 @@ def run_up(
         The metadata store, sqlite at first. etcd starts three members from the `etcd` on PATH.
     base_port
         The first port, 8700 at first. Each node has a block of 50.
+    skip_archive_check
+        Start although the ledger archive is unreachable or lost. Use it once, and only if no disk was rolled back.
     json
         Print the URLs as JSON.
     """
     with lock_data_directory(data_directory):
-        run_in_foreground(resolve_local_deployment(data_directory, config, nodes, metadata, base_port), json)
+        deployment = resolve_local_deployment(data_directory, config, nodes, metadata, base_port)
+        run_in_foreground(dataclasses.replace(deployment, skips_archive_check=skip_archive_check), json)

@@ -19,8 +19,10 @@ from expunge.control.status import create_status
 from expunge.errors import ExpungeError, NotLeaderError, UnavailableError
 from expunge.services.clock import read_clock
 from expunge.services.controller.activity import ActivityMonitor
+from expunge.services.controller.archive_client import ArchiveSession
 from expunge.services.controller.ledger_commands import execute_ledger_command
 from expunge.services.controller.quorum_probe import QuorumProbe
+from expunge.services.controller.rollback_guard import RollbackGuard
 from expunge.services.identity import create_identity
 from expunge.storage.commit_log import CommitLog, LeadershipLostError
 from expunge.storage.ledger import Ledger
@@ -31,12 +33,23 @@ SAMPLE_INTERVAL_SECONDS = 1
 
 
 class Leadership:
-    def __init__(self, settings: ProcessSettings, log: CommitLog, ledger: Ledger, probe: QuorumProbe) -> None:
+    def __init__(
+        self, settings: ProcessSettings, log: CommitLog, ledger: Ledger, probe: QuorumProbe, guard: RollbackGuard
+    ) -> None:
+        self._guard = guard
+        self._archive = ArchiveSession(guard.archive_client) if guard.archive_client else None
         self._probe = probe
         self._node_name = settings.node.name
         self._ledger = ledger
         self._log = log
-        machine = ControlMachine(settings.config, log.state, log.position.commit_number, time.monotonic(), time.time())
+        machine = ControlMachine(
+            settings.config,
+            log.state,
+            log.position.commit_number,
+            time.monotonic(),
+            time.time(),
+            has_archive=self._archive is not None,
+        )
         self.leader = Leader(machine, create_identity(settings).key_fingerprint)
         self._monitor = ActivityMonitor(machine)
         self._commit_durations: deque[float] = deque([0.0], maxlen=201)
@@ -49,6 +62,9 @@ class Leadership:
         """Lead until LeadershipLostError."""
         for coroutine in (self._send_ticks(), self._compact_metadata(), self._sample_activity()):
             self._start_task(coroutine)
+        self._start_task(self._guard.watch_ledger(self._log, lambda: self.leader.machine.header.ledger_head))
+        if self._archive is not None:
+            self._start_task(self._archive.compact_blocks())
         try:
             await self._term_end
         finally:
@@ -82,6 +98,8 @@ class Leadership:
                     self._start_task(self._commit_changes(command))
                 case events.StepDown():
                     self._end_term(LeadershipLostError(command.reason))
+                case events.AppendToArchive() | events.WriteArchiveVersion() | events.ArchiveFinishedErasures():
+                    self._start_task(self._call_archive(command))
                 case _:
                     self._start_task(self._call_ledger(command))
         if self.leader.needs_iteration:
@@ -95,6 +113,10 @@ class Leadership:
 
     async def _call_ledger(self, command: events.LedgerCommand) -> None:
         self._handle_event(await execute_ledger_command(self._ledger, command))
+
+    async def _call_archive(self, command: events.ArchiveCommand) -> None:
+        assert self._archive is not None, "a leader without an archive issues no command for it"
+        self._handle_event(await self._archive.execute_command(command))
 
     async def _send_ticks(self) -> None:
         while True:

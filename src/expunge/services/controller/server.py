@@ -12,9 +12,11 @@ import msgspec
 from expunge import formats, protocol
 from expunge.config import ProcessSettings
 from expunge.control.leader_lease import MIN_TAKEOVER_SECONDS
-from expunge.errors import NotLeaderError, RolledBackError, UnavailableError
+from expunge.errors import ExpungeError, NotLeaderError, RolledBackError, UnavailableError
+from expunge.services.controller.archive_client import RollbackSuspectedError
 from expunge.services.controller.leadership import Leadership
 from expunge.services.controller.quorum_probe import QuorumProbe
+from expunge.services.controller.rollback_guard import RollbackGuard
 from expunge.services.identity import IDENTITY_KEY, check_identity, create_identity
 from expunge.storage.commit_log import CommitLog, LeadershipLostError, Position, read_position
 from expunge.storage.ledger import Ledger
@@ -40,7 +42,9 @@ class Controller:
         self._is_first_election = True
         self._log: CommitLog | None = None
         self._leadership: Leadership | None = None
-        self._rollback_message: str | None = None
+        self._guard = RollbackGuard(settings, pool, self._store, self._ledger)
+        # Why this controller last refused to lead. Callers get it in place of NotLeaderError.
+        self._refusal: RolledBackError | None = None
 
     def handle_request(self, request: protocol.Request[Any]) -> asyncio.Future[Any]:
         return self._get_leadership().handle_request(request)
@@ -53,8 +57,8 @@ class Controller:
     def _get_leadership(self) -> Leadership:
         if self._leadership is not None:
             return self._leadership
-        if self._rollback_message is not None:
-            raise RolledBackError(self._rollback_message)
+        if self._refusal is not None:
+            raise self._refusal.with_traceback(None)
         message = f"{self._settings.node.name} is a standby"
         if services := self.probe.list_unreachable_services():
             message += f", and gets no answer from: {', '.join(services)}"
@@ -63,17 +67,18 @@ class Controller:
     async def run_elections(self) -> None:
         while True:
             try:
-                position = await self._wait_for_vacancy()
-                await self._check_rollback()
-                await self._check_identity()
+                position = await self._check_state(await self._wait_for_vacancy())
                 self._log = CommitLog(self._store, position)
-                await self._log.take_over(self._leader_prefix + secrets.token_hex(8).encode())
-                self._leadership = Leadership(self._settings, self._log, self._ledger, self.probe)
+                await self._log.take_over(self._create_leader_id())
+                self._leadership = Leadership(self._settings, self._log, self._ledger, self.probe, self._guard)
                 logger.info("leading", extra={"leader_term": self._log.position.commit_number})
                 await self._leadership.run_term()
             except* RolledBackError:
-                logger.error(self._rollback_message)
+                logger.error("%s", self._refusal)
                 await asyncio.sleep(TAKEOVER_SECONDS)
+            except* RollbackSuspectedError as suspicions:
+                logger.warning("stepping down, because %s", suspicions.exceptions[0])
+                self._guard.suspects_rollback = True
             except* (LeadershipLostError, UnavailableError) as errors:
                 logger.info("standing by", extra={"reason": str(errors.exceptions[0])})
             finally:
@@ -93,20 +98,36 @@ class Controller:
         while position.leader_id is not None and silent_poll_count < TAKEOVER_SECONDS / STANDBY_POLL_SECONDS:
             await asyncio.sleep(STANDBY_POLL_SECONDS)
             previous_position, position = position, await read_position(self._store)
+            # A commit that changes no leader is made within a term, so a controller has passed the start-up checks.
+            if position.leader_id == previous_position.leader_id and position != previous_position:
+                self._guard.is_at_rest, self._refusal = False, None
             silent_poll_count = silent_poll_count + 1 if position == previous_position else 0
+        return position
+
+    def _create_leader_id(self) -> bytes:
+        return self._leader_prefix + secrets.token_hex(8).encode()
+
+    async def _check_state(self, position: Position) -> Position:
+        """Return the position from which this controller may take over, or raise RolledBackError."""
+        try:
+            await self._check_rollback()
+            await self._check_identity()
+            position = await self._guard.check_state(position, self._create_leader_id())
+        except ExpungeError as error:
+            self._refusal = error if isinstance(error, RolledBackError) else None
+            raise
+        self._refusal = None
         return position
 
     async def _check_rollback(self) -> None:
         """A mark is written after its commit, so a store that is read later and is behind it was rolled back."""
         marked_number, _ = await self._ledger.read_mark()
         commit_number = (await read_position(self._store)).commit_number
-        self._rollback_message = None
         if commit_number < marked_number:
-            self._rollback_message = (
+            raise RolledBackError(
                 f"the metadata store was rolled back: it is at commit {commit_number}, and the ledger has seen commit"
                 f" {marked_number}. Stop the cluster and run `expunge restore`."
             )
-            raise RolledBackError(self._rollback_message)
         self._is_first_election = False
 
     async def _check_identity(self) -> None:

@@ -49,6 +49,7 @@ class ObjectDirectory:
         # File sizes by group and key, and the number of changes to each group.
         self.sizes: dict[str, dict[str, int]] = defaultdict(dict)
         self.change_counts: Counter[str] = Counter()
+        self.is_indexed = asyncio.Event()
         self._path = path
         self._references = references
         self._reserve_bytes = reserve_bytes
@@ -62,6 +63,7 @@ class ObjectDirectory:
     async def open(self) -> None:
         """Build the index, and delete the temporary files of earlier processes."""
         self.sizes.update(await asyncio.to_thread(self._scan_files))
+        self.is_indexed.set()
 
     async def close(self) -> None:
         await self.wait_for_operations(lambda key: True)

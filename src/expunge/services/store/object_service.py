@@ -1,4 +1,4 @@
-"""Answers the object calls of one store. Every call waits for the first sweep."""
+"""Answers the object calls of one store. Every call for content waits for the first sweep."""
 
 import asyncio
 import weakref
@@ -10,6 +10,7 @@ from expunge.protocol import Request
 from expunge.services.readiness import Readiness
 from expunge.services.store.directory import ObjectDirectory
 from expunge.storage.object_client import ObjectLostError
+from expunge.storage.object_inventory import InspectObjects, ObjectInventory, create_inventory
 from expunge.storage.object_protocol import (
     CacheObject,
     ConfirmCopies,
@@ -42,7 +43,12 @@ class ObjectService:
             CacheObject: self._cache_object,
             ReportCorruptCopy: self._invalidate_copy,
             ConfirmCopies: self._confirm_copies,
+            InspectObjects: self._inspect_objects,
         }
+
+    async def _inspect_objects(self, request: InspectObjects) -> ObjectInventory:
+        await self._directory.is_indexed.wait()
+        return create_inventory(request, {key for sizes in self._directory.sizes.values() for key in sizes})
 
     async def _write_object(self, request: WriteObject) -> None:
         await self.is_swept.wait()

@@ -1,0 +1,114 @@
+"""Decides from the ledger archive whether every disk was rolled back, and builds the commit that recovers from it.
+
+Disks that went back together are consistent with each other, so no object needs copying. It is enough to admit the
+missing entries again, to fence their shards, and to continue in a new epoch.
+"""
+
+import enum
+from collections.abc import Collection, Iterable, Mapping, Sequence
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from expunge.config import Config
+from expunge.control.journal import Changes, Journal, load_values
+from expunge.control.shards import load_shards
+from expunge.control.state import (
+    ERASURE_PREFIX,
+    HEADER_KEY,
+    SHARD_PREFIX,
+    BatchRecord,
+    ErasureRecord,
+    HeaderRecord,
+    ShardRecord,
+    create_erasure_record,
+    decode_shard_indexes,
+    get_erasure_key,
+    get_shard_key,
+)
+from expunge.control.versions import VersionTracker
+from expunge.formats import ErasureStatus, LedgerEntry, LedgerHead
+
+
+class ArchiveRelation(enum.Enum):
+    # The archive holds nothing that the cluster lacks.
+    BEHIND_OR_EQUAL = enum.auto()
+    # The archive extends the cluster's chain, or has a later version of the same chain: the disks were rolled back.
+    AHEAD = enum.auto()
+    # Each has erasures that the other lacks. Only a restore merges them, so that an operator confirms it.
+    FORKED = enum.auto()
+    # The chains differ, and a restore has already given the archive's erasures new sequences in the cluster's chain.
+    MERGED = enum.auto()
+
+
+def classify_archive(
+    archive_entries: Sequence[LedgerEntry], local_entries: Sequence[LedgerEntry], archive_version: int, version: int
+) -> ArchiveRelation:
+    """The entries are those of each chain after the last common one. The archive was read before `version`."""
+    if not archive_entries:
+        return ArchiveRelation.AHEAD if archive_version > version else ArchiveRelation.BEHIND_OR_EQUAL
+    if not local_entries:
+        return ArchiveRelation.AHEAD
+    is_merged = _list_erasure_ids(archive_entries) <= _list_erasure_ids(local_entries)
+    return ArchiveRelation.MERGED if is_merged else ArchiveRelation.FORKED
+
+
+def _list_erasure_ids(entries: Iterable[LedgerEntry]) -> set[str]:
+    return {erasure.id for entry in entries for erasure in entry.erasures}
+
+
+def load_header(stored: Mapping[str, bytes]) -> HeaderRecord:
+    return next(load_values(stored, HEADER_KEY, HeaderRecord), HeaderRecord())
+
+
+def list_root_keys(stored: Mapping[str, bytes]) -> list[str]:
+    """Return the keys of the manifests and batches, through which the control state reaches every record."""
+    keys = [record.manifest.key for record in load_values(stored, SHARD_PREFIX, ShardRecord) if record.manifest]
+    return keys + [record.batch.object.reference.key for record in load_values(stored, "batch/", BatchRecord)]
+
+
+@dataclass(frozen=True)
+class LostHistory:
+    """What the archive knows of the time after the snapshot."""
+
+    entries: Sequence[LedgerEntry]
+    head: LedgerHead
+    # By id, the final statuses of the erasures that were purged in that time.
+    finished_statuses: Mapping[str, ErasureStatus]
+    # Those of them that are still purged, because the snapshot holds no records.
+    purged_ids: Collection[str] = ()
+
+
+def create_recovery_commit(
+    stored: Mapping[str, bytes], config: Config, lost: LostHistory, first_number: int
+) -> Changes:
+    """Return the whole control state that succeeds `stored`. Its commit number and version are `first_number`."""
+    journal, shards = Journal(), load_shards(stored, config, 0)
+    header = load_header(stored)
+    # The lost history used the attempt ids that follow the snapshot's, and object keys are never reused.
+    header.ledger_head, header.reserved_attempt_id = lost.head, first_number
+    journal.save(HEADER_KEY, header)
+
+    # An erasure that is queued in the snapshot may have been acknowledged since, so it is fenced like the lost ones.
+    records = list(load_values(stored, ERASURE_PREFIX, ErasureRecord))
+    for entry in lost.entries:
+        erasures = (erasure for erasure in entry.erasures if erasure.id not in lost.purged_ids)
+        records += (create_erasure_record(erasure, entry.sequence) for erasure in erasures)
+    for record in records:
+        finished = lost.finished_statuses.get(record.status.id)
+        if finished is not None and record.status.acknowledged_at is None:
+            # The acknowledgment still holds, since no version in between is served. The records, however, are back.
+            record.status = replace(finished, sequence=record.status.sequence, retrained_at=None, purged_at=None)
+        journal.save(get_erasure_key(record.status.id), record)
+        for shard_index in decode_shard_indexes(record.shard_indexes):
+            shard_record = shards[shard_index].record
+            if shard_record.required_sequence < record.status.sequence:
+                shard_record.required_sequence, shard_record.model = record.status.sequence, None
+                journal.save(get_shard_key(shard_index), shard_record)
+
+    versions = VersionTracker(journal, stored, shards)
+    versions.forget_history(versions.header.version)  # The caller has moved it to the ledger.
+    versions.start_version(first_number, set(range(len(versions.header.page_versions))))
+    changes = journal.take_changes()
+    state: dict[str, bytes | None] = {**stored, **changes.state}
+    return Changes({key: value for key, value in state.items() if value is not None}, changes.serving)
