@@ -213,6 +213,17 @@ class Secrets(Struct, frozen=True, kw_only=True):
     tombstone_key: str
     receipt_key: str
     monitor_token: str | None = None
+    export_token: str | None = None
+    # During a rotation, by field name: values that are accepted, but not yet used, and no longer used.
+    next_values: dict[str, str] = field(default_factory=dict)
+    previous_values: dict[str, str] = field(default_factory=dict)
+    # In PEM, the public part of each earlier `receipt_key`, oldest first.
+    retired_receipt_keys: tuple[str, ...] = ()
+
+    def list_accepted_values(self, name: str) -> list[str]:
+        """Return the value of the field `name`, if it has one, and then the other values of its rotation."""
+        values = (getattr(self, name), self.next_values.get(name), self.previous_values.get(name))
+        return [value for value in values if value is not None]
 
     def __repr__(self) -> str:
         return "Secrets(...)"
