@@ -41,6 +41,7 @@ LEDGER_ARCHIVE_FORMAT = Format(1)
 
 # Files that only their own node reads.
 LEDGER_DATABASE_FORMAT = Format(1)
+TOMBSTONE_RUN_FORMAT = Format(1)
 CLUSTER_FILE_FORMAT = Format(1)
 START_COUNTERS_FORMAT = Format(1)
 

@@ -9,7 +9,13 @@ from expunge.data.batches import decode_shard_range, encode_batch, find_shard_ra
 from expunge.data.placement import compute_shard_indexes
 from expunge.data.tombstones import TombstoneIndex, compute_tombstones, compute_user_hashes
 from expunge.errors import InvariantError
-from tests.support.in_memory_shard import create_ledger_entry, create_record, create_table
+from tests.support.in_memory_shard import (
+    InMemoryShard,
+    compute_expected_digest,
+    create_ledger_entry,
+    create_record,
+    create_table,
+)
 
 KEY = bytes(range(32))
 ENSEMBLE = EnsembleConfig()
@@ -94,3 +100,14 @@ def test_batch_without_remaining_records_names_no_shard(record_count: int) -> No
     table = create_table([create_record("a", 0)] * record_count, ENSEMBLE)
     batch = encode_batch(table, ENSEMBLE, KEY, create_index({"e": ["a"]}), 1)
     assert (batch.accepted_count, len(batch.suppressed_rows), batch.shard_indexes) == (0, record_count, b"")
+
+
+@pytest.mark.parametrize("target", ["a", ("a", "r")])
+def test_job_applies_a_tombstone_whose_entry_lists_the_shard_of_another_layout(target) -> None:
+    records, shard = [create_record("a", 1, "r"), create_record("b", 1, "r")], InMemoryShard()
+    shard.ingest(records)
+    shard.train()
+    entry = create_ledger_entry(1, {"erasure": [target]}, shard.key, EnsembleConfig(shard_count=4096))
+    assert entry.erasures[0].shard_indexes != bytes(2)
+    shard.tombstones.add_entries([entry])
+    assert shard.train().model.weights_digest == compute_expected_digest(records[1:])

@@ -13,6 +13,7 @@ from expunge.formats import ByteRange
 from expunge.protocol import AnnounceJobEnd, FailJob, FinishShardJob, Job, JobAssignment, PollJobs
 from expunge.services.tombstone_follower import TombstoneFollower
 from expunge.services.trainer.server import Trainer
+from expunge.storage.ledger import create_entry_item
 from tests.support.in_memory_shard import ONE_SHARD, InMemoryShard, compute_expected_digest, create_record
 
 RECORDS = [create_record(f"u{index}", index % 3) for index in range(12)]
@@ -63,6 +64,9 @@ class ScriptedCluster:
             await asyncio.Event().wait()
         return self.shard.objects.get_range(reference, ByteRange(offset, size, digest))
 
+    async def read_ancestors(self, after_sequence, head):
+        return list(map(create_entry_item, self.shard.ledger_entries[after_sequence : head.sequence]))[::-1]
+
     async def read_entries(self, after, head):
         return self.shard.ledger_entries[after.sequence : head.sequence]
 
@@ -74,7 +78,9 @@ async def run_trainer(min_slice_seconds: float = 0) -> AsyncIterator[ScriptedClu
         role="trainer", node=NodeConfig("node-0"), node_directory="", config=config, secrets=generate_secrets()
     )
     cluster, stop = ScriptedCluster(), asyncio.Event()
-    trainer = Trainer(settings, cluster, cluster, TombstoneFollower(cluster, cluster.shard.key))
+    trainer = Trainer(
+        settings, cluster, cluster, TombstoneFollower(cluster, cluster.shard.key, settings.node_directory)
+    )
     async with asyncio.timeout(120), asyncio.TaskGroup() as tasks:
         tasks.create_task(trainer.run_until_stopped(stop))
         yield cluster

@@ -1,6 +1,5 @@
 """Tombstones: keyed hashes of erased users and records, and the index that matches stored records against them."""
 
-from array import array
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -9,21 +8,13 @@ import pyarrow as pa
 
 from expunge.config import EnsembleConfig
 from expunge.data.columns import get_validity
-from expunge.data.hash_table import NOT_FOUND, HashTable, append_rows
 from expunge.data.keys import compute_key_fingerprint, derive_key
 from expunge.data.placement import compute_shard_indexes
 from expunge.data.siphash import hash_column
+from expunge.data.sorted_index import NOT_FOUND
+from expunge.data.tombstone_runs import TombstoneRun, create_run, get_targets, group_runs_for_merging, merge_runs
 from expunge.errors import InvariantError
-from expunge.formats import ERASURE_ID_BYTES, TOMBSTONE_BYTES, LedgerEntry, LedgerErasure, ShardResult
-
-_ROW_TYPE = np.dtype(
-    [("words", np.uint64, 4), ("sequence", np.int64), ("erasure_index", np.int32), ("shard_index", np.uint16)],
-    align=True,
-)
-# `start` and `end` are the positions of the erasure's tombstones.
-_ERASURE_TYPE = np.dtype(
-    [("id", np.bytes_, 2 * ERASURE_ID_BYTES), ("received_at", np.float64), ("start", np.int32), ("end", np.int32)]
-)
+from expunge.formats import LedgerEntry, LedgerErasure, ShardResult
 
 
 def compute_user_hashes(user_ids: pa.Array | pa.ChunkedArray, key: bytes) -> np.ndarray:
@@ -55,12 +46,6 @@ def compute_tombstones(
     return np.hstack([user_hashes, record_id_hashes]).view(np.uint8), compute_shard_indexes(user_column, ensemble)
 
 
-def _get_targets(words: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
-    """Return, for tombstones as uint64[n, 4], whether each names one record, and the hash of what it erases."""
-    names_record = np.asarray(words[:, 2:].any(axis=1))
-    return names_record, np.where(names_record[:, None], words[:, 2:], words[:, :2])
-
-
 class Matches(NamedTuple):
     """The erased rows of a table, and the positions in the index of the first tombstones that match them."""
 
@@ -74,127 +59,135 @@ class Matches(NamedTuple):
         return is_remaining
 
 
+class _RunRange(NamedTuple):
+    """The positions [`start`, `end`) of `run`. Adding `offset` turns them into positions in the index."""
+
+    run: TombstoneRun
+    offset: int
+    start: int
+    end: int
+
+
+def check_entries(entries: Sequence[LedgerEntry], parent_sequence: int, key: bytes) -> None:
+    """Raise InvariantError unless `entries` follow `parent_sequence` without a gap, and were hashed with `key`."""
+    key_fingerprint = compute_key_fingerprint(key)
+    for expected_sequence, entry in enumerate(entries, parent_sequence + 1):
+        if entry.sequence != expected_sequence:
+            raise InvariantError(f"the ledger has a gap: {entry.sequence=}, {expected_sequence=}")
+        if entry.key_fingerprint != key_fingerprint:
+            raise InvariantError(f"the ledger was written with another tombstone key: {entry.sequence=}")
+
+
 class TombstoneIndex:
-    """The tombstones of all ledger entries, in ledger order.
+    """The tombstones of all ledger entries. A tombstone's position is its number in ledger order.
+
+    Whether a record is erased depends on its hashes alone. The shard indexes in a ledger entry describe one shard
+    layout, so they only say which shard reports on a tombstone, and never which tombstones a shard applies.
 
     One thread adds entries. Other threads may query, at the same time, any sequence that was added before.
-    Tombstones are permanent, so the index holds arrays only, and no Python object for each erasure.
     """
 
-    def __init__(self, key: bytes) -> None:
+    def __init__(self, key: bytes, base_runs: Sequence[TombstoneRun] = ()) -> None:
+        """`base_runs` are consecutive and start with the first entry. They are never copied."""
         self.key = key
-        self._key_fingerprint = compute_key_fingerprint(key)
-        self._rows = np.empty(0, _ROW_TYPE)
-        # Item s is the number of tombstones through sequence s.
-        self._end_positions = array("q", [0])
-        self._targets = HashTable()
-        self._users_with_erased_records = HashTable()
-        self._shards_with_erased_records: set[int] = set()
-        self._erasures = np.empty(0, _ERASURE_TYPE)
-        self._erasure_count = 0
+        self._base_run_count = len(base_runs)
+        # Replaced in one assignment, and never changed in place.
+        self._runs = list(base_runs)
 
     @property
     def sequence(self) -> int:
         """The sequence of the last entry."""
-        return len(self._end_positions) - 1
+        return self._runs[-1].header.head.sequence if self._runs else 0
+
+    @property
+    def tombstone_count(self) -> int:
+        return sum(run.header.tombstone_count for run in self._runs)
+
+    @property
+    def has_record_tombstones(self) -> bool:
+        """Whether matching records requires their record ids."""
+        return any(run.header.has_record_tombstones for run in self._runs)
 
     def add_entries(self, entries: Sequence[LedgerEntry]) -> None:
         """Append `entries`, or raise InvariantError and add none if they leave a gap or use another key."""
-        for expected_sequence, entry in enumerate(entries, self.sequence + 1):
-            if entry.sequence != expected_sequence:
-                raise InvariantError(f"the ledger has a gap: {entry.sequence=}, {expected_sequence=}")
-            if entry.key_fingerprint != self._key_fingerprint:
-                raise InvariantError(f"the ledger was written with another tombstone key: {entry.sequence=}")
-        erasures = [erasure for entry in entries for erasure in entry.erasures]
-        counts = np.array([len(erasure.tombstones) // TOMBSTONE_BYTES for erasure in erasures], np.int64)
-        rows = np.empty(counts.sum(), _ROW_TYPE)
-        rows["words"] = np.frombuffer(b"".join(erasure.tombstones for erasure in erasures), "<u8").reshape(-1, 4)
-        rows["shard_index"] = np.frombuffer(b"".join(erasure.shard_indexes for erasure in erasures), "<u2")
-        rows["sequence"] = np.repeat([entry.sequence for entry in entries for _ in entry.erasures], counts)
-        rows["erasure_index"] = np.repeat(np.arange(len(erasures)) + self._erasure_count, counts)
+        check_entries(entries, self.sequence, self.key)
+        if entries:
+            # These runs are never stored, so nothing reads the digest of their head.
+            added_runs = [*self._runs[self._base_run_count :], create_run(entries, head_digest=b"")]
+            self._runs = [*self._runs[: self._base_run_count], *map(merge_runs, group_runs_for_merging(added_runs))]
 
-        start = self._end_positions[-1]
-        erasure_rows = np.empty(len(erasures), _ERASURE_TYPE)
-        erasure_rows["id"] = [erasure.id for erasure in erasures]
-        erasure_rows["received_at"] = [erasure.received_at for erasure in erasures]
-        erasure_rows["end"] = start + counts.cumsum()
-        erasure_rows["start"] = erasure_rows["end"] - counts
-
-        names_record, targets = _get_targets(rows["words"])
-        self._rows = append_rows(self._rows, start, rows)
-        self._targets.append_keys(targets)
-        self._users_with_erased_records.append_keys(rows["words"][names_record, :2])
-        self._shards_with_erased_records.update(rows["shard_index"][names_record].tolist())
-        self._erasures = append_rows(self._erasures, self._erasure_count, erasure_rows)
-        self._erasure_count += len(erasures)
-        # This step publishes the entries to other threads, so it comes last.
-        ends = np.searchsorted(rows["sequence"], [entry.sequence for entry in entries], side="right")
-        self._end_positions.extend((start + ends).tolist())
+    def prepare_lookups(self) -> None:
+        """Verify the mapped arrays that matching uses, so that the first request does not wait for that."""
+        self.may_name_users(np.empty(0, np.uint64), 0, self.sequence)
 
     def find_erasure(self, erasure_id: str) -> LedgerErasure | None:
-        erasure_count = self._erasure_count
-        indexes = np.flatnonzero(self._erasures["id"][:erasure_count] == erasure_id.encode())
-        # NumPy's comparison ignores trailing null bytes.
-        if len(indexes) == 0 or self._get_erasure_id(indexes[-1]) != erasure_id:
-            return None
-        _, received_at, start, end = self._erasures[indexes[-1]].item()
-        rows = self._rows[start:end]
-        return LedgerErasure(erasure_id, received_at, rows["words"].tobytes(), rows["shard_index"].tobytes())
+        return next((erasure for run in reversed(self._runs) if (erasure := run.find_erasure(erasure_id))), None)
 
     def find_erasure_ids(self, user_hash: bytes) -> list[str]:
         """Return the ids of the erasures that name the user or one of the user's records, oldest first."""
-        rows = self._get_rows(0, self.sequence)
-        word0, word1 = np.frombuffer(user_hash, "<u8")
-        is_match = (rows["words"][:, 0] == word0) & (rows["words"][:, 1] == word1)
-        return [self._get_erasure_id(index) for index in np.unique(rows["erasure_index"][is_match])]
-
-    def has_record_tombstones(self, shard_index: int) -> bool:
-        """Return whether matching the records of this shard requires their record ids."""
-        return shard_index in self._shards_with_erased_records
+        key, erasure_ids = np.frombuffer(user_hash, "<u8"), []
+        for run in self._runs:
+            if len(positions := run.find_user_positions(key)):
+                erasure_ids += run.list_erasure_ids(positions)
+        return list(dict.fromkeys(erasure_ids))
 
     def match_records(
         self, user_hashes: np.ndarray, record_ids: pa.Array | pa.ChunkedArray | None, sequence: int
     ) -> Matches:
         """Match records against the tombstones through `sequence`.
 
-        `record_ids` may be None if `has_record_tombstones` is false for the shard of the records.
+        `record_ids` may be None if `has_record_tombstones` is false.
         """
-        limit = self._get_end_position(sequence)
-        user_positions = self._targets.find_positions(user_hashes, limit)
+        user_positions = self._find_first_positions(user_hashes, sequence)
         record_positions = np.full_like(user_positions, NOT_FOUND)
-        users = self._users_with_erased_records
-        if record_ids is not None and users.key_count:
-            candidates = np.flatnonzero(users.find_positions(user_hashes, users.key_count) != NOT_FOUND)
-            if len(candidates):
-                hashes = _compute_record_id_hashes(user_hashes[candidates], record_ids.take(candidates), self.key)
-                record_positions[candidates] = self._targets.find_positions(hashes, limit)
+        if record_ids is not None and len(candidates := self._find_record_owners(user_hashes, sequence)):
+            hashes = _compute_record_id_hashes(user_hashes[candidates], record_ids.take(candidates), self.key)
+            record_positions[candidates] = self._find_first_positions(hashes, sequence)
         rows = np.flatnonzero(np.minimum(user_positions, record_positions) != NOT_FOUND)
         return Matches(rows, np.column_stack([user_positions[rows], record_positions[rows]]))
 
-    def list_user_hashes(self, shard_index: int, after_sequence: int, sequence: int) -> np.ndarray:
-        """Return the user hash (uint64[n, 2]) of each tombstone of the shard in (`after_sequence`, `sequence`]."""
-        return self._select_rows(shard_index, after_sequence, sequence)["words"][:, :2]
+    def may_name_users(self, first_words: np.ndarray, after_sequence: int, sequence: int) -> bool:
+        """Return whether a tombstone in (`after_sequence`, `sequence`] may name one of the users or a record of theirs.
+
+        `first_words` (uint64[n]) holds the first word of each user's hash. There are no false negatives.
+        """
+        return any(
+            run.targets.has_any_first_word(first_words, start, end)
+            or (run.header.has_record_tombstones and run.record_owners.has_any_first_word(first_words, start, end))
+            for run, _, start, end in self._list_ranges(after_sequence, sequence)
+        )
+
+    def is_shard_named(self, shard_index: int, after_sequence: int, sequence: int) -> bool:
+        """Return whether an entry in (`after_sequence`, `sequence`] lists `shard_index`."""
+        ranges = self._list_ranges(after_sequence, sequence)
+        return any(shard_index in run.arrays["shard_indexes"][start:end] for run, _, start, end in ranges)
 
     def create_results(
         self, shard_index: int, after_sequence: int, sequence: int, matches: Sequence[Matches], weights_digest: bytes
     ) -> tuple[ShardResult, ...]:
-        """Return a result for each erasure in (`after_sequence`, `sequence`] that has a tombstone in the shard.
+        """Return a result for each erasure in (`after_sequence`, `sequence`] that lists `shard_index`.
 
         `matches` lists each erased record once. A record counts for the earliest sequence that matches it.
         """
-        rows = self._select_rows(shard_index, after_sequence, sequence)
-        match_counts = self._count_matches(matches)
-        names_record, targets = _get_targets(rows["words"])
-        limit = self._get_end_position(sequence)
-        positions = self._targets.find_positions(targets, limit).tolist()
-        user_positions = self._targets.find_positions(rows["words"][:, :2], limit).tolist()
-        sequences, is_record = rows["sequence"].tolist(), names_record.tolist()
-        indexes_by_erasure: dict[int, list[int]] = {}
-        for index, erasure_index in enumerate(rows["erasure_index"].tolist()):
-            indexes_by_erasure.setdefault(erasure_index, []).append(index)
+        word_arrays, sequences, erasure_ids = [], [], []
+        for run, _, start, end in self._list_ranges(after_sequence, sequence):
+            if len(rows := start + np.flatnonzero(run.arrays["shard_indexes"][start:end] == shard_index)):
+                word_arrays.append(run.arrays["words"][rows])
+                sequences += run.arrays["sequences"][rows].tolist()
+                erasure_ids += run.list_erasure_ids(rows)
+        if not erasure_ids:
+            return ()
+        words, match_counts = np.concatenate(word_arrays), self._count_matches(matches, after_sequence, sequence)
+        names_record, targets = get_targets(words)
+        positions = self._find_first_positions(targets, sequence).tolist()
+        user_positions = self._find_first_positions(words[:, :2], sequence).tolist()
+        is_record = names_record.tolist()
+        indexes_by_erasure: dict[str, list[int]] = {}
+        for index, erasure_id in enumerate(erasure_ids):
+            indexes_by_erasure.setdefault(erasure_id, []).append(index)
 
         results = []
-        for erasure_index, indexes in indexes_by_erasure.items():
+        for erasure_id, indexes in indexes_by_erasure.items():
             counts = [match_counts.get((positions[index], sequences[index]), 0) for index in indexes]
             # A record that the erasure names both by itself and through its user is one matched record.
             whole_users = {positions[index] for index in indexes if not is_record[index]}
@@ -203,31 +196,52 @@ class TombstoneIndex:
                 for index, count in zip(indexes, counts, strict=True)
                 if not (is_record[index] and user_positions[index] in whole_users)
             )
-            erasure_id, encoded_counts = self._get_erasure_id(erasure_index), np.array(counts, "<u4").tobytes()
+            encoded_counts = np.array(counts, "<u4").tobytes()
             results.append(
                 ShardResult(erasure_id, shard_index, matched_records, encoded_counts, counts.count(0), weights_digest)
             )
         return tuple(results)
 
-    def _count_matches(self, matches: Sequence[Matches]) -> dict[tuple[int, int], int]:
-        """Count the records for each pair of a tombstone's first position and a record's earliest sequence."""
+    def _count_matches(
+        self, matches: Sequence[Matches], after_sequence: int, sequence: int
+    ) -> dict[tuple[int, int], int]:
+        """Count the records for each pair of a tombstone's first position and a record's earliest sequence.
+
+        A record that was already erased through `after_sequence` counts under sequence 0.
+        """
         positions = np.concatenate([np.empty((0, 2), np.int32), *(match.positions for match in matches)])
-        earliest_sequences = self._rows["sequence"][np.minimum(positions[:, 0], positions[:, 1])]
+        earliest_positions = np.minimum(positions[:, 0], positions[:, 1])
+        earliest_sequences = np.zeros(len(positions), np.int64)
+        for run, offset, start, end in self._list_ranges(after_sequence, sequence):
+            rows = np.flatnonzero((earliest_positions >= offset + start) & (earliest_positions < offset + end))
+            earliest_sequences[rows] = run.arrays["sequences"][earliest_positions[rows] - offset]
+        # A position has 31 bits, so one integer holds the pair, and a one-dimensional sort finds the distinct ones.
         pairs, counts = np.unique(earliest_sequences[:, None] << 32 | positions, return_counts=True)
         return {(pair % 2**32, pair >> 32): count for pair, count in zip(pairs.tolist(), counts.tolist(), strict=True)}
 
-    def _get_erasure_id(self, erasure_index: int) -> str:
-        return bytes(self._erasures["id"][erasure_index]).decode()
+    def _find_first_positions(self, hashes: np.ndarray, sequence: int) -> np.ndarray:
+        """Return the position of the first tombstone through `sequence` that erases each of `hashes`, or NOT_FOUND."""
+        positions = np.full(len(hashes), NOT_FOUND, np.int32)
+        for run, offset, _, end in self._list_ranges(0, sequence):
+            run.targets.lower_positions(hashes, end, offset, positions)
+        return positions
 
-    def _get_end_position(self, sequence: int) -> int:
+    def _find_record_owners(self, user_hashes: np.ndarray, sequence: int) -> np.ndarray:
+        """Return the rows of the users with an erased record. Only their record ids need to be hashed."""
+        positions = np.full(len(user_hashes), NOT_FOUND, np.int32)
+        for run, offset, _, end in self._list_ranges(0, sequence):
+            if run.header.has_record_tombstones:
+                run.record_owners.lower_positions(user_hashes, end, offset, positions)
+        return np.flatnonzero(positions != NOT_FOUND)
+
+    def _list_ranges(self, after_sequence: int, sequence: int) -> list[_RunRange]:
+        """Return the non-empty ranges of the tombstones in (`after_sequence`, `sequence`]."""
         if sequence > self.sequence:
             raise InvariantError(f"tombstones are missing: {sequence=}, but the index ends at {self.sequence}")
-        return self._end_positions[sequence]
-
-    def _get_rows(self, after_sequence: int, sequence: int) -> np.ndarray:
-        start, end = self._get_end_position(after_sequence), self._get_end_position(sequence)
-        return self._rows[start:end]
-
-    def _select_rows(self, shard_index: int, after_sequence: int, sequence: int) -> np.ndarray:
-        rows = self._get_rows(after_sequence, sequence)
-        return rows.take(np.flatnonzero(rows["shard_index"] == shard_index))
+        ranges, offset = [], 0
+        for run in self._runs:
+            start, end = run.count_tombstones(after_sequence), run.count_tombstones(sequence)
+            if start < end:
+                ranges.append(_RunRange(run, offset, start, end))
+            offset += run.header.tombstone_count
+        return ranges

@@ -1,7 +1,7 @@
 """Copies a shard to another object store without any erased data (P8). Backup and restore both use it.
 
 Erased records are removed in memory. A checkpoint is copied only if its key is in the chain of the remaining records
-(I2), and the model only if no later tombstone names the shard (I3).
+(I2), and the model only if no later tombstone names the shard or one of its users (I3).
 """
 
 import logging
@@ -82,15 +82,16 @@ class ShardCopier:
             commit_checkpoints=lambda manifest: None,
         )
         manifest = read_manifest(snapshot, self)
-        model = snapshot.model
-        if model and len(
-            self.tombstones.list_user_hashes(snapshot.shard_index, model.erasure_sequence, snapshot.erasure_sequence)
+        update, model = SliceUpdate(context, manifest), snapshot.model
+        # An erasure that lists the shard waits for a retrain of it, even if it matches no record.
+        if model and (
+            update.has_new_tombstones
+            or self.tombstones.is_shard_named(snapshot.shard_index, model.erasure_sequence, snapshot.erasure_sequence)
         ):
             model = None
         # The model is read before the first write, because a slow destination can outlast the source's pin.
         copies = self._copy_objects(context, "model", [model.reference] if model else [])
 
-        update = SliceUpdate(context, manifest)
         slices = update.wait_for_entries()
         checkpoints = _select_clean_checkpoints(context, manifest, slices)
         old_segments = [segment for entry in slices for segment in entry.list_segments()]

@@ -69,22 +69,35 @@ class ShardReader:
         if len(user_hashes) == 0:
             return set()
         filter_keys = get_filter_keys(user_hashes)
+        return {index for index, data in self._read_user_filters() if may_contain_users(data, filter_keys)}
+
+    def find_slices_with_tombstones(self, after_sequence: int) -> set[int]:
+        """Return the indexes of the slices whose segments may hold a record that was erased after `after_sequence`.
+
+        Each segment's users are looked up in all those tombstones, whichever shards their ledger entries list.
+        """
+        sequence = self._snapshot.erasure_sequence
+        if after_sequence == sequence:
+            return set()
+        return {
+            index
+            for index, data in self._read_user_filters()
+            if self._tombstones.may_name_users(np.frombuffer(data, np.uint64), after_sequence, sequence)
+        }
+
+    def _read_user_filters(self) -> Iterator[tuple[int, Data]]:
+        """Return the slice index and the user filter of each segment, for the slices with remaining records."""
         entries = [entry for entry in self._entries.values() if entry.record_count]
         ranges = [(entry.index, item) for entry in entries for item in entry.list_user_filters()]
         user_filters = read_ranges(self._objects, [item for _, item in ranges])
-        return {
-            index
-            for (index, _), user_filter in zip(ranges, user_filters, strict=True)
-            if may_contain_users(user_filter, filter_keys)
-        }
+        return zip([index for index, _ in ranges], user_filters, strict=True)
 
     def count_batch_records(self, index: int) -> int:
         return len(self._batch_rows.get(index, ()))
 
     def read_slice(self, index: int, columns: Sequence[str]) -> SliceRecords:
         """Return a slice with `columns`."""
-        has_record_tombstones = self._tombstones.has_record_tombstones(self._snapshot.shard_index)
-        matching_columns = ["user_hash", "record_id"] if has_record_tombstones else ["user_hash"]
+        matching_columns = ["user_hash", "record_id"] if self._tombstones.has_record_tombstones else ["user_hash"]
         segments = self.read_segments(index)
         if index in self._batch_rows or len(segments) > 1:
             return self._merge_records(index, segments, columns, matching_columns)

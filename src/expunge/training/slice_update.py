@@ -68,7 +68,10 @@ class SliceUpdate:
         )
         self._training_columns = [get_input_field(ensemble), "label"]
         self._slices: dict[int, SliceEntry | _NewSlice] = {entry.index: entry for entry in manifest.slices}
-        outdated_indexes = {*self._find_slices_with_new_tombstones(), *self._reader.batch_slice_indexes}
+        erased_indexes = self._reader.find_slices_with_tombstones(manifest.erasure_sequence)
+        # Whether a segment may hold a record that was erased after the manifest was written.
+        self.has_new_tombstones = bool(erased_indexes)
+        outdated_indexes = {*erased_indexes, *self._reader.batch_slice_indexes}
         if self._is_rewrite:
             outdated_indexes.update(entry.index for entry in manifest.slices if entry.has_erased_records)
         self._outdated_indexes = sorted(outdated_indexes)
@@ -118,13 +121,6 @@ class SliceUpdate:
             self._update_next_group()
         slices = [item for _, item in sorted(self._slices.items())]
         return [item.wait_for_entry() if isinstance(item, _NewSlice) else item for item in slices]
-
-    def _find_slices_with_new_tombstones(self) -> set[int]:
-        snapshot = self._context.job.snapshot
-        user_hashes = self._context.tombstones.list_user_hashes(
-            snapshot.shard_index, self._manifest.erasure_sequence, snapshot.erasure_sequence
-        )
-        return self._reader.find_user_slices(user_hashes)
 
     def _should_read_whole(self, index: int) -> bool:
         """Return whether a change to the slice replaces its first segment, which takes every column."""

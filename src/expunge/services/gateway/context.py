@@ -20,7 +20,7 @@ class GatewayContext:
         self.leader = LeaderClient(self._pool, settings)
         self.ledger = Ledger(self._pool, quorum_nodes)
         self.objects = open_object_store(settings, self._pool)
-        self.tombstones = TombstoneFollower(self.ledger, self.tombstone_key)
+        self.tombstones = TombstoneFollower(self.ledger, self.tombstone_key, settings.node_directory)
 
     async def close(self) -> None:
         await self.objects.close()

@@ -8,7 +8,7 @@ import numpy as np
 
 from expunge.config import EnsembleConfig
 from expunge.data.columns import get_hashes
-from expunge.data.hash_table import NOT_FOUND, HashTable
+from expunge.data.sorted_index import NOT_FOUND, create_sorted_index
 from expunge.data.tombstones import TombstoneIndex, compute_tombstones
 from expunge.errors import InvalidInputError
 from expunge.formats import ErasureDetails, LedgerErasure
@@ -52,19 +52,13 @@ def hash_users(user_ids: Sequence[str], context: GatewayContext) -> HashedUsers:
     return HashedUsers(np.ascontiguousarray(tombstones.view(np.uint64)[:, :2]), shard_indexes, request_indexes)
 
 
-def _find_hashes(keys: np.ndarray, queries: np.ndarray) -> np.ndarray:
-    table = HashTable()
-    table.append_keys(keys)
-    return table.find_positions(queries, len(keys))
-
-
 def select_results(
     users: HashedUsers, erasure: LedgerErasure, details: ErasureDetails, tombstones: TombstoneIndex
 ) -> UserMatches:
     """Return what the retrained `erasure` removed of each of `users`."""
     words = np.frombuffer(erasure.tombstones, "<u8").reshape(-1, 4)
     is_whole_user = ~words[:, 2:].any(axis=1)
-    positions = _find_hashes(words[is_whole_user, :2], users.hashes)
+    positions = create_sorted_index(words[is_whole_user, :2]).find_positions(users.hashes)
     if len(missing_indexes := np.flatnonzero(positions[users.request_indexes] == NOT_FOUND)):
         raise InvalidInputError(f"user_ids[{missing_indexes[0]}]: the erasure does not name this user")
     counts = list_match_counts(erasure, details)[is_whole_user][positions]
@@ -89,13 +83,12 @@ def count_shard_records(
     else:
         stored_indexes = {entry.index for entry in manifest.slices if entry.record_count}
     slice_indexes = sorted({*stored_indexes, *reader.batch_slice_indexes})
-    users = HashTable()
-    users.append_keys(user_hashes)
+    users = create_sorted_index(user_hashes)
     counts = np.zeros(len(user_hashes), np.int64)
     for position, index in enumerate(slice_indexes):
         reader.prefetch_segments(slice_indexes[position:])
         if (table := reader.read_slice(index, ["user_hash"]).remaining).num_rows:
-            positions = users.find_positions(get_hashes(table["user_hash"]), len(counts))
+            positions = users.find_positions(get_hashes(table["user_hash"]))
             counts += np.bincount(positions[positions != NOT_FOUND], minlength=len(counts))
     return counts
 

@@ -186,9 +186,15 @@ async def run_trainer(settings: ProcessSettings, stop: asyncio.Event) -> None:
     pool = RpcPool(settings.secrets.internal_token, cluster.tls)
     object_store = open_object_store(settings, pool)
     ledger = Ledger(pool, cluster.get_quorum_nodes())
-    follower = TombstoneFollower(ledger, bytes.fromhex(settings.secrets.tombstone_key))
+    follower = TombstoneFollower(ledger, bytes.fromhex(settings.secrets.tombstone_key), settings.node_directory)
     try:
         leader = LeaderClient(pool, settings)
+        # On a new node of an old cluster this takes minutes, during which a job would time out.
+        waits = [asyncio.create_task(follower.catch_up(leader)), asyncio.create_task(stop.wait())]
+        finished, pending = await asyncio.wait(waits, return_when=asyncio.FIRST_COMPLETED)
+        for task in pending:
+            task.cancel()
+        await asyncio.gather(*finished)
         local_objects = LocalObjects(pool, settings.node, settings.node_directory)
         await Trainer(settings, leader, object_store, follower, local_objects).run_until_stopped(stop)
     finally:

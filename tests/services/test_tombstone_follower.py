@@ -1,0 +1,167 @@
+"""A node's processes share the old tombstones through files, and read only the recent ones from the ledger."""
+
+import fcntl
+import random
+from types import SimpleNamespace
+
+import pyarrow as pa
+import pytest
+from msgspec.structs import replace
+
+from expunge.config import EnsembleConfig
+from expunge.data.tombstones import TombstoneIndex, compute_user_hashes
+from expunge.formats import LedgerHead
+from expunge.services import tombstone_follower
+from expunge.services.tombstone_follower import TombstoneFollower
+from expunge.storage import tombstone_files
+from expunge.storage.ledger import Ledger, create_entry_item, get_entry_head, get_parent_head
+from expunge.storage.tombstone_files import DamagedRunError
+from tests.support.in_memory_shard import create_ledger_entry
+from tests.support.waiting import wait_until_async
+
+KEY = bytes(range(32))
+ENSEMBLE = EnsembleConfig(shard_count=2)
+RECORDS = [(f"u{user_number}", f"r{record_number}") for user_number in range(400) for record_number in range(2)]
+USER_HASHES = compute_user_hashes(pa.array([user_id for user_id, _ in RECORDS]), KEY)
+RECORD_IDS = pa.array([record_id for _, record_id in RECORDS])
+PAGE_ENTRY_COUNT = 7
+
+
+class InMemoryLedger(Ledger):
+    """Counts the entries that are read. `targets[s]` lists what the current chain's entry s + 1 erases."""
+
+    def __init__(self):
+        self.items, self.heads, self.entries, self.targets, self.read_count = {}, [LedgerHead()], [], [], 0
+        self._random = random.Random(0)
+
+    def append_entries(self, entry_count):
+        for _ in range(entry_count):
+            records = self._random.sample(RECORDS, self._random.randint(1, 3))
+            self.targets.append([self._random.choice([record, record[0]]) for record in records])
+            entry = create_ledger_entry(len(self.heads), {f"e{len(self.items)}": self.targets[-1]}, KEY, ENSEMBLE)
+            self.entries.append(replace(entry, parent_digest=self.heads[-1].digest))
+            item = create_entry_item(self.entries[-1])
+            self.heads.append(get_entry_head(item))
+            self.items[self.heads[-1]] = item
+        return self.heads[-1]
+
+    def truncate_chain(self, sequence):
+        del self.heads[sequence + 1 :], self.entries[sequence:], self.targets[sequence:]
+
+    async def read_ancestors(self, after_sequence, head):
+        items = []
+        while head.sequence > after_sequence and len(items) < PAGE_ENTRY_COUNT:
+            items.append(self.items[head])
+            head = get_parent_head(items[-1])
+        self.read_count += len(items)
+        return items
+
+
+@pytest.fixture
+def ledger(monkeypatch):
+    limits = {"MAX_PRIVATE_ENTRIES": 10, "MAX_DIRECT_ENTRIES": 20, "MAX_READ_BYTES": 2000, "FLUSH_DELAY_SECONDS": 0}
+    for name, value in limits.items():
+        monkeypatch.setattr(tombstone_follower, name, value)
+    monkeypatch.setattr("expunge.data.tombstone_runs._MIN_RUN_TOMBSTONES", 4)
+    return InMemoryLedger()
+
+
+async def start_process(ledger, node_directory):
+    """Return the index of a new process at the ledger's head."""
+    ledger.read_count = 0
+    return await TombstoneFollower(ledger, KEY, str(node_directory)).load_index(ledger.heads[-1])
+
+
+def check_index(index, ledger):
+    assert index.sequence == len(ledger.targets)
+    for sequence in {0, index.sequence // 3, index.sequence - 1, index.sequence}:
+        erased = {target for targets in ledger.targets[:sequence] for target in targets}
+        expected_rows = [row for row, record in enumerate(RECORDS) if record in erased or record[0] in erased]
+        assert index.match_records(USER_HASHES, RECORD_IDS, sequence).rows.tolist() == expected_rows
+    erasures = [entry.erasures[0] for entry in ledger.entries]
+    found_erasures = [index.find_erasure(f"e{number}") for number in range(len(ledger.items))]
+    assert list(filter(None, found_erasures)) == erasures
+    users = [{target if isinstance(target, str) else target[0] for target in targets} for targets in ledger.targets]
+    after_sequence = index.sequence // 2
+    for row in range(0, len(RECORDS), 9):
+        is_named = [RECORDS[row][0] in user_ids for user_ids in users]
+        expected_ids = [erasure.id for erasure, is_selected in zip(erasures, is_named, strict=True) if is_selected]
+        assert index.find_erasure_ids(USER_HASHES[row].tobytes()) == expected_ids
+        is_expected = any(is_named[after_sequence:-1])
+        assert index.may_name_users(USER_HASHES[row, :1], after_sequence, index.sequence - 1) == is_expected
+    single_run_index = TombstoneIndex(KEY)
+    single_run_index.add_entries(ledger.entries)
+    results, expected_results = (
+        item.create_results(1, 5, index.sequence, [item.match_records(USER_HASHES, RECORD_IDS, index.sequence)], b"")
+        for item in (index, single_run_index)
+    )
+    assert results == expected_results
+
+
+def list_run_files(node_directory):
+    return sorted(node_directory.glob("tombstones/*.run*"), key=lambda path: int(path.name.split("-")[0]))
+
+
+async def test_new_process_reads_only_the_entries_that_no_file_holds(ledger, tmp_path):
+    ledger.append_entries(200)
+    check_index(await start_process(ledger, tmp_path), ledger)
+    assert ledger.read_count == 200
+    assert 1 <= len(list_run_files(tmp_path)) <= 3
+    ledger.append_entries(3)
+    check_index(await start_process(ledger, tmp_path), ledger)
+    assert ledger.read_count == 3
+
+
+async def test_running_processes_move_their_entries_to_files_and_old_indexes_stay_valid(ledger, tmp_path):
+    followers = [TombstoneFollower(ledger, KEY, str(tmp_path)) for _ in range(2)]
+    for _ in range(12):
+        head = ledger.append_entries(11)
+        indexes = [await follower.load_index(head) for follower in followers]
+        await wait_until_async(lambda: all(follower._flush.done() for follower in followers))
+        check_index(indexes[0], ledger)
+    check_index(await followers[1].load_index(head), ledger)
+    check_index(await start_process(ledger, tmp_path), ledger)
+    assert ledger.read_count == 0
+    assert len(list_run_files(tmp_path)) <= 3
+
+
+@pytest.mark.parametrize("new_entry_count", [0, 5, 60])
+async def test_entries_of_another_history_in_the_files_are_ignored(ledger, tmp_path, new_entry_count):
+    ledger.append_entries(100)
+    await start_process(ledger, tmp_path)
+    ledger.truncate_chain(70)
+    follower = TombstoneFollower(ledger, KEY, str(tmp_path))
+    for entry_count in (new_entry_count, 2, 50):
+        check_index(await follower.load_index(ledger.append_entries(entry_count)), ledger)
+
+
+@pytest.mark.parametrize("damage", ["emptied", "truncated", "zeroed arrays"])
+async def test_damaged_file_gives_no_wrong_answer_and_is_rebuilt(ledger, tmp_path, damage):
+    head = ledger.append_entries(100)
+    await start_process(ledger, tmp_path)
+    path = list_run_files(tmp_path)[0]
+    data = path.read_bytes()
+    contents = {"emptied": b"", "truncated": data[:-100], "zeroed arrays": bytes(len(data) - 2000) + data[-2000:]}
+    path.write_bytes(contents[damage])
+    follower = TombstoneFollower(ledger, KEY, str(tmp_path))
+    if damage == "zeroed arrays":
+        with pytest.raises(DamagedRunError):
+            (await follower.load_index(head)).match_records(USER_HASHES, RECORD_IDS, head.sequence)
+    check_index(await follower.load_index(head), ledger)
+
+
+async def test_frozen_holder_of_the_lock_only_delays_other_processes(ledger, tmp_path, monkeypatch):
+    monkeypatch.setattr(tombstone_follower, "LOCK_TIMEOUT_SECONDS", 0.1)
+    ledger.append_entries(50)
+    (tmp_path / "tombstones").mkdir()
+    with (tmp_path / "tombstones" / "lock").open("w") as lock_file:
+        fcntl.flock(lock_file, fcntl.LOCK_EX)
+        check_index(await start_process(ledger, tmp_path), ledger)
+    assert list_run_files(tmp_path)
+
+
+async def test_full_disk_keeps_the_tombstones_in_memory(ledger, tmp_path, monkeypatch):
+    monkeypatch.setattr(tombstone_files.shutil, "disk_usage", lambda path: SimpleNamespace(free=0))
+    ledger.append_entries(50)
+    check_index(await start_process(ledger, tmp_path), ledger)
+    assert list_run_files(tmp_path) == []
