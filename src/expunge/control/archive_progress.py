@@ -28,7 +28,7 @@ class _UnarchivedCommit:
 class ArchiveProgress:
     def __init__(self, is_enabled: bool, deadline_seconds: float) -> None:
         self.is_enabled = is_enabled
-        self.timeout_seconds = min(MAX_ACKNOWLEDGMENT_DELAY_SECONDS, deadline_seconds * MAX_DELAY_DEADLINE_SHARE)
+        self._timeout_seconds = min(MAX_ACKNOWLEDGMENT_DELAY_SECONDS, deadline_seconds * MAX_DELAY_DEADLINE_SHARE)
         # What the archive has confirmed in this term.
         self.sequence = 0
         self.version = 0
@@ -59,13 +59,18 @@ class ArchiveProgress:
         """Return the age of the oldest commit that the archive lacks."""
         return now - self._backlog[0].commit_time if self._backlog else 0
 
+    def is_lagging(self, now: float) -> bool:
+        return self.get_lag_seconds(now) >= MAX_ACKNOWLEDGMENT_DELAY_SECONDS
+
     def covers_erasure(self, status: ErasureStatus) -> bool:
         """`purged` waits for this without a bound."""
         return self._covers_commit(status.sequence, status.first_clean_version or 0)
 
-    def delays_acknowledgment(self, sequence: int, version: int, now: float) -> bool:
-        """The timeout counts from the start of the lag, so an outage delays only its first acknowledgments."""
-        return not self._covers_commit(sequence, version) and self.get_lag_seconds(now) < self.timeout_seconds
+    def delays_acknowledgment(self, sequence: int, version: int, commit_time: float, now: float) -> bool:
+        """Return whether the erasures through `sequence`, which `version` enforced at `commit_time`, must wait."""
+        # An outage delays only its first acknowledgments.
+        has_timed_out = now >= commit_time + self._timeout_seconds or self.is_lagging(now)
+        return not has_timed_out and not self._covers_commit(sequence, version)
 
     def _covers_commit(self, sequence: int, version: int) -> bool:
         return not self.is_enabled or (sequence <= self.sequence and version <= self.version)

@@ -229,7 +229,9 @@ class ErasureTracker:
             # I4: the number of the enforcing commit is in the ledger.
             if enforcement.commit_number is None or enforcement.commit_number > marked_commit_number:
                 return
-            if archive.delays_acknowledgment(enforcement.last_sequence, enforcement.version, now):
+            if archive.delays_acknowledgment(
+                enforcement.last_sequence, enforcement.version, enforcement.commit_time, now
+            ):
                 return
             if not predictors.is_version_enforced(enforcement.version, enforcement.commit_time, now):
                 return
