@@ -45,7 +45,9 @@ def test_empty_cluster_frozen_processes_and_a_lost_segment(start_cluster):
         client.ingest(create_records())
         client.wait_until_settled(WAIT_SECONDS)
         for node, role, expected_health, expected_code in [
+            ("node-1", "trainer", "degraded", "trainers_down"),
             (None, "trainer", "degraded", "no_trainers"),
+            ("node-1", "predictor", "degraded", "predictors_down"),
             (None, "predictor", "down", "no_predictors"),
         ]:
             cluster.signal_processes(signal.SIGSTOP, node, role)
