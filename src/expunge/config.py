@@ -257,6 +257,8 @@ class ProcessSettings(Struct, frozen=True, kw_only=True):
     default_ledger_archive: str | None = None
     # The operator accepts a start without the ledger archive, if that is unreachable or lost.
     skips_archive_check: bool = False
+    # The roles that this node runs.
+    node_roles: tuple[Role, ...] = ()
 
     def get_public_role(self) -> Role:
         """Return the role under which `--roles` selects this process and `cluster.json` lists it."""

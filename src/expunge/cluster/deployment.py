@@ -109,6 +109,7 @@ class Deployment:
                 model_version=stored.model_version if stored else "",
                 is_restoring=self.is_restoring,
                 start_id=self.start_id,
+                node_roles=self.roles,
                 bucket_prefix=self.bucket_prefix,
                 is_local_cluster=self.node_name is None,
                 default_ledger_archive=default_archive,
