@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from expunge import formats, protocol
 from expunge.config import NodeConfig, ProcessSettings
-from expunge.errors import NotLeaderError
+from expunge.errors import NotLeaderError, UnavailableError
 from expunge.services import leader_client
 from expunge.services.gateway.erasure_requests import ErasureTargets
 from expunge.services.gateway.erasures import ErasureService
@@ -67,3 +67,24 @@ async def test_takeover_is_noticed_before_the_probe_of_the_frozen_leader_ends(se
 
     leader = LeaderClient(SimpleNamespace(call=call_controller), settings)
     assert await asyncio.wait_for(leader.call(protocol.GetLedgerHead()), WAIT_SECONDS) == "host-1"
+
+
+async def test_call_to_a_frozen_leader_fails_with_the_explanation_of_a_standby(settings, monkeypatch):
+    monkeypatch.setattr(leader_client, "TAKEOVER_CHECK_SECONDS", 0)
+    is_frozen, refused_probes = False, asyncio.Queue()
+
+    async def call_controller(host, port, request, timeout_seconds):
+        nonlocal is_frozen
+        if not isinstance(request, protocol.ProbeLeader):
+            is_frozen = True
+            for _ in range(2):  # The second search starts after the first has ended.
+                await refused_probes.get()
+            raise UnavailableError(f"{host}:{port} did not answer")
+        if is_frozen:
+            refused_probes.put_nowait(request)
+            raise NotLeaderError("no answer from: controller on node-1")
+        return create_identity(settings)
+
+    leader = LeaderClient(SimpleNamespace(call=call_controller), settings)
+    with pytest.raises(UnavailableError, match="controller on node-1"):
+        await leader.call(protocol.GetClusterStatus(), timeout_seconds=0)

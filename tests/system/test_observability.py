@@ -112,7 +112,8 @@ def test_failed_audits_and_jobs_are_logged_without_the_text_that_the_model_quote
 def test_late_acknowledgment_is_logged_and_counted(start_cluster):
     cluster = start_cluster(create_config(extra="[erasure]\ndeadline_seconds = 0.000001"))
     with cluster.create_client() as client:
-        client.erase(["u0"])
+        client.erase(["u0"], wait="purged")
+        assert "deadline_missed" in [problem.code for problem in client.get_status().problems]
     wait_until(lambda: read_metrics(cluster).get("expunge_erasure_deadline_misses_total") == 1)
     assert [entry["count"] for entry in read_log_entries(cluster, "missed the deadline")] == [1]
 

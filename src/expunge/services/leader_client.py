@@ -24,6 +24,8 @@ class LeaderClient:
         self._identity = create_identity(settings)
         self._leader: NodeConfig | None = None
         self._search: asyncio.Task[NodeConfig | UnavailableError] | None = None
+        # A standby's answer to the last search, if that found no leader. It names the processes that do not answer.
+        self._standby_error: NotLeaderError | None = None
 
     async def call(self, request: Request[Reply], timeout_seconds: float = 10) -> Reply:
         return await self.call_with_factory(lambda: request, timeout_seconds)
@@ -44,7 +46,8 @@ class LeaderClient:
             except UnavailableError as error:
                 self._leader = None
                 if loop.time() >= deadline:
-                    raise UnavailableError(f"no leader answered within {timeout_seconds:g} s: {error}") from error
+                    reason = self._standby_error or error
+                    raise UnavailableError(f"no leader answered within {timeout_seconds:g} s: {reason}") from error
                 await asyncio.sleep(RETRY_DELAY_SECONDS)
 
     async def _call_leader(self, leader: NodeConfig, request: Request[Reply], timeout_seconds: float) -> Reply:
@@ -99,12 +102,15 @@ class LeaderClient:
         try:
             for probe in asyncio.as_completed(probes):
                 if isinstance(result := await probe, NodeConfig):
+                    self._standby_error = None
                     return result
                 errors.append(result)
         finally:
             for task in probes:
                 task.cancel()
-        return max(errors, key=lambda error: (isinstance(error, RolledBackError), isinstance(error, NotLeaderError)))
+        error = max(errors, key=lambda error: (isinstance(error, RolledBackError), isinstance(error, NotLeaderError)))
+        self._standby_error = error if isinstance(error, NotLeaderError) else None
+        return error
 
     async def _probe_controller(self, node: NodeConfig) -> NodeConfig | UnavailableError:
         try:
