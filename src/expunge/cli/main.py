@@ -18,6 +18,7 @@ COMMANDS = (
     ("up", "up", "Run a cluster on this machine, in the foreground."),
     ("node", "node", "Run one machine's processes of a multi-machine cluster."),
     ("init-secrets", "init_secrets", "Create the tokens and keys of a multi-machine cluster."),
+    ("rotate-secrets", "rotate_secrets", "Replace tokens or the receipt key, one step at a time."),
     ("init-certificates", "init_certificates", "Create a certificate authority and TLS certificates."),
     ("generate", "generate", "Write synthetic records."),
     ("import", "import_records", "Load records from Parquet, CSV, TSV or JSON Lines files."),

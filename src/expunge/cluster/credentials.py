@@ -1,5 +1,6 @@
 """Creates and loads a cluster's secrets, and creates its TLS certificates."""
 
+import os
 from collections.abc import Sequence
 from datetime import timedelta
 from pathlib import Path
@@ -12,7 +13,15 @@ from expunge.config import NodeConfig, Secrets
 from expunge.errors import InvalidInputError
 
 MIN_TOKEN_LENGTH = 16
-_TOKEN_FIELDS = ("token", "predict_token", "ingest_token", "erase_token", "monitor_token", "internal_token")
+_TOKEN_FIELDS = (
+    "token",
+    "predict_token",
+    "ingest_token",
+    "erase_token",
+    "monitor_token",
+    "export_token",
+    "internal_token",
+)
 _KEY_FIELDS = ("tombstone_key", "receipt_key")
 
 
@@ -22,8 +31,23 @@ def generate_secrets() -> Secrets:
 
 def write_secrets(path: Path, secrets: Secrets) -> None:
     if path.exists():
-        raise InvalidInputError(f"{path} exists; a cluster's secrets are never replaced")
-    write_private_file(path, msgspec.json.format(msgspec.json.encode(secrets)) + b"\n")
+        raise InvalidInputError(
+            f"{path} exists; a cluster's secrets are never replaced as a whole; see `rotate-secrets`"
+        )
+    write_private_file(path, _encode_secrets(secrets))
+
+
+def replace_secrets(path: Path, secrets: Secrets) -> None:
+    """Replace the file atomically. It keeps its owner and mode, because root may edit the file of a service user."""
+    path = path.resolve()
+    status = path.stat()
+    write_private_file(path, _encode_secrets(secrets))
+    os.chown(path, status.st_uid, status.st_gid)
+    path.chmod(status.st_mode)
+
+
+def _encode_secrets(secrets: Secrets) -> bytes:
+    return msgspec.json.format(msgspec.json.encode(secrets)) + b"\n"
 
 
 def read_secrets(path: Path) -> Secrets:
@@ -33,12 +57,13 @@ def read_secrets(path: Path) -> Secrets:
         raise InvalidInputError(f"cannot read the secrets in {path}: {error}") from error
     if secrets.format_version != 1:
         raise InvalidInputError(f"{path}: format_version={secrets.format_version} is not supported")
-    tokens = [token for name in _TOKEN_FIELDS if (token := getattr(secrets, name)) is not None]
+    if names := {*secrets.next_values, *secrets.previous_values} - {*_TOKEN_FIELDS, "receipt_key"}:
+        raise InvalidInputError(f"{path}: only the tokens and receipt_key can be rotated, not {sorted(names)}")
+    tokens = [token for name in _TOKEN_FIELDS for token in secrets.list_accepted_values(name)]
     if len(set(tokens)) < len(tokens) or min(map(len, tokens)) < MIN_TOKEN_LENGTH:
         raise InvalidInputError(f"{path}: the tokens must differ and have at least {MIN_TOKEN_LENGTH} characters")
     for name in _KEY_FIELDS:
-        key = getattr(secrets, name)
-        if len(key) != 64 or key.strip("0123456789abcdef"):
+        if any(len(key) != 64 or key.strip("0123456789abcdef") for key in secrets.list_accepted_values(name)):
             raise InvalidInputError(f"{path}: {name} must be 64 lowercase hexadecimal digits")
     return secrets
 

@@ -60,7 +60,7 @@ class ManagedEtcd(SupervisedProcess):
         self._pool = RpcPool(token, tls)
         self._counters = StartCounters(settings, self._directory, self._pool)
         self._server = RpcServer(
-            token,
+            settings.secrets.list_accepted_values("internal_token"),
             tls,
             {ExchangeCounter: self._counters.handle_exchange, GetMemberState: lambda _: self._read_member_state()},
         )

@@ -2,6 +2,7 @@
 
 import hashlib
 import json
+import re
 from typing import Any
 
 import msgspec
@@ -9,6 +10,7 @@ from cryptography.exceptions import InvalidSignature, UnsupportedAlgorithm
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat, load_pem_public_key
 
+from expunge.config import Secrets
 from expunge.errors import InvalidInputError
 from expunge.privacy.bodies import RECEIPT_FORMAT_VERSIONS, Receipt, ReceiptKey, SignedReceipt
 
@@ -40,9 +42,16 @@ class ReceiptSigner:
         return SignedReceipt(receipt, self._private_key.sign(encode_canonical_json(receipt)).hex())
 
 
+def describe_public_keys(secrets: Secrets) -> ReceiptKey:
+    """Return every key that has signed receipts of the cluster, or is about to."""
+    keys = [ReceiptSigner(bytes.fromhex(value)).key for value in secrets.list_accepted_values("receipt_key")]
+    pems = [key.public_key_pem for key in keys] + list(reversed(secrets.retired_receipt_keys))
+    return ReceiptKey("".join(pems), keys[0].key_fingerprint)
+
+
 def verify_json(document: str, public_key_pem: bytes) -> SignedReceipt:
-    """Return the receipt in `document`, or raise InvalidReceiptError unless `public_key_pem` has signed all of it."""
-    public_key = _load_public_key(public_key_pem)
+    """Return the receipt in `document`, or raise InvalidReceiptError unless a key in `public_key_pem` signed it."""
+    public_keys = _load_public_keys(public_key_pem)
     try:
         content = json.loads(document, object_pairs_hook=_create_object)
         if (format_version := content["receipt"]["format_version"]) not in RECEIPT_FORMAT_VERSIONS:
@@ -51,13 +60,19 @@ def verify_json(document: str, public_key_pem: bytes) -> SignedReceipt:
         signature, message = bytes.fromhex(signed.signature), encode_canonical_json(content["receipt"])
     except (ValueError, KeyError, TypeError, RecursionError, msgspec.ValidationError) as error:
         raise InvalidReceiptError(f"the file is not a receipt: {error!r}") from None
+    if signed.receipt.key_fingerprint not in public_keys:
+        raise InvalidReceiptError(f"the receipt was not signed by the given key, {' or '.join(public_keys)}")
     try:
-        public_key.verify(signature, message)
+        public_keys[signed.receipt.key_fingerprint].verify(signature, message)
     except InvalidSignature:
-        if signed.receipt.key_fingerprint != (fingerprint := compute_fingerprint(public_key)):
-            raise InvalidReceiptError(f"the receipt was not signed by the given key, {fingerprint}") from None
         raise InvalidReceiptError("the signature does not match: the receipt was changed after signing") from None
     return signed
+
+
+def _load_public_keys(pem: bytes) -> dict[str, Ed25519PublicKey]:
+    """Return the keys by fingerprint. The library reads only the first block of a file."""
+    blocks = re.findall(rb"-----BEGIN .*?-----END [^\n]*", pem, re.DOTALL) or [pem]
+    return {compute_fingerprint(key): key for key in map(_load_public_key, blocks)}
 
 
 def _load_public_key(pem: bytes) -> Ed25519PublicKey:

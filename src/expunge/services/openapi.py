@@ -9,18 +9,11 @@ from typing import Any
 import msgspec
 
 from expunge.api import ErrorBody
-from expunge.services.authorization import Scope
+from expunge.services.authorization import TOKEN_NAMES, Scope
 
 OPENAPI_VERSION = "3.1.0"
 _SCHEMA_REFERENCE = "#/components/schemas/{name}"
 _PATH_PARAMETER = re.compile(r"\{(\w+)(:int)?\}")
-_TOKEN_NAMES: dict[Scope, str] = {
-    "admin": "token",
-    "predict": "predict_token",
-    "ingest": "ingest_token",
-    "erase": "erase_token",
-    "monitor": "monitor_token",
-}
 _ERROR_DESCRIPTION = (
     "400: invalid input, and nothing was applied. 401 and 403: a bad token. 413: the body is too large. "
     "429 and 503 carry Retry-After. Every request is safe to repeat."
@@ -66,7 +59,7 @@ def create_document(operations: Mapping[str, Sequence[Operation]], server_urls: 
             item = path_item.setdefault(operation.method.lower(), _describe_operation(operation, schemas))
             item["tags"].append(role)
             item["servers"] += [{"url": url, "description": role} for url in server_urls[role]]
-    security_schemes = {name: {"type": "http", "scheme": "bearer"} for name in _TOKEN_NAMES.values()}
+    security_schemes = {name: {"type": "http", "scheme": "bearer"} for name in TOKEN_NAMES.values()}
     return {
         "openapi": OPENAPI_VERSION,
         "info": {"title": "Expunge", "version": get_package_version("expunge")},
@@ -88,7 +81,7 @@ def _describe_operation(operation: Operation, schemas: Json) -> Json:
         "description": operation.description,
         "tags": [],
         "servers": [],
-        "security": [{_TOKEN_NAMES[scope]: []} for scope in dict.fromkeys(scopes)],
+        "security": [{TOKEN_NAMES[scope]: []} for scope in dict.fromkeys(scopes)],
         "parameters": _list_parameters(operation),
         "responses": responses,
     }

@@ -183,7 +183,10 @@ def get_managed_url(node: NodeConfig, service: Literal["etcd", "etcd_peer"] = "e
 
 def issue_managed_credentials(node: NodeConfig, secrets: Secrets) -> Credentials:
     """Return credentials for managed members, which accept only holders of the cluster's `internal_token`."""
-    return CertificateAuthority(secrets.internal_token).issue_credentials(node.name, [node.host])
+    tokens = secrets.list_accepted_values("internal_token")
+    credentials = [CertificateAuthority(token).issue_credentials(node.name, [node.host]) for token in tokens]
+    # The current token signs the certificate. During a rotation, a peer's may be signed by the other token.
+    return credentials[0]._replace(ca_certificate=b"".join(item.ca_certificate for item in credentials))
 
 
 def connect_to_etcd(cluster: ClusterConfig, node: NodeConfig, secrets: Secrets) -> EtcdConnection:

@@ -11,7 +11,7 @@ import logging
 import ssl
 import sys
 import typing
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from typing import Any, TypeVar
 
 import msgspec
@@ -53,8 +53,11 @@ def _create_reply_decoder(request_type: type) -> msgspec.msgpack.Decoder[Any]:
 class RpcServer:
     """Dispatches each request to the handler of its class. A handler is a coroutine function or returns a Future."""
 
-    def __init__(self, token: str, tls: TlsConfig | None, handlers: Mapping[type[Request[Any]], Handler]) -> None:
-        self.token = token.encode()
+    def __init__(
+        self, tokens: str | Sequence[str], tls: TlsConfig | None, handlers: Mapping[type[Request[Any]], Handler]
+    ) -> None:
+        """A client may present any one of `tokens`. There are two while the internal token is being rotated."""
+        self.tokens = [token.encode() for token in ([tokens] if isinstance(tokens, str) else tokens)]
         self.connections: set[_ServerConnection] = set()
         self._context = create_server_context(tls)
         self._routes = {
@@ -141,7 +144,7 @@ class _ServerConnection(FrameProtocol):
         future.add_done_callback(functools.partial(self._send_reply, call_id, label, call_bytes))
 
     def _authenticate_client(self, label: str, token: memoryview) -> None:
-        if label == _HANDSHAKE_LABEL and hmac.compare_digest(token, self._server.token):
+        if label == _HANDSHAKE_LABEL and any(hmac.compare_digest(token, expected) for expected in self._server.tokens):
             self._is_authenticated = True
             self.max_body_bytes = MAX_BODY_BYTES
             self._handshake_timer.cancel()

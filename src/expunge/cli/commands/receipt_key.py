@@ -7,7 +7,7 @@ from expunge.cli.output import print_result
 
 
 def run_receipt_key(*, connection: ConnectionOptions = DEFAULT_CONNECTION, json: bool = False) -> None:
-    """Print the public key that verifies receipts, in PEM. It is not secret, and it never changes.
+    """Print the public keys that verify receipts, in PEM: the current one, then any rotated ones. None is secret.
 
     Parameters
     ----------

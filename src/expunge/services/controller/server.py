@@ -153,7 +153,7 @@ async def run_controller(settings: ProcessSettings, stop: asyncio.Event) -> None
         if request_type.__module__ == protocol.__name__
     }
     handlers[protocol.ProbeLeader] = controller.answer_probe
-    server = RpcServer(token, tls, handlers)
+    server = RpcServer(settings.secrets.list_accepted_values("internal_token"), tls, handlers)
     await server.start(settings.node.host, settings.node.get_port("controller"))
     async with asyncio.TaskGroup() as tasks:
         elections = tasks.create_task(controller.run_elections())

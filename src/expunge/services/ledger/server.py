@@ -19,7 +19,7 @@ async def run_ledger(settings: ProcessSettings, stop: asyncio.Event) -> None:
     ledger_node = LedgerNode(
         Path(settings.node_directory, "ledger"), pool, peers, settings.start_id, settings.trusts_disk
     )
-    server = RpcServer(token, cluster.tls, ledger_node.get_handlers())
+    server = RpcServer(settings.secrets.list_accepted_values("internal_token"), cluster.tls, ledger_node.get_handlers())
     try:
         # The port is bound first, so that a second process of this node fails before it touches a file.
         await server.start(node.host, node.get_port("ledger"))

@@ -75,7 +75,7 @@ class Store:
             handlers[UploadObject] = directory.upload_object
         self.request_types = list(handlers)
         handlers = {request_type: self._refuse_while_draining(handler) for request_type, handler in handlers.items()}
-        self._server = RpcServer(settings.secrets.internal_token, cluster.tls, handlers)
+        self._server = RpcServer(settings.secrets.list_accepted_values("internal_token"), cluster.tls, handlers)
 
     async def run(self, stop: asyncio.Event) -> None:
         """Serve until `stop` is set. Raises ForbiddenError if this disk was removed from the cluster."""
@@ -199,7 +199,7 @@ async def _wait_for_empty_disk(
         raise UnavailableError(f"the disk of {settings.node.name} was removed from the cluster")
 
     handlers = dict.fromkeys(request_types, refuse_call)
-    server = RpcServer(settings.secrets.internal_token, settings.config.cluster.tls, handlers)
+    server = RpcServer(settings.secrets.list_accepted_values("internal_token"), settings.config.cluster.tls, handlers)
     await server.start(settings.node.host, settings.node.get_port("store"))
     while not stop.is_set() and Path(settings.node_directory, "disk_id").exists():
         await asyncio.sleep(_RETRY_SECONDS)

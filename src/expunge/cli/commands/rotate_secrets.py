@@ -1,0 +1,38 @@
+"""`expunge rotate-secrets`."""
+
+from pathlib import Path
+
+from expunge.cli.output import print_result
+from expunge.cluster.credentials import read_secrets, replace_secrets
+from expunge.cluster.rotation import RotationStep, SecretName, rotate_secret
+from expunge.errors import InvalidInputError
+
+NEXT_ACTIONS: dict[RotationStep, str] = {
+    "add": "Then give clients the tokens in next_values, publish `expunge receipt-key` again, and run `switch`.",
+    "switch": "Run `retire` once no client uses a token in previous_values.",
+    "retire": "The old values are then refused.",
+}
+
+
+def run_rotate_secrets(step: RotationStep, /, *names: SecretName, file: Path, json: bool = False) -> None:
+    """Replace tokens or the receipt key without a failed request. Restart the nodes one at a time after each step.
+
+    Parameters
+    ----------
+    step
+        In this order: add accepts a new value, switch makes the cluster use it, and retire removes the old one.
+    names
+        The fields of the secrets file to rotate.
+    file
+        The secrets file, which is changed in place.
+    json
+        Print the result as JSON.
+    """
+    if not names:
+        raise InvalidInputError("name at least one field of the secrets file, such as internal_token")
+    secrets = read_secrets(file)
+    for name in names:
+        secrets = rotate_secret(secrets, name, step)
+    replace_secrets(file, secrets)
+    text = f"Updated {file}. Copy it to every machine, and restart the nodes one at a time. {NEXT_ACTIONS[step]}"
+    print_result({"secrets_file": file, "step": step, "names": names}, text, json)
