@@ -1,9 +1,9 @@
 """The JSON bodies and limits of the public HTTP interface, shared by the servers and the SDK."""
 
 from datetime import UTC, datetime
-from typing import Literal
+from typing import Annotated, Literal
 
-from msgspec import Struct
+from msgspec import Meta, Struct
 
 from expunge.formats import ErasureState, ErasureStatus
 
@@ -68,6 +68,8 @@ class ErasureBody(Struct, frozen=True, forbid_unknown_fields=True):
     records: tuple[RecordKey, ...] | None = None
     # Accept damaged spellings, so that an id that was stored in one can be erased.
     verbatim_ids: bool | None = None
+    # When the user asked, by the caller's records. Reports show it; it does not move the deadline.
+    requested_at: Annotated[datetime, Meta(tz=True)] | None = None
 
 
 class ErasureInfo(Struct, frozen=True):
@@ -80,6 +82,7 @@ class ErasureInfo(Struct, frozen=True):
     first_clean_version: int | None
     matched_records: int | None
     unmatched_count: int | None
+    requested_at: datetime | None = None
 
 
 class ShardStatus(Struct, frozen=True):
@@ -236,4 +239,5 @@ def create_erasure_info(status: ErasureStatus) -> ErasureInfo:
         first_clean_version=None if status.acknowledged_at is None else status.first_clean_version,
         matched_records=status.matched_records if is_retrained else None,
         unmatched_count=status.unmatched_count if is_retrained else None,
+        requested_at=convert_time(status.requested_at),
     )

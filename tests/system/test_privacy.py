@@ -1,6 +1,7 @@
 """Previews, results, receipts, reports and scheduled audits on real clusters."""
 
 import csv
+import json
 import os
 import shutil
 import signal
@@ -8,9 +9,11 @@ from collections import Counter
 from datetime import UTC, datetime
 from pathlib import Path
 
+import pyarrow.parquet as pq
 import pytest
 
 from expunge import Client
+from expunge.cluster.credentials import read_secrets
 from expunge.cluster.temporary import TemporaryCluster
 from expunge.errors import InvalidInputError, NotFoundError
 from expunge.privacy.receipt_page import verify_receipt
@@ -166,6 +169,56 @@ def test_receipt_without_a_match_says_so_first(client, run_command, tmp_path):
     assert verify_receipt(path.read_bytes(), client.get_receipt_key().public_key_pem.encode()).user_id == "misspelled"
 
 
+def test_list_gets_a_separate_receipt_for_each_erased_user(client, run_command, tmp_path):
+    client.erase(records=[{"user_id": "u72", "record_id": "r0"}])
+    client.erase(["u70", "u71", "u72", "../x"], wait="purged")
+    user_ids, directory = ["u72", "u100", "u70", "../x"], tmp_path / "receipts"
+    (tmp_path / "users.csv").write_text("\n".join(["user_id", *user_ids]))
+    arguments = ("receipt", "--file", tmp_path / "users.csv", "--output", directory)
+    assert "Wrote 3 receipts" in run_command(*arguments, expected_status=1)
+    with (directory / "index.csv").open(encoding="utf-8-sig", newline="") as file:
+        rows = list(csv.DictReader(file))
+    assert [row["result"] for row in rows] == ["purged", "not_erased", "purged", "no_match"]
+    assert [path.stat().st_mode & 0o777 for path in directory.iterdir()] == [0o600] * 4
+    public_key = client.get_receipt_key().public_key_pem.encode()
+    receipts = [verify_receipt((directory / row["receipt"]).read_bytes(), public_key) for row in rows if row["receipt"]]
+    counts = [(receipt.user_id, [part.matched_records for part in receipt.erasures]) for receipt in receipts]
+    assert counts == [("u72", [1, 5]), ("u70", [2]), ("../x", [0])]
+    assert "not an empty" in run_command(*arguments, "--json", expected_status=1)
+
+
+def test_export_token_reads_the_remaining_records_of_one_user_and_nothing_else(cluster, client, tmp_path):
+    client.erase(records=[{"user_id": "u78", "record_id": "r1"}])
+    new_record = create_record("u78", 9, record_id="new") | {"text": "=1+1"}
+    client.ingest([new_record])
+    secrets, url = read_secrets(cluster.data_directory / "secrets.json"), cluster.read_description().gateway_urls[0]
+
+    def run_export(file_name, *flags):
+        environment = {"EXPUNGE_GATEWAY_URLS": url, "EXPUNGE_TOKEN": secrets.export_token}
+        return run_expunge("export", "--output", tmp_path / file_name, *flags, environment=environment)
+
+    for file_name in ("a.parquet", "a.csv", "a.json"):
+        assert "Wrote 6 records" in run_export(file_name, "--user-id", "u78").stdout
+    expected = [item for item in [*RECORDS, new_record] if item["user_id"] == "u78" and item["record_id"] != "r1"]
+    assert pq.read_table(tmp_path / "a.parquet", columns=list(new_record)).to_pylist() == expected
+    assert json.loads((tmp_path / "a.json").read_text())[-1]["text"] == "=1+1"
+    assert "'=1+1" in (tmp_path / "a.csv").read_text()
+    assert "Wrote 0 records" in run_export("b.jsonl", "--user-id", "nobody").stdout
+    assert "export scope" in run_export("all.parquet").stderr
+    assert send_request(url, "GET", "/v1/shards/0/records", secrets.export_token).status == 403
+    assert send_request(url, "POST", "/v1/user-exports", secrets.erase_token, {"user_id": "u78"}).status == 403
+
+
+def test_report_shows_the_time_of_the_request_from_the_first_caller(client, run_command):
+    requested_at = datetime(2020, 3, 1, 10, tzinfo=UTC)
+    run_command("erase", "u80", "--requested-at", "2020-03-01T12:00+02:00", "--wait", "purged")
+    erasure = client.erase(["u80"], requested_at=datetime.now(UTC))
+    report = client.get_erasure_report()
+    assert [(item.id, item.requested_at) for item in report.request_times] == [(erasure.id, requested_at)]
+    assert (erasure.requested_at, report.deadline_misses) == (requested_at, [])
+    assert f"{erasure.id}  2020-03-01 10:00:00" in run_command("report")
+
+
 def test_report_covers_exactly_its_period(client, run_command):
     client.erase(["u60"], wait="purged")
     since = datetime.now(UTC)
@@ -196,6 +249,9 @@ def test_report_covers_exactly_its_period(client, run_command):
         ("POST", "/v1/erasures/unknown/results", {"user_ids": ["u1"]}, 404),
         ("GET", "/v1/erasure-report?since=yesterday", None, 400),
         ("GET", "/v1/erasure-report?since=2026-02-01T00:00:00Z&until=2026-01-01T00:00:00Z", None, 400),
+        ("POST", "/v1/user-receipts", {"user_ids": ["u1"] * 20_001}, 400),
+        ("POST", "/v1/erasures", {"user_ids": ["u81"], "requested_at": "2999-01-01T00:00:00Z"}, 400),
+        ("POST", "/v1/erasures", {"user_ids": ["u81"], "requested_at": "2020-01-01T00:00:00"}, 400),
         ("GET", "/v1/receipt-key", None, 200),
     ],
 )

@@ -3,7 +3,7 @@
 import csv
 import re
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from pathlib import Path
 from typing import Literal
 
@@ -68,11 +68,16 @@ def format_preview(results: Sequence[UserResult], record_count: int) -> str:
 
 
 def write_results(path: Path, results: Sequence[UserResult]) -> None:
+    write_csv(path, UserResult.__struct_fields__, map(structs.astuple, results))
+
+
+def write_csv(path: Path, header: Sequence[str], rows: Iterable[Iterable[object]]) -> None:
+    """Write a file for a spreadsheet."""
     # Without the byte order mark, Excel reads the file in a legacy encoding.
     with path.open("w", encoding="utf-8-sig", errors="backslashreplace", newline="") as output:
         writer = csv.writer(output, quoting=csv.QUOTE_ALL)
-        writer.writerow(UserResult.__struct_fields__)
-        writer.writerows(map(_escape_cell, structs.astuple(item)) for item in results)
+        writer.writerow(header)
+        writer.writerows(map(_escape_cell, row) for row in rows)
 
 
 def _escape_cell(cell: object) -> object:

@@ -28,6 +28,7 @@ from expunge.client.bodies import (
     encode_receipt_request,
     encode_record_chunks,
     encode_user_ids,
+    encode_user_request,
     split_record_chunk,
 )
 from expunge.client.endpoints import parse_urls
@@ -38,7 +39,15 @@ from expunge.client.version_order import VersionOrder
 from expunge.config import TrainingSpecification
 from expunge.errors import InvalidInputError, NotFoundError, RequestTooLargeError
 from expunge.formats import ERASURE_STATES, ErasureState
-from expunge.privacy.bodies import DamagedId, DamagedIdList, ErasureReport, ReceiptKey, SignedReceipt, UserMatches
+from expunge.privacy.bodies import (
+    DamagedId,
+    DamagedIdList,
+    ErasureReport,
+    ReceiptKey,
+    SignedReceipt,
+    UserMatches,
+    UserReceipts,
+)
 
 DEFAULT_TIMEOUT_SECONDS = 30.0
 LONG_POLL_SECONDS = 10
@@ -75,6 +84,7 @@ class ErasureView:
     first_clean_version: int | None
     matched_records: int | None
     unmatched_count: int | None
+    requested_at: datetime | None
 
     def _set_info(self, info: ErasureInfo) -> None:
         vars(self).update(msgspec.structs.asdict(info), info=info)
@@ -182,10 +192,11 @@ class AsyncClient:
         records: Iterable[Record] = (),
         *,
         wait: ErasureState = "acknowledged",
+        requested_at: datetime | None = None,
         verbatim_ids: bool = False,
     ) -> AsyncErasure:
         """Erase `user_ids` and `records` (dicts with user_id and record_id), and return once the state is `wait`."""
-        return await self._erase_encoded(encode_erasure_body(user_ids, records, verbatim_ids), wait)
+        return await self._erase_encoded(encode_erasure_body(user_ids, records, verbatim_ids, requested_at), wait)
 
     async def _erase_encoded(self, body: bytes, wait: ErasureState) -> AsyncErasure:
         wait_seconds = LONG_POLL_SECONDS if get_state_index(wait) > 0 else 0
@@ -266,8 +277,15 @@ class AsyncClient:
         )
         return decode_reply(await self._gateways.call(request), SignedReceipt)
 
+    async def get_user_receipts(
+        self, user_ids: Sequence[Id], *, verbatim_ids: bool = False
+    ) -> list[SignedReceipt | None]:
+        """Return a signed receipt for each of up to 20,000 `user_ids`, or None where no erasure names the user."""
+        request = HttpRequest("POST", "/v1/user-receipts", encode_user_ids(user_ids, verbatim_ids))
+        return decode_reply(await self._gateways.call_long_running(request), UserReceipts).receipts
+
     async def get_receipt_key(self) -> ReceiptKey:
-        """Return the public key that verifies this cluster's receipts."""
+        """Return the public keys that verify this cluster's receipts."""
         return decode_reply(await self._gateways.call(HttpRequest("GET", "/v1/receipt-key")), ReceiptKey)
 
     async def get_erasure_report(self, since: datetime | None = None, until: datetime | None = None) -> ErasureReport:
@@ -323,6 +341,11 @@ class AsyncClient:
     async def export_shard(self, shard_index: int, output: BinaryIO) -> None:
         """Replace the content of the seekable file `output` with the shard's records, as an Arrow IPC stream."""
         await self._gateways.call_long_running(HttpRequest("GET", f"/v1/shards/{shard_index}/records", output=output))
+
+    async def export_user(self, user_id: Id, output: BinaryIO, *, verbatim_ids: bool = False) -> None:
+        """Replace the content of the seekable file `output` with the user's records, as an Arrow IPC stream."""
+        request = HttpRequest("POST", "/v1/user-exports", encode_user_request(user_id, verbatim_ids), output=output)
+        await self._gateways.call_long_running(request)
 
     async def download_backup_archive(self, shard_index: int | None, output: BinaryIO) -> None:
         """Replace the content of the seekable file `output` with a shard's archive, or with the ledger's for None."""

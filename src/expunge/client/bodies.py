@@ -93,6 +93,10 @@ def encode_user_ids(user_ids: Iterable[Id], verbatim_ids: bool = False) -> bytes
     return encode_id_body({"user_ids": convert_user_ids(user_ids)}, "user_ids", verbatim_ids)
 
 
+def encode_user_request(user_id: Id, verbatim_ids: bool) -> bytes:
+    return encode_id_body({"user_id": convert_id(user_id, "user_id")}, "user_id", verbatim_ids)
+
+
 def encode_receipt_request(
     erasure_id: str | None, user_id: Id | None, check_version: int | None, verbatim_ids: bool = False
 ) -> bytes:
@@ -102,7 +106,9 @@ def encode_receipt_request(
     )
 
 
-def encode_erasure_body(user_ids: Iterable[Id], records: Iterable[Record], verbatim_ids: bool = False) -> bytes:
+def encode_erasure_body(
+    user_ids: Iterable[Id], records: Iterable[Record], verbatim_ids: bool = False, requested_at: datetime | None = None
+) -> bytes:
     ids = convert_user_ids(user_ids)
     check_collection(records, "records")
     keys = []
@@ -114,7 +120,10 @@ def encode_erasure_body(user_ids: Iterable[Id], records: Iterable[Record], verba
     id_count = len(ids) + len(keys)
     if not 1 <= id_count <= MAX_ERASURE_IDS:
         raise InvalidInputError(f"an erasure takes 1 to {MAX_ERASURE_IDS:,} user_ids and records, not {id_count:,}")
-    return encode_id_body({"user_ids": ids, "records": keys}, "user_ids or records", verbatim_ids)
+    fields: dict[str, object] = {"user_ids": ids, "records": keys}
+    if requested_at is not None:
+        fields["requested_at"] = requested_at
+    return encode_id_body(fields, "user_ids or records", verbatim_ids)
 
 
 def encode_record(record: Record, index: int) -> bytes:

@@ -6,6 +6,7 @@ import os
 import threading
 import weakref
 from collections.abc import Callable, Coroutine, Iterable, Sequence
+from datetime import datetime
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
 import uvloop
@@ -181,10 +182,13 @@ class Client:
         records: Iterable[Record] = (),
         *,
         wait: ErasureState = "acknowledged",
+        requested_at: datetime | None = None,
         verbatim_ids: bool = False,
     ) -> Erasure:
         """Erase `user_ids` and `records` (dicts with user_id and record_id), and return once the state is `wait`."""
-        return Erasure(self, self._erase_encoded(encode_erasure_body(user_ids, records, verbatim_ids), wait))
+        return Erasure(
+            self, self._erase_encoded(encode_erasure_body(user_ids, records, verbatim_ids, requested_at), wait)
+        )
 
     def get_erasure(self, erasure_id: str, *, wait: ErasureState | None = None) -> Erasure:
         """Return the current state of an erasure. With `wait`, first wait up to 10 s for that state."""
@@ -203,6 +207,7 @@ class Client:
     ingest_arrow = create_blocking_method(AsyncClient.ingest_arrow)
     find_damaged_ids = create_blocking_method(AsyncClient.find_damaged_ids)
     get_receipt = create_blocking_method(AsyncClient.get_receipt)
+    get_user_receipts = create_blocking_method(AsyncClient.get_user_receipts)
     get_receipt_key = create_blocking_method(AsyncClient.get_receipt_key)
     get_erasure_report = create_blocking_method(AsyncClient.get_erasure_report)
     get_status = create_blocking_method(AsyncClient.get_status)
@@ -212,6 +217,7 @@ class Client:
     get_version = create_blocking_method(AsyncClient.get_version)
     audit_shard = create_blocking_method(AsyncClient.audit_shard)
     export_shard = create_blocking_method(AsyncClient.export_shard)
+    export_user = create_blocking_method(AsyncClient.export_user)
     download_backup_archive = create_blocking_method(AsyncClient.download_backup_archive)
     remove_node = create_blocking_method(AsyncClient.remove_node)
     _predict_encoded = create_blocking_method(AsyncClient._predict_encoded)

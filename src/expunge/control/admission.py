@@ -44,6 +44,8 @@ class _Submission:
     tombstone_count: int
     # Starts on arrival, so that it overlaps the admission of earlier groups.
     lookup: _Lookup
+    # By erasure id, where the caller gave its own time of the request.
+    requested_times: dict[str, float]
 
 
 @dataclass(slots=True)
@@ -98,7 +100,10 @@ class ErasureAdmission:
             LedgerErasure(erasure.id, unix_time - erasure.waited_seconds, erasure.tombstones, erasure.shard_indexes)
             for erasure in request.erasures
         ]
-        self._queue.append(_Submission(caller, erasures, tombstone_count, self._start_lookup(erasures)))
+        requested_times = {item.id: item.requested_at for item in request.erasures if item.requested_at is not None}
+        self._queue.append(
+            _Submission(caller, erasures, tombstone_count, self._start_lookup(erasures), requested_times)
+        )
         self._queued_tombstone_count += tombstone_count
 
     def handle_lookup(self, event: FinishedErasuresRead) -> None:
@@ -121,7 +126,10 @@ class ErasureAdmission:
         if group is None or not group.is_ready_for_iteration:
             return False
         if group.entry is not None and group.entry_head is not None:
-            self._machine.admit_entry(group.entry, group.entry_head)
+            requested_times = dict(
+                item for submission in group.submissions for item in submission.requested_times.items()
+            )
+            self._machine.admit_entry(group.entry, group.entry_head, requested_times)
             self.admitted_count += len(group.entry.erasures)
             group.tracked_erasures |= self._find_unfinished(group.entry.erasures)
         group.statuses |= {key: erasure.record.status for key, erasure in group.tracked_erasures.items()}

@@ -9,6 +9,8 @@ from expunge.formats import ErasureState
 
 # The versions have the same fields. They differ in the page for an erasure that matched no record.
 RECEIPT_FORMAT_VERSIONS = (1, 2)
+# In one request for the receipts of a list of users. The reply has about 1.4 kB for each.
+MAX_RECEIPT_USERS = 20_000
 
 # What an erasure names, as far as a receipt shows it. "user" and "records" occur in the receipt of one user.
 ErasureScope = Literal["user", "records", "request"]
@@ -107,6 +109,16 @@ class DamagedId(Struct, frozen=True):
 
 class DamagedIdList(Struct, frozen=True):
     damaged_ids: list[DamagedId]
+
+
+class UserRequest(StrictBody, frozen=True):
+    user_id: str | int
+    verbatim_ids: bool | None = None
+
+
+class UserReceipts(Struct, frozen=True):
+    # In the order of the request's `user_ids`. None where no erasure names the user.
+    receipts: list[SignedReceipt | None]
 
 
 class UserMatches(Struct, frozen=True):

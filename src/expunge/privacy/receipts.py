@@ -1,12 +1,13 @@
 """What a receipt states about an erasure, about one user's part of it, and about an ensemble version."""
 
+from bisect import bisect_left, bisect_right
 from collections.abc import Mapping, Sequence
 
 import numpy as np
 from msgspec.structs import asdict, replace
 
 from expunge.api import create_erasure_info
-from expunge.formats import ErasureDetails, ErasureStatus, LedgerErasure, VoterRecord
+from expunge.formats import TOMBSTONE_BYTES, ErasureDetails, ErasureStatus, LedgerErasure, VoterRecord
 from expunge.privacy.bodies import ErasureReceipt, ShardReceipt, VersionCheck, VersionReason
 
 PURGE_MEANINGS = {
@@ -36,22 +37,6 @@ _VERSION_FINDINGS: dict[VersionReason, tuple[bool, str]] = {
 }
 
 
-def describe_erasure(erasure: LedgerErasure, details: ErasureDetails) -> ErasureReceipt:
-    shards = {
-        result.shard_index: ShardReceipt(
-            result.shard_index, result.matched_records, result.weights_digest.hex() or None
-        )
-        for result in details.results
-    }
-    shard_indexes = np.unique(np.frombuffer(erasure.shard_indexes, "<u2")).tolist()
-    return ErasureReceipt(
-        **asdict(create_erasure_info(details.status)),
-        scope="request",
-        id_count=details.status.id_count,
-        shards=[shards.get(index, ShardReceipt(index, None, None)) for index in shard_indexes],
-    )
-
-
 def list_match_counts(erasure: LedgerErasure, details: ErasureDetails) -> np.ndarray:
     """Return the records that each tombstone of `erasure` matched, or -1 where its shard has no result."""
     shard_indexes = np.frombuffer(erasure.shard_indexes, "<u2")
@@ -61,27 +46,52 @@ def list_match_counts(erasure: LedgerErasure, details: ErasureDetails) -> np.nda
     return counts
 
 
-def describe_user_erasure(erasure: LedgerErasure, details: ErasureDetails, user_hash: bytes) -> ErasureReceipt:
-    """Describe the part of `erasure` that names the user. No value depends on which other users it names."""
-    words = np.frombuffer(erasure.tombstones, "<u8").reshape(-1, 4)
-    is_selected = (words[:, :2] == np.frombuffer(user_hash, "<u8")).all(axis=1)
-    is_whole_user = is_selected & ~words[:, 2:].any(axis=1)
-    if is_whole_user.any():
-        # The user's count includes the records that the erasure also names one by one.
-        is_selected = is_whole_user
-    counts = list_match_counts(erasure, details)[is_selected]
-    has_result = bool((counts >= 0).all())
-    matched_records = int(counts.sum()) if has_result else None
-    shard_index = np.frombuffer(erasure.shard_indexes, "<u2")[is_selected][0]
-    whole = describe_erasure(erasure, details)
-    return replace(
-        whole,
-        scope="user" if is_whole_user.any() else "records",
-        id_count=len(counts),
-        matched_records=matched_records,
-        unmatched_count=int((counts == 0).sum()) if has_result else None,
-        shards=[replace(item, matched_records=matched_records) for item in whole.shards if item.index == shard_index],
-    )
+class ErasureOutcome:
+    """An erasure and its state, indexed so that one user is described without a scan of the others."""
+
+    def __init__(self, erasure: LedgerErasure, details: ErasureDetails) -> None:
+        self.erasure = erasure
+        self.details = details
+        self._shard_indexes = np.frombuffer(erasure.shard_indexes, "<u2")
+        self._match_counts = list_match_counts(erasure, details)
+        self._shards = {
+            item.shard_index: ShardReceipt(item.shard_index, item.matched_records, item.weights_digest.hex() or None)
+            for item in details.results
+        }
+        # A receipt signs only what the cluster knows, so it omits the caller's `requested_at`.
+        info = asdict(create_erasure_info(details.status))
+        fields = {name: value for name, value in info.items() if name in ErasureReceipt.__struct_fields__}
+        self._whole = ErasureReceipt(**fields, scope="request", id_count=details.status.id_count, shards=[])
+
+    def describe_request(self) -> ErasureReceipt:
+        return replace(self._whole, shards=list(map(self._get_shard, np.unique(self._shard_indexes).tolist())))
+
+    def describe_user(self, user_hash: bytes) -> ErasureReceipt:
+        """Describe the part that names the user. No value depends on which other users the erasure names."""
+        tombstones, indexes = self.erasure.tombstones, range(len(self._shard_indexes))
+
+        def get_user_hash(index: int) -> bytes:
+            return tombstones[index * TOMBSTONE_BYTES : index * TOMBSTONE_BYTES + len(user_hash)]
+
+        # The tombstones are sorted, so a user's are adjacent, and that of the whole user is the first of them.
+        start = bisect_left(indexes, user_hash, key=get_user_hash)
+        is_whole_user = tombstones.startswith(user_hash.ljust(TOMBSTONE_BYTES, b"\0"), start * TOMBSTONE_BYTES)
+        # The count of a whole user includes the records that the erasure also names one by one.
+        end = start + 1 if is_whole_user else bisect_right(indexes, user_hash, key=get_user_hash)
+        counts = self._match_counts[start:end].tolist()
+        has_result = min(counts) >= 0
+        matched_records = sum(counts) if has_result else None
+        return replace(
+            self._whole,
+            scope="user" if is_whole_user else "records",
+            id_count=len(counts),
+            matched_records=matched_records,
+            unmatched_count=counts.count(0) if has_result else None,
+            shards=[replace(self._get_shard(int(self._shard_indexes[start])), matched_records=matched_records)],
+        )
+
+    def _get_shard(self, shard_index: int) -> ShardReceipt:
+        return self._shards.get(shard_index, ShardReceipt(shard_index, None, None))
 
 
 def check_version(

@@ -3,6 +3,7 @@
 import contextlib
 import sys
 from collections.abc import Sequence
+from datetime import datetime
 from pathlib import Path
 from typing import Annotated, Literal
 
@@ -19,6 +20,7 @@ from expunge.cli.connection import (
 )
 from expunge.cli.output import create_progress, print_result
 from expunge.cli.private_file import create_private_file
+from expunge.cli.times import parse_time
 from expunge.cli.user_lists import DEFAULT_USER_FILE_OPTIONS, UserChunk, UserFileOptions, read_user_chunks
 from expunge.cli.user_results import (
     MAX_LISTED_IDS,
@@ -36,15 +38,21 @@ from expunge.privacy.bodies import DamagedId
 NO_MATCH_ADVICE = "An id without a match was erased before, has no records, or is spelled differently in the records."
 
 
-def submit_erasures(client: Client, chunks: Sequence[UserChunk], record_ids: Sequence[str]) -> list[Erasure]:
+def submit_erasures(
+    client: Client, chunks: Sequence[UserChunk], record_ids: Sequence[str], requested_at: datetime | None = None
+) -> list[Erasure]:
     """Make every chunk durable before any is awaited, so that their deadlines run together and retraining is shared."""
     if record_ids:
         records = [{"user_id": chunks[0].user_ids[0], "record_id": record_id} for record_id in record_ids]
-        return [client.erase(records=records, wait="queued", verbatim_ids=chunks[0].verbatim_ids)]
+        return [
+            client.erase(records=records, wait="queued", requested_at=requested_at, verbatim_ids=chunks[0].verbatim_ids)
+        ]
     erasures: list[Erasure] = []
     for chunk in chunks:
         with chunk.locate_errors(f"{len(erasures)} earlier part(s) of the list are being erased" if erasures else ""):
-            erasures.append(client.erase(chunk.user_ids, wait="queued", verbatim_ids=chunk.verbatim_ids))
+            erasures.append(
+                client.erase(chunk.user_ids, wait="queued", requested_at=requested_at, verbatim_ids=chunk.verbatim_ids)
+            )
     return erasures
 
 
@@ -79,6 +87,7 @@ def merge_erasures(erasures: Sequence[ErasureInfo]) -> dict[str, object]:
         "id": erasures[0].id if len(erasures) == 1 else None,
         "state": min((erasure.state for erasure in erasures), key=ERASURE_STATES.index),
         "received_at": min(erasure.received_at for erasure in erasures),
+        "requested_at": erasures[0].requested_at,
     }
     for name in ("acknowledged_at", "retrained_at", "purged_at", "first_clean_version"):
         values = [getattr(erasure, name) for erasure in erasures]
@@ -120,6 +129,7 @@ def run_erase(
     dry_run: Annotated[bool, Parameter(alias="--preview")] = False,
     results: Path | None = None,
     wait: Literal["acknowledged", "retrained", "purged"] = "retrained",
+    requested_at: str | None = None,
     yes: bool = False,
     file_options: UserFileOptions = DEFAULT_USER_FILE_OPTIONS,
     connection: ConnectionOptions = DEFAULT_CONNECTION,
@@ -141,11 +151,14 @@ def run_erase(
         Write the result of each id to this CSV file.
     wait
         Return when the erasure has reached this state.
+    requested_at
+        When the users asked, such as 2026-03-31T18:00+02:00, for `expunge report`. UTC unless it has an offset.
     yes
         Do not ask before erasing several users or a file. Without a terminal, nothing is asked.
     json
         Print the result as JSON.
     """
+    request_time = parse_time(requested_at, "--requested-at", is_end=False)
     chunks = read_user_chunks(user_ids, file, file_options)
     id_count = sum(len(chunk.user_ids) for chunk in chunks)
     if record_id and (id_count > 1 or dry_run or results):
@@ -169,7 +182,7 @@ def run_erase(
             if not yes and (file or id_count > 1 or is_local_cluster_overridden(connection)):
                 confirm_on_terminal(f"Permanently erase {action} from {target}?", has_consumed_stdin=Path("-") in file)
             print(f"Erasing {action} from {target}.", file=sys.stderr)
-            erasures = submit_erasures(client, chunks, record_id)
+            erasures = submit_erasures(client, chunks, record_id, request_time)
             wait_for_erasures(erasures, wait)
             infos = [erasure.info for erasure in erasures]
             summary, text = merge_erasures(infos), format_erasures(infos, len(set(record_id)) or id_count)

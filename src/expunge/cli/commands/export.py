@@ -1,16 +1,20 @@
 """`expunge export`."""
 
 import functools
+import io
 import tempfile
 from pathlib import Path
-from typing import BinaryIO
+from typing import Annotated, BinaryIO
 
+import msgspec
 import pyarrow as pa
 import pyarrow.parquet as pq
+from cyclopts import Parameter
 
 from expunge.cli.connection import DEFAULT_CONNECTION, ConnectionOptions, open_client
 from expunge.cli.output import create_progress, print_result
 from expunge.cli.private_file import create_private_file
+from expunge.cli.user_results import write_csv
 from expunge.client.sync_client import Client
 from expunge.data.parallel import map_in_threads
 from expunge.data.records import get_record_schema
@@ -43,26 +47,62 @@ def write_row_groups(file: BinaryIO, writer: pq.ParquetWriter) -> int:
     return row_count
 
 
-def run_export(*, output: Path, connection: ConnectionOptions = DEFAULT_CONNECTION, json: bool = False) -> None:
+def write_user_records(table: pa.Table, path: Path, suffix: str) -> None:
+    """Write `table` to `path`, in the format that `suffix` names."""
+    if suffix == ".json":
+        path.write_bytes(msgspec.json.format(msgspec.json.encode(table.to_pylist())) + b"\n")
+    elif suffix == ".jsonl":
+        path.write_bytes(msgspec.json.Encoder().encode_lines(table.to_pylist()))
+    elif suffix == ".csv":
+        write_csv(path, table.column_names, (row.values() for row in table.to_pylist()))
+    else:
+        pq.write_table(table, path)
+
+
+def export_shards(client: Client, path: Path, temporary_directory: Path) -> int:
+    """Write the records of all shards to `path`, and return their number."""
+    ensemble, record_count = client.get_specification().ensemble, 0
+    download = functools.partial(download_shard, client, temporary_directory)
+    shard_files = map_in_threads(download, range(ensemble.shard_count), DOWNLOAD_THREAD_COUNT)
+    # One thread encodes the file, so compression nearly doubles the export time (journal/backup-and-restore.md).
+    writer = pq.ParquetWriter(
+        path, get_record_schema(ensemble), use_dictionary=["label"], compression="none", write_statistics=False
+    )
+    with writer, create_progress() as progress:
+        for shard_file in progress.track(shard_files, ensemble.shard_count, description="Exporting"):
+            with shard_file:
+                record_count += write_row_groups(shard_file, writer)
+    return record_count
+
+
+def run_export(
+    *,
+    output: Path,
+    user_id: Annotated[str | None, Parameter(allow_leading_hyphen=True)] = None,
+    verbatim_ids: bool = False,
+    connection: ConnectionOptions = DEFAULT_CONNECTION,
+    json: bool = False,
+) -> None:
     """Write the remaining records as uncompressed Parquet. Later erasures do not reach the file.
 
     Parameters
     ----------
     output
         The file to create or replace. It appears only when it is complete, with mode 0600.
+    user_id
+        Write only this user's records, for which export_token is enough. --output may then be .json, .jsonl or .csv.
+    verbatim_ids
+        Accept a --user-id that looks damaged, such as 7.0.
     json
         Print the result as JSON.
     """
-    record_count = 0
-    with open_client(connection) as client, create_private_file(output) as path, create_progress() as progress:
-        ensemble = client.get_specification().ensemble
-        download = functools.partial(download_shard, client, output.parent)
-        shard_files = map_in_threads(download, range(ensemble.shard_count), DOWNLOAD_THREAD_COUNT)
-        # One thread encodes the file, so compression nearly doubles the export time (journal/backup-and-restore.md).
-        with pq.ParquetWriter(
-            path, get_record_schema(ensemble), use_dictionary=["label"], compression="none", write_statistics=False
-        ) as writer:
-            for shard_file in progress.track(shard_files, ensemble.shard_count, description="Exporting"):
-                with shard_file:
-                    record_count += write_row_groups(shard_file, writer)
+    with open_client(connection) as client, create_private_file(output) as path:
+        if user_id is None:
+            record_count = export_shards(client, path, output.parent)
+        else:
+            stream = io.BytesIO()
+            client.export_user(user_id, stream, verbatim_ids=verbatim_ids)
+            table = pa.ipc.open_stream(stream.getvalue()).read_all()
+            write_user_records(table, path, output.suffix.lower())
+            record_count = len(table)
     print_result({"output": output, "record_count": record_count}, f"Wrote {record_count:,} records to {output}.", json)

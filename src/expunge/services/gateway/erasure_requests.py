@@ -16,6 +16,9 @@ from expunge.errors import InvalidInputError
 from expunge.formats import ERASURE_ID_BYTES, TOMBSTONE_BYTES
 from expunge.protocol import ErasureRequest
 
+# A caller's clock error or time zone must not make its erasure fail.
+MAX_REQUEST_TIME_LEAD_SECONDS = 86400
+
 
 @dataclass(frozen=True, slots=True)
 class ErasureTargets:
@@ -24,6 +27,7 @@ class ErasureTargets:
     user_ids: list[str]
     record_ids: list[str | None]
     received_time: float
+    requested_at: float | None = None
 
 
 def normalize_targets(body: ErasureBody, ensemble: EnsembleConfig, received_time: float) -> ErasureTargets:
@@ -40,7 +44,10 @@ def normalize_targets(body: ErasureBody, ensemble: EnsembleConfig, received_time
         record_ids += normalize_json_ids(
             [key.record_id for key in keys], ensemble.record_id_type, "records[{}].record_id", is_verbatim
         )
-    return ErasureTargets(user_ids, record_ids, received_time)
+    requested_at = None if body.requested_at is None else body.requested_at.timestamp()
+    if requested_at is not None and not 0 <= requested_at <= time.time() + MAX_REQUEST_TIME_LEAD_SECONDS:
+        raise InvalidInputError(f"requested_at must not be before 1970 or in the future: {body.requested_at}")
+    return ErasureTargets(user_ids, record_ids, received_time, requested_at)
 
 
 def normalize_json_ids(values: Sequence[str | int], id_type: IdType, path_format: str, is_verbatim: bool) -> list[str]:
@@ -70,6 +77,10 @@ def create_requests(group: list[ErasureTargets], key: bytes, ensemble: EnsembleC
             rows = start + np.unique(tombstones[rows].view(f"S{TOMBSTONE_BYTES}"), return_index=True)[1]
         data = tombstones[rows].tobytes()
         erasure_id = blake3(data, key=id_key).hexdigest(ERASURE_ID_BYTES)
-        requests.append(ErasureRequest(erasure_id, now - targets.received_time, data, shard_indexes[rows].tobytes()))
+        requests.append(
+            ErasureRequest(
+                erasure_id, now - targets.received_time, data, shard_indexes[rows].tobytes(), targets.requested_at
+            )
+        )
         start = end
     return requests

@@ -1,9 +1,9 @@
-"""The gateway's routes for receipts, previews, results and reports. User ids travel in bodies only."""
+"""The gateway's routes for receipts, previews, results, reports and access requests. User ids travel in bodies only."""
 
 import asyncio
 import math
 import time
-from datetime import UTC, datetime
+from datetime import datetime
 from typing import Annotated
 
 import msgspec
@@ -12,35 +12,32 @@ from starlette.requests import Request
 from starlette.responses import Response
 
 from expunge import api, protocol
-from expunge.data.tombstones import TombstoneIndex
-from expunge.errors import InvalidInputError, NotFoundError, UnavailableError
-from expunge.formats import ErasureDetails, LedgerErasure
-from expunge.privacy import receipts
+from expunge.errors import InvalidInputError
 from expunge.privacy.bodies import (
+    MAX_RECEIPT_USERS,
     DamagedIdList,
-    ErasureReceipt,
     ErasureReport,
-    Receipt,
     ReceiptKey,
     ReceiptRequest,
     SignedReceipt,
     UserIdList,
     UserMatches,
-    VersionCheck,
+    UserReceipts,
+    UserRequest,
 )
-from expunge.privacy.receipt_page import select_format_version
 from expunge.privacy.reports import create_report
-from expunge.privacy.signing import ReceiptSigner
+from expunge.privacy.signing import describe_public_keys
 from expunge.services.gateway.context import GatewayContext
 from expunge.services.gateway.damaged_ids import find_damaged_ids
 from expunge.services.gateway.erasure_requests import normalize_json_ids, normalize_targets
 from expunge.services.gateway.http import Endpoint, create_json_response, decode_body, decode_query, read_body
+from expunge.services.gateway.receipt_issuer import ReceiptIssuer
 from expunge.services.gateway.shards import ShardService
 from expunge.services.gateway.user_matches import HashedUsers, PreviewService, hash_users, select_results
-from expunge.services.gateway.versions import read_voters
+from expunge.services.gateway.user_records import export_user_records
 from expunge.services.openapi import Contract
 
-MAX_RECEIPT_REQUEST_BYTES = 64 * 1024
+MAX_USER_REQUEST_BYTES = 64 * 1024
 
 
 class ReportQuery(Struct, forbid_unknown_fields=True):
@@ -59,11 +56,19 @@ class PrivacyRoutes:
     def __init__(self, context: GatewayContext, shards: ShardService) -> None:
         self._context = context
         self._previews = PreviewService(context, shards)
-        self._signer = ReceiptSigner(bytes.fromhex(context.settings.secrets.receipt_key))
+        self._shards = shards
+        self._issuer = ReceiptIssuer(context)
+        self._public_keys = describe_public_keys(context.settings.secrets)
 
     def list_endpoints(self) -> list[Endpoint]:
         return [
             Endpoint("POST", "/v1/receipts", "erase", self.create_receipt, Contract(SignedReceipt, [ReceiptRequest])),
+            Endpoint(
+                "POST", "/v1/user-receipts", "erase", self.create_user_receipts, Contract(UserReceipts, [UserIdList])
+            ),
+            Endpoint(
+                "POST", "/v1/user-exports", "export", self.export_user, Contract(api.ARROW_CONTENT_TYPE, [UserRequest])
+            ),
             Endpoint("GET", "/v1/receipt-key", "erase", self.get_receipt_key, Contract(ReceiptKey)),
             Endpoint(
                 "POST",
@@ -87,37 +92,37 @@ class PrivacyRoutes:
 
     async def create_receipt(self, request: Request) -> Response:
         """Sign the current state of one erasure, or of every erasure that names one user."""
-        body = decode_body(await read_body(request, MAX_RECEIPT_REQUEST_BYTES), ReceiptRequest)
-        user_id = version_check = None
+        body = decode_body(await read_body(request, MAX_USER_REQUEST_BYTES), ReceiptRequest)
         if body.erasure_id is not None and body.user_id is None and body.check_version is None:
-            erasure, details = await self._read_erasure(await self._read_tombstones(), body.erasure_id)
-            erasures = [receipts.describe_erasure(erasure, details)]
-        elif body.erasure_id is None and body.user_id is not None:
-            id_type = self._context.ensemble.user_id_type
-            (user_id,) = normalize_json_ids([body.user_id], id_type, "user_id", bool(body.verbatim_ids))
-            erasures, version_check = await self._describe_user(user_id, body.check_version)
-            if not body.verbatim_ids and await find_damaged_ids([user_id], self._context, self._previews):
-                raise InvalidInputError(
-                    "records remain under a damaged spelling of this id, which `expunge erase --dry-run` shows. Erase"
-                    " them, or give --verbatim-ids (verbatim_ids in a request) if they are another user's"
-                )
-        else:
+            return create_json_response(await self._issuer.issue_erasure_receipt(body.erasure_id))
+        if body.erasure_id is not None or body.user_id is None:
             raise InvalidInputError("give either erasure_id, or user_id and optionally check_version")
-        receipt = Receipt(
-            format_version=select_format_version(erasures),
-            key_fingerprint=self._signer.key.key_fingerprint,
-            issued_at=datetime.now(UTC),
-            user_id=user_id,
-            erasures=erasures,
-            version_check=version_check,
-            purge_meaning=receipts.PURGE_MEANINGS[self._context.settings.config.cluster.object_store],
-            not_covered=list(receipts.NOT_COVERED),
-        )
-        return create_json_response(self._signer.sign_receipt(receipt))
+        user_id = self._normalize_user_id(body.user_id, body.verbatim_ids)
+        signed = await self._issuer.issue_user_receipt(user_id, body.check_version)
+        if not body.verbatim_ids:
+            await self._check_damaged_spellings([user_id])
+        return create_json_response(signed)
+
+    async def create_user_receipts(self, request: Request) -> Response:
+        """Sign a separate receipt for each of up to 20,000 users."""
+        id_list = await self._read_id_list(request)
+        if (user_count := len(id_list.user_ids)) > MAX_RECEIPT_USERS:
+            raise InvalidInputError(f"user_ids must hold at most {MAX_RECEIPT_USERS} items, not {user_count}")
+        user_ids = await self._normalize_id_list(id_list)
+        if not id_list.verbatim_ids:
+            await self._check_damaged_spellings(user_ids)
+        return create_json_response(UserReceipts(await self._issuer.issue_user_receipts(user_ids)))
 
     async def get_receipt_key(self, request: Request) -> Response:
-        """Return the public key that verifies this cluster's receipts."""
-        return create_json_response(self._signer.key)
+        """Return the public keys that verify this cluster's receipts."""
+        return create_json_response(self._public_keys)
+
+    async def export_user(self, request: Request) -> Response:
+        """Return the remaining records of one user as an Arrow IPC stream."""
+        body = decode_body(await read_body(request, MAX_USER_REQUEST_BYTES), UserRequest)
+        user_id = self._normalize_user_id(body.user_id, body.verbatim_ids)
+        data = await export_user_records(self._context, self._shards, user_id)
+        return Response(data, media_type=api.ARROW_CONTENT_TYPE)
 
     async def preview_erasure(self, request: Request) -> Response:
         """Count the records of each user. It erases nothing."""
@@ -135,9 +140,10 @@ class PrivacyRoutes:
     async def get_results(self, request: Request) -> Response:
         """Count the records that a retrained erasure removed of each of its users."""
         users = await self._read_users(request)
-        tombstones = await self._read_tombstones()
-        erasure, details = await self._read_erasure(tombstones, request.path_params["id"])
-        return create_json_response(await asyncio.to_thread(select_results, users, erasure, details, tombstones))
+        tombstones = await self._issuer.read_tombstones()
+        (outcome,) = (await self._issuer.read_outcomes(tombstones, [request.path_params["id"]])).values()
+        matches = await asyncio.to_thread(select_results, users, outcome.erasure, outcome.details, tombstones)
+        return create_json_response(matches)
 
     async def get_report(self, request: Request) -> Response:
         """Summarize the erasures that were received from `since` up to, but not including, `until`."""
@@ -160,47 +166,21 @@ class PrivacyRoutes:
         return await asyncio.to_thread(hash_users, await self._read_user_ids(request), self._context)
 
     async def _read_user_ids(self, request: Request) -> list[str]:
-        body = await read_body(request, api.MAX_JSON_BODY_BYTES)
+        return await self._normalize_id_list(await self._read_id_list(request))
 
-        def decode_user_ids() -> list[str]:
-            id_list = decode_body(body, UserIdList)
-            erasure_body = api.ErasureBody(tuple(id_list.user_ids), verbatim_ids=id_list.verbatim_ids)
-            return normalize_targets(erasure_body, self._context.ensemble, 0).user_ids
+    async def _read_id_list(self, request: Request) -> UserIdList:
+        return await asyncio.to_thread(decode_body, await read_body(request, api.MAX_JSON_BODY_BYTES), UserIdList)
 
-        return await asyncio.to_thread(decode_user_ids)
+    async def _normalize_id_list(self, id_list: UserIdList) -> list[str]:
+        body = api.ErasureBody(tuple(id_list.user_ids), verbatim_ids=id_list.verbatim_ids)
+        return (await asyncio.to_thread(normalize_targets, body, self._context.ensemble, 0)).user_ids
 
-    async def _read_tombstones(self) -> TombstoneIndex:
-        return await self._context.tombstones.load_index(await self._context.leader.call(protocol.GetLedgerHead()))
+    def _normalize_user_id(self, user_id: str | int, verbatim_ids: bool | None) -> str:
+        return normalize_json_ids([user_id], self._context.ensemble.user_id_type, "user_id", bool(verbatim_ids))[0]
 
-    async def _read_erasure(self, tombstones: TombstoneIndex, erasure_id: str) -> tuple[LedgerErasure, ErasureDetails]:
-        erasure = await asyncio.to_thread(tombstones.find_erasure, erasure_id)
-        if erasure is None:
-            raise NotFoundError("no erasure has this id")
-        # An erasure moves from the leader to the ledger, so this order cannot miss it.
-        details = await self._context.leader.call(protocol.GetErasureDetails(erasure_id))
-        details = details or (await self._context.ledger.get_erasures([erasure_id])).get(erasure_id)
-        if details is None:
-            raise UnavailableError(f"neither the leader nor the ledger has the state of erasure {erasure_id}")
-        return erasure, details
-
-    async def _describe_user(
-        self, user_id: str, version: int | None
-    ) -> tuple[list[ErasureReceipt], VersionCheck | None]:
-        # The voters are read first, so that the tombstones include every erasure that the version reflects.
-        # Those of an earlier epoch are no evidence: a restore can renumber the erasures, or join two histories that
-        # used the same version numbers.
-        voters = None if version is None else await read_voters(self._context, version, includes_earlier_epochs=False)
-        users, tombstones = hash_users([user_id], self._context), await self._read_tombstones()
-        user_hash = users.hashes.tobytes()
-        erasures, user_statuses = [], []
-        for erasure_id in await asyncio.to_thread(tombstones.find_erasure_ids, user_hash):
-            erasure, details = await self._read_erasure(tombstones, erasure_id)
-            erasures.append(await asyncio.to_thread(receipts.describe_user_erasure, erasure, details, user_hash))
-            if erasures[-1].scope == "user":
-                user_statuses.append(details.status)
-        if version is not None:
-            shard_index = int(users.shard_indexes[0])
-            return erasures, receipts.check_version(version, voters, shard_index, user_statuses, bool(erasures))
-        if not erasures:
-            raise NotFoundError("no erasure names this user; ids are compared exactly, including case and zeros")
-        return erasures, None
+    async def _check_damaged_spellings(self, user_ids: list[str]) -> None:
+        if await find_damaged_ids(user_ids, self._context, self._previews):
+            raise InvalidInputError(
+                "records remain under a damaged spelling of a given id, which `expunge erase --dry-run` shows. Erase"
+                " them, or give --verbatim-ids (verbatim_ids in a request) if they are another user's"
+            )
