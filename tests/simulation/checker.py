@@ -156,6 +156,8 @@ class Checker:
             raise ViolationError("P1", f"the state that was loaded at {commit_number=} is not the committed one")
 
     def _apply_changes(self, commit_number, changes):
+        if formats.VERSION_KEY in changes.serving and self.state:
+            self._cluster.archive.take_snapshot()
         old_shards, statuses, has_new_references = dict(self.shards), [], False
         for key, value in changes.state.items():
             if value is None:
@@ -174,6 +176,8 @@ class Checker:
                 statuses.append(decode_erasure(value).status)
             elif kind == "erasure" and name not in self._cluster.ledger.archived_erasures:
                 raise ViolationError("P1", f"erasure {name} left the state before it reached the ledger's archive")
+            elif kind == "erasure" and not self._cluster.archive.has_erasure(name):
+                raise ViolationError("archive", f"erasure {name} left the state before the archive had its record")
         if formats.VERSION_KEY in changes.serving:
             self._record_version(changes.serving)
             self._check_vote_floor(old_shards)
@@ -268,6 +272,7 @@ class Checker:
         old_status = self.statuses.get(status.id)
         self.statuses[status.id] = status
         if old_status is None:
+            self._cluster.archive.take_snapshot()
             deadline_seconds = self._cluster.config.erasure.deadline_seconds
             # An erasure that reached the leader late still needs the margin to be acknowledged.
             earliest_time = self._world.time + deadline_seconds * DEADLINE_MARGIN_SHARE
@@ -287,6 +292,7 @@ class Checker:
                 self._purged_users |= users
                 for name, disk in self._cluster.disks.items():
                     self.check_written_objects(name, disk.keys)
+            self._cluster.archive.check_rollback(state, users)
         self._next_deadline = min(self._deadlines.values(), default=math.inf)
 
     def _record_acknowledgment(self, status, users):

@@ -1,6 +1,7 @@
 """The simulated cluster, and the condition that it must reach once the faults have ended."""
 
 from expunge.config import ClusterConfig, Config, EnsembleConfig, ErasureConfig, NodeConfig, ServingConfig
+from tests.simulation.archive import ArchiveServer
 from tests.simulation.checker import Checker
 from tests.simulation.controller import Controller
 from tests.simulation.gateway import Gateway
@@ -42,6 +43,7 @@ class Cluster:
         self.checker = Checker(self)
         self.metadata = MetadataServer(world, self.checker)
         self.ledger = LedgerServer(world)
+        self.archive = ArchiveServer(self)
         for names in self.names.values():
             for name in names:
                 self.start_process(name)

@@ -76,6 +76,7 @@ class Term:
             log.position.commit_number,
             process.read_clock(),
             process.read_unix_time(),
+            has_archive=process.cluster.archive.is_enabled,
         )
         self.leader = Leader(machine, key_fingerprint=b"")
         self.lease = self.leader.lease
@@ -103,6 +104,8 @@ class Term:
                     process.world.run_task(self._commit_changes(command))
                 case events.StepDown():
                     self._end_term()
+                case events.AppendToArchive() | events.WriteArchiveVersion() | events.ArchiveFinishedErasures():
+                    process.start_task(self._call_archive, command)
                 case _:
                     process.start_task(self._call_ledger, command)
         if self._tick_timer is not None and self.leader.needs_iteration:
@@ -129,6 +132,11 @@ class Term:
 
     async def _call_ledger(self, command):
         self._handle_event(await execute_ledger_command(self._ledger, command))
+
+    async def _call_archive(self, command):
+        event = await self._process.call(self._process.cluster.archive.execute_command, command, CALL_TIMEOUT_SECONDS)
+        has_failed = isinstance(event, UnavailableError)
+        self._handle_event(events.ArchiveCommandFailed(command, "timed out") if has_failed else event)
 
     def _end_term(self):
         if self._process.term is self:

@@ -9,6 +9,8 @@ from tests.simulation.store import Disk
 
 # A takeover, a lease and a few turns.
 CONTROL_RECOVERY_SECONDS = 6
+# A timed-out write and its repetition.
+ARCHIVE_RECOVERY_SECONDS = 2
 CONTROL_NAMES = ("controller", "metadata", "ledger")
 MAX_DELAY_SECONDS = 2.5
 PARTITION = LinkFault(loss_probability=1)
@@ -32,6 +34,7 @@ class FaultInjector:
             self._force_takeover,
             self._pause_all_controllers,
             self._wipe_disk,
+            self._pause_archive,
             self._fail_jobs,
         ]
         # Each seed has its own mix, because one kind of fault can hide the effects of another.
@@ -105,6 +108,15 @@ class FaultInjector:
                 seconds + self._cluster.config.erasure.deadline_seconds / 2, self._world.processes[name]
             )
 
+    def _pause_archive(self, seconds):
+        """P6 is not suspended: a stalled archive must not make an acknowledgment late."""
+        self._expect_archive_lag(seconds)
+        self._pause_process(seconds, self._cluster.archive)
+
+    def _expect_archive_lag(self, seconds):
+        archive = self._cluster.archive
+        archive.recovery_time = max(archive.recovery_time, self._world.time + seconds + ARCHIVE_RECOVERY_SECONDS)
+
     def _wipe_disk(self, seconds):
         """The cluster survives the loss of one disk."""
         if not self._has_wiped_disk:
@@ -162,6 +174,8 @@ class FaultInjector:
     def _set_links(self, links, fault, seconds):
         if any(source.startswith(CONTROL_NAMES) and target.startswith(CONTROL_NAMES) for source, target in links):
             self._suspend_deadline(seconds + fault.max_delay_seconds)
+        if any("archive" in link for link in links):
+            self._expect_archive_lag(seconds + fault.max_delay_seconds)
         self._world.link_faults.update(dict.fromkeys(links, fault))
         self._world.schedule_event(seconds, self._process, self._heal_links, links, fault)
 

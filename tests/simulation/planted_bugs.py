@@ -7,8 +7,9 @@ from unittest import mock
 
 from msgspec.structs import replace
 
-from expunge.control import acknowledgment, leader_lease, scheduler
+from expunge.control import acknowledgment, leader_lease, rollback, scheduler
 from expunge.control.acknowledgment import PredictorRegistry
+from expunge.control.archive_progress import ArchiveProgress
 from expunge.control.erasures import ErasureTracker
 from expunge.control.ingest import IngestTracker
 from expunge.control.leader_lease import LeaderLease
@@ -17,6 +18,7 @@ from expunge.control.purge import PurgeTracker
 from expunge.control.shards import ShardTransitions
 
 acknowledge_erasures = ErasureTracker.acknowledge_erasures
+classify_archive = rollback.classify_archive
 finish_check = Lease.finish_check
 renew_lease = LeaderLease.renew_lease
 add_pin = PurgeTracker.add_pin
@@ -99,6 +101,13 @@ PLANTED_BUGS = {
         IngestTracker,
         "get_filtered_sequence",
         lambda tracker: min((batch.record.filtered_sequence for batch in tracker.batches.values()), default=math.inf),
+    ),
+    "acknowledgment_ignores_archive": PlantedBug(
+        "P2", ArchiveProgress, "delays_acknowledgment", lambda *arguments: False
+    ),
+    "purge_ignores_archive": PlantedBug("P2", ArchiveProgress, "covers_erasure", lambda *arguments: True),
+    "rollback_check_ignores_version": PlantedBug(
+        "P2", rollback, "classify_archive", lambda archived, local, *versions: classify_archive(archived, local, 0, 0)
     ),
     "purge_ignores_pins": PlantedBug(
         "P8",

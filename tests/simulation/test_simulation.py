@@ -26,6 +26,7 @@ EXPECTED_PATHS = {
     "early fence",
     "lease limited by a countdown",
     "purged",
+    "recovery from the archive",
     "retrained",
     "rollback",
     "stale predictor",
