@@ -396,4 +396,9 @@ class GetVersionHistory(Request[VersionHistory], frozen=True):
 
 
 class ProbeLeader(Request[ClusterIdentity], frozen=True):
-    """Raises NotLeaderError unless this controller leads and has committed recently."""
+    """Raises NotLeaderError unless this controller leads and has committed recently.
+
+    Every process finds the leader with this request, so a build that is too old for the cluster stops here.
+    """
+
+    protocol_version: int = 1
