@@ -161,6 +161,7 @@ class Store:
         return min(position, directory.late_uploads.confirm_sweep(await sweeper.sweep()))
 
     async def _send_heartbeat(self) -> SweepView | None:
+        config, roles = self._settings.config, self._settings.node_roles
         request = PollSweep(
             self._settings.node,
             self._disk_id,
@@ -169,6 +170,8 @@ class Store:
             lost_keys=self._repairer.list_lost_keys(),
             free_bytes=self._directory.get_free_bytes(),
             protocol_version=PROTOCOL.version,
+            trainer_count=config.training.slots_per_node if "trainer" in roles else 0,
+            predictor_count=config.serving.processes_per_node if "predictor" in roles else 0,
             directory="" if self._settings.is_local_cluster else self._settings.node_directory,
             deleted_directories=self._list_deleted_directories(),
             may_hold_objects=not self._is_drained(),
