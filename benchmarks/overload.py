@@ -1,6 +1,7 @@
 """Measure one predictor beside an abusive client, beside `expunge evaluate`, and at three times its capacity.
 
 The built-in model meets a client that loops the largest valid request, and 64 connections that pipeline 1,000 requests.
+Users are then erased while it is saturated, and while 2,000 clients send one-record ingests to one gateway.
 A slow plug-in meets `evaluate` at half of its capacity, and then three times its capacity while users are erased.
 The exit status is 1 if one version gave one message two scores.
 """
@@ -26,7 +27,7 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 
 import asyncio
 
-from benchmarks.harness.clusters import open_loaded_cluster, read_attached_endpoints
+from benchmarks.harness.clusters import Endpoints, open_loaded_cluster, read_attached_endpoints
 from benchmarks.harness.load import (
     LoadGenerator,
     LoadOptions,
@@ -52,14 +53,19 @@ PIPELINED_REQUEST_COUNT = 1000
 # A closed loop of this many connections saturates the model without filling its queue.
 CAPACITY_CONNECTION_COUNT = 64
 CAPACITY_OFFERED_RATE = 20_000
+SATURATING_RATE = 150_000
+INGEST_CONNECTION_COUNT = 2000
 ERASURE_INTERVAL_SECONDS = 0.25
 
 
 class Target:
     """The first predictor of a cluster. Each load lasts `seconds`."""
 
-    def __init__(self, client: Client, url: str, token: str, table: pa.Table, seed: int, seconds: float) -> None:
-        self.client, self.url, self.token, self.seed, self.seconds = client, url, token, seed, seconds
+    def __init__(
+        self, client: Client, endpoints: Endpoints, url: str, table: pa.Table, seed: int, seconds: float
+    ) -> None:
+        self.client, self.url, self.seed, self.seconds = client, url, seed, seconds
+        self.gateway_url, self.token = endpoints.gateway_urls[0], endpoints.token
         self.table = table
         self.texts = self.table["text"].to_pylist()
         self.user_ids = iter(dict.fromkeys(self.table["user_id"].to_pylist()))
@@ -72,7 +78,11 @@ class Target:
     def measure_load(self, rate: float, run_beside: Callable[[], Any], connection_count: int = 1024) -> dict[str, Any]:
         """Send single messages at `rate` while `run_beside` runs."""
         options = LoadOptions(
-            rate=rate, max_seconds=self.seconds, seed=self.seed, connection_count=connection_count, timeout_seconds=3
+            rate=rate,
+            max_seconds=self.seconds,
+            seed=self.seed,
+            connection_count=connection_count,
+            timeout_seconds=min(3, self.seconds),
         )
         with LoadGenerator([self.url], self.token, create_predict_bodies(self.texts), options) as load:
             beside = run_beside()
@@ -131,14 +141,28 @@ class Target:
         return {"records_per_second": round(len(scored.scores) / (time.monotonic() - start_time))}
 
     def erase_users(self) -> dict[str, float]:
-        """Return the percentiles of the time to an acknowledgment."""
+        """Return the percentiles of the time to an acknowledgment, each on a new connection."""
         durations = []
         for _ in self.repeat_for_duration():
             time.sleep(ERASURE_INTERVAL_SECONDS)
             start_time = time.monotonic()
-            self.client.erase([next(self.user_ids)])
+            with Client(self.gateway_url, token=self.token, timeout_seconds=120) as client:
+                client.erase([next(self.user_ids)])
             durations.append(time.monotonic() - start_time)
         return summarize_seconds(durations)
+
+    def erase_beside_ingests(self) -> dict[str, Any]:
+        body = msgspec.json.encode({"records": [{"user_id": "ingesting-user", "text": self.texts[0], "label": 0}]})
+        options = LoadOptions(
+            rate=CAPACITY_OFFERED_RATE,
+            max_seconds=self.seconds,
+            path="/v1/records",
+            seed=self.seed,
+            connection_count=INGEST_CONNECTION_COUNT,
+            timeout_seconds=self.seconds,
+        )
+        with LoadGenerator([self.gateway_url], self.token, [body], options) as load:
+            return {"erasures": self.erase_users(), "ingests": summarize_requests(load.wait())}
 
     def count_conflicting_scores(self) -> int:
         return len(self.answers) - len({(version, message_index) for version, message_index, _ in self.answers})
@@ -152,7 +176,7 @@ def start_target(profile: Profile, seconds: float) -> Iterator[Target]:
             time.sleep(0.1)
         with Client(endpoints.gateway_urls, token=endpoints.token, predictor_urls=urls[:1]) as client:
             client.predict(["wait for the lease"])
-            yield Target(client, urls[0], endpoints.token, table, profile.seed, seconds)
+            yield Target(client, endpoints, urls[0], table, profile.seed, seconds)
 
 
 def measure_abusive_clients(target: Target) -> dict[str, Any]:
@@ -160,6 +184,8 @@ def measure_abusive_clients(target: Target) -> dict[str, Any]:
         "quiet": target.measure_load(OTHER_CLIENTS_RATE, dict),
         "largest_request": target.measure_load(OTHER_CLIENTS_RATE, target.loop_largest_request),
         "pipelining": target.measure_load(OTHER_CLIENTS_RATE, target.pipeline_requests),
+        "saturated_with_erasures": target.measure_load(SATURATING_RATE, target.erase_users),
+        "erasures_beside_small_ingests": target.erase_beside_ingests(),
     }
 
 
@@ -174,16 +200,20 @@ def measure_slow_plugin(target: Target) -> dict[str, Any]:
     }
 
 
+MEASUREMENTS = {"built-in": ("logistic", measure_abusive_clients), "plug-in": (PLUGIN_NAME, measure_slow_plugin)}
+
+
 def main() -> int:
     parser = create_parser(__doc__, ("seed", "shards", "nodes", "metadata"))
     parser.add_argument("--seconds", type=float, default=10, help="duration of each load")
+    parser.add_argument("--models", nargs="+", choices=MEASUREMENTS, default=list(MEASUREMENTS))
     arguments = parser.parse_args()
     if read_attached_endpoints():
         parser.error("this benchmark starts its own clusters; unset EXPUNGE_GATEWAY_URLS")
     # The cluster's processes import the plug-in.
     os.environ["PYTHONPATH"] = sys.path[0]
     result: dict[str, Any] = {"conflicting_score_count": 0}
-    for model, measure_target in (("logistic", measure_abusive_clients), (PLUGIN_NAME, measure_slow_plugin)):
+    for model, measure_target in (MEASUREMENTS[name] for name in arguments.models):
         with start_target(dataclasses.replace(create_profile(arguments), model=model), arguments.seconds) as target:
             result |= measure_target(target)
             result["conflicting_score_count"] += target.count_conflicting_scores()

@@ -69,7 +69,8 @@ class CoreRoutes:
             Endpoint("POST", "/v1/shards/{index:int}/audit", "admin", self.audit_shard, Contract(api.AuditResult)),
             Endpoint("DELETE", "/v1/nodes/{name}", "admin", self.remove_node, Contract(api.RemovedNode)),
             *PrivacyRoutes(self._context, self.shards).list_endpoints(),
-            *BackupRoutes(self._context, self.shards).list_endpoints(),
+            # A stalled download keeps its pin, so backups do not share their pins with exports and previews.
+            *BackupRoutes(self._context, ShardService(self._context)).list_endpoints(),
         ]
 
     async def create_erasure(self, request: Request) -> Response:

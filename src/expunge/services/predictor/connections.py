@@ -31,7 +31,7 @@ SMALL_BODY_BYTES = 64 * 1024
 # One byte of a chunked body may need five bytes of framing.
 MAX_FRAMING_RATIO = 8
 # One step parses this much, which is a few requests, and then the rest of a body of known length.
-PARSE_STEP_BYTES = 512
+PARSE_STEP_BYTES = MAX_CACHED_HEAD_BYTES
 
 # A large body is not copied into `bytes`.
 Body = bytes | bytearray

@@ -14,7 +14,7 @@ from expunge.data.json_limits import check_value_count, find_item_separator
 from expunge.errors import InvalidInputError
 from expunge.services.predictor.batcher import PredictionBatcher
 from expunge.services.predictor.connections import Body, Handler, HttpConnection
-from expunge.services.predictor.inputs import check_text_sizes, convert_features
+from expunge.services.predictor.inputs import check_input_count, check_text_sizes, convert_features
 from expunge.services.predictor.request_groups import ServedVersion
 
 INPUT_COUNT_LIMITS = Meta(min_length=1, max_length=MAX_PREDICT_INPUTS)
@@ -95,6 +95,31 @@ def split_body(body: Body) -> Iterator[Body]:
     yield opening[0] + body[start:]
 
 
+def decode_next_part(
+    connection: HttpConnection,
+    index: int,
+    parts: Iterator[list[Any]],
+    inputs: list[Any],
+    submit_request: Callable[[], None],
+) -> None:
+    """Append one of `parts` to `inputs`, and queue the next step. As a recursive closure, this would leave a reference
+    cycle for each request, whose collection stalls the event loop.
+    """
+    try:
+        inputs += (part := next(parts, []))
+        check_input_count(len(inputs))
+    except InvalidInputError as error:
+        detail = (
+            f" (indexes and offsets count from input {len(inputs)})" if 0 < len(inputs) <= MAX_PREDICT_INPUTS else ""
+        )
+        connection.send_error(index, InvalidInputError(f"{error}{detail}"))
+        return
+    if part:
+        connection.steps.add_step(partial(decode_next_part, connection, index, parts, inputs, submit_request))
+    else:
+        submit_request()
+
+
 def create_predict_handler(batcher: PredictionBatcher, feature_count: int, min_version: int | None) -> Handler:
     decode_inputs: Callable[[Body], list[Any]] = (
         partial(decode_features, feature_count) if feature_count else decode_texts
@@ -105,24 +130,10 @@ def create_predict_handler(batcher: PredictionBatcher, feature_count: int, min_v
         if body_size < 2 * DECODE_STEP_BYTES:
             batcher.submit_request(connection, index, decode_inputs(body), body_size, min_version, encode_prediction)
         else:
-            decode_next_part(connection, index, split_body(body), [], body_size)
-
-    def decode_next_part(
-        connection: HttpConnection, index: int, parts: Iterator[Body], inputs: list[Any], body_size: int
-    ) -> None:
-        first_index = len(inputs)
-        try:
-            if (part := next(parts, None)) is not None:
-                inputs += decode_inputs(part)
-        except InvalidInputError as error:
-            detail = f" (indexes and offsets count from input {first_index})" if first_index else ""
-            connection.send_error(index, InvalidInputError(f"{error}{detail}"))
-            return
-        if len(inputs) > MAX_PREDICT_INPUTS:
-            connection.send_error(index, InvalidInputError(f"a request must have 1 to {MAX_PREDICT_INPUTS} inputs"))
-        elif part is None:
-            batcher.submit_request(connection, index, inputs, body_size, min_version, encode_prediction)
-        else:
-            connection.steps.add_step(partial(decode_next_part, connection, index, parts, inputs, body_size))
+            inputs: list[Any] = []
+            submit = partial(
+                batcher.submit_request, connection, index, inputs, body_size, min_version, encode_prediction
+            )
+            decode_next_part(connection, index, map(decode_inputs, split_body(body)), inputs, submit)
 
     return handle_request

@@ -1,5 +1,6 @@
 """Encodes HTTP responses."""
 
+import functools
 from http import HTTPStatus
 
 import msgspec
@@ -54,4 +55,10 @@ def encode_json_response(status: int, value: object) -> bytes:
 
 def encode_error(error: ExpungeError) -> bytes:
     headers = b"Allow: %b\r\n" % error.allowed_method.encode() if isinstance(error, MethodNotAllowedError) else b""
-    return encode_response(error.http_status, msgspec.json.encode(ErrorBody(str(error), error.code)), headers=headers)
+    return _encode_error_fields(error.http_status, str(error), error.code, headers)
+
+
+# An overloaded predictor sends one refusal many times, and each takes time from the model.
+@functools.lru_cache(maxsize=1)
+def _encode_error_fields(status: int, message: str, code: str, headers: bytes) -> bytes:
+    return encode_response(status, msgspec.json.encode(ErrorBody(message, code)), headers=headers)

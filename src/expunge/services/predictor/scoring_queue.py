@@ -90,7 +90,7 @@ class ScoringQueue:
         inputs = groups[0].inputs if len(groups) == 1 else [value for group in groups for value in group.inputs]
         body_bytes = sum(group.body_bytes for group in groups)
         if (
-            self._short_busy_since is None
+            not self._short_requests
             and scorer.can_run_inline(len(inputs), body_bytes)
             and (len(inputs) <= MAX_BATCH_REQUEST_COUNT or _count_requests(groups) <= MAX_BATCH_REQUEST_COUNT)
         ):
@@ -202,19 +202,20 @@ class ScoringQueue:
             self._loader.unpin_version(request.served.version)
 
     async def _score_chunk(self, request: LongRequest) -> ExpungeError | None:
-        """Remove the first inputs of `request`, and append their scores."""
+        """Remove the last inputs of `request`, and prepend their scores."""
         now, remaining_inputs = read_lease_clock(), request.group.inputs
         if not self._lease.is_held(now):
             return NO_LEASE_ERROR
         has_short_traffic = now < self._last_short_time + SHORT_TRAFFIC_SECONDS
         seconds = self._get_chunk_seconds() if has_short_traffic else self._get_batch_seconds()
-        inputs = remaining_inputs[: math.ceil(seconds / self._scorer.estimate_seconds(1, request.bytes_per_input))]
-        del remaining_inputs[: len(inputs)]
+        # Inputs that are freed in reverse order shrink the heap a little at a time, not in one long system call.
+        inputs = remaining_inputs[-math.ceil(seconds / self._scorer.estimate_seconds(1, request.bytes_per_input)) :]
+        del remaining_inputs[-len(inputs) :]
         body_bytes = len(inputs) * request.bytes_per_input
         scores = await self._scorer.run_batch(request.ensemble, inputs, body_bytes, self._executor)
         if isinstance(scores, ExpungeError):
             return scores
-        request.scores += scores
+        request.scores[:0] = scores
         return None
 
     def _send_scores(
