@@ -108,11 +108,16 @@ def test_arrow_ingest(body: bytes, ensemble: EnsembleConfig) -> None:
     store_records(table, ensemble)
 
 
-JSON_RECORDS = json.dumps({"records": [record | {"created_at": "2026-01-05T10:00:00.5+01:00"} for record in RECORDS]})
+def encode_json_records(unused_field: str) -> bytes:
+    fields = {"created_at": "2026-01-05T10:00:00.5+01:00", unused_field: None}
+    return json.dumps({"records": [record | fields for record in RECORDS]}).encode()
 
 
 @fuzz
-@given(mutate_bytes(JSON_RECORDS.encode()), st.sampled_from(ENSEMBLES))
+@given(
+    mutate_bytes(encode_json_records("features")) | mutate_bytes(encode_json_records("text")),
+    st.sampled_from(ENSEMBLES),
+)
 def test_json_ingest(body: bytes, ensemble: EnsembleConfig) -> None:
     try:
         table = decode_json_records(body, ensemble)
@@ -239,7 +244,7 @@ def test_text_kernel_scores_each_text_independently_of_its_neighbors(repeats: li
 
 @pytest.fixture(scope="module")
 def segment() -> bytes:
-    records = store_records(decode_json_records(JSON_RECORDS.encode(), ENSEMBLES[0]), ENSEMBLES[0])
+    records = store_records(decode_json_records(encode_json_records("features"), ENSEMBLES[0]), ENSEMBLES[0])
     return bytes(encode_segment(pa.table(records).append_column("batch_number", pa.array([1, 2])))[0])
 
 

@@ -16,7 +16,7 @@ _SURROGATE_ESCAPE = re.compile(
 _MAX_MATCH_COUNT = 65_536
 
 
-def decode_replacing_surrogates(decode: Callable[[bytes], Value], data: bytes) -> Value:
+def decode_replacing_surrogates(decode: Callable[[bytes | bytearray], Value], data: bytes | bytearray) -> Value:
     """Return `decode(data)`, with U+FFFD for each lone surrogate. `normalize_id` refuses an id that holds one."""
     try:
         return decode(data)

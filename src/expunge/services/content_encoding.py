@@ -18,7 +18,7 @@ def is_gzip_encoded(content_encoding: bytes) -> bool:
     return coding.endswith(b"gzip")
 
 
-def iterate_gzip_chunks(body: bytes, max_bytes: int) -> Iterator[bytes]:
+def iterate_gzip_chunks(body: bytes | bytearray, max_bytes: int) -> Iterator[bytes]:
     """Yield the content of `body`, and raise RequestTooLargeError as soon as it exceeds `max_bytes`."""
     size_error = RequestTooLargeError(f"a gzip request body may hold at most {max_bytes} bytes when decompressed")
     if len(body) > max_bytes:

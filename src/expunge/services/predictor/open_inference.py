@@ -12,6 +12,7 @@ from msgspec import Meta, Struct
 
 from expunge.api import MAX_PREDICT_INPUTS
 from expunge.data.json_limits import check_value_count
+from expunge.data.json_strings import decode_replacing_surrogates
 from expunge.errors import InvalidInputError, NotFoundError
 from expunge.services.predictor.batcher import PredictionBatcher
 from expunge.services.predictor.connections import Body, Handler, HttpConnection
@@ -209,7 +210,7 @@ def create_infer_handler(
         json_body = body[:json_size]
         check_value_count(json_body, MAX_PREDICT_INPUTS * max(feature_count, 1))
         try:
-            request = decode_request(json_body)
+            request = decode_replacing_surrogates(decode_request, json_body)
             inputs = read_inputs(request.inputs[0], bytes(body[json_size:]), feature_count)
         except (msgspec.DecodeError, ValueError) as error:
             raise create_body_error(error) from None

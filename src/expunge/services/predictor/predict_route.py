@@ -11,6 +11,7 @@ from msgspec import Meta, Struct
 
 from expunge.api import MAX_PREDICT_INPUTS, MAX_TEXT_BYTES, Prediction
 from expunge.data.json_limits import check_value_count, find_item_separator
+from expunge.data.json_strings import decode_replacing_surrogates
 from expunge.errors import InvalidInputError
 from expunge.services.predictor.batcher import PredictionBatcher
 from expunge.services.predictor.connections import Body, Handler, HttpConnection
@@ -56,7 +57,7 @@ def decode_texts(body: Body) -> list[str]:
     if is_large:
         check_value_count(body, MAX_PREDICT_INPUTS)
     try:
-        texts = decode_text_body(body).texts
+        texts = decode_replacing_surrogates(decode_text_body, body).texts
     except (msgspec.DecodeError, UnicodeError) as error:
         raise create_body_error(error) from None
     if is_large:

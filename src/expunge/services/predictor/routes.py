@@ -4,8 +4,9 @@ import re
 from collections.abc import Callable
 from typing import Protocol
 
-from expunge.errors import InvalidInputError, NotFoundError, UnavailableError
+from expunge.errors import NotFoundError, UnavailableError
 from expunge.services.authorization import Authorizer
+from expunge.services.content_encoding import is_gzip_encoded, iterate_gzip_chunks
 from expunge.services.predictor import open_inference
 from expunge.services.predictor.batcher import PredictionBatcher
 from expunge.services.predictor.connections import Body, Handler, HttpConnection
@@ -18,6 +19,8 @@ MODEL_PATH_PATTERN = re.compile(rb"/v2/models/([^/]+)(?:/versions/([^/]+))?(/inf
 ORIGIN_PATTERN = re.compile(rb"^https?://[^/?]*", re.IGNORECASE)
 # The Open Inference Protocol reports "not ready" with a 4xx status.
 NOT_READY_STATUS = 400
+# Decompression runs on the event loop, where other predictions wait for it.
+MAX_DECOMPRESSED_BYTES = 1024**2
 
 
 class PredictorStatus(Protocol):
@@ -44,10 +47,15 @@ def check_method(method: bytes, expected_method: bytes) -> None:
 def read_min_version(method: bytes, headers: dict[bytes, bytes]) -> int | None:
     """Validate the head of a prediction, and return its version token."""
     check_method(method, b"POST")
-    if headers.get(b"content-encoding", b"identity") != b"identity":
-        raise InvalidInputError("Content-Encoding is not supported")
     token = headers.get(b"expunge-min-version")
     return None if token is None else parse_version(token, "Expunge-Min-Version")
+
+
+def add_decompression(handler: Handler, headers: dict[bytes, bytes]) -> Handler:
+    def handle_compressed_request(connection: HttpConnection, index: int, body: Body) -> None:
+        handler(connection, index, b"".join(iterate_gzip_chunks(body, MAX_DECOMPRESSED_BYTES)))
+
+    return handle_compressed_request if is_gzip_encoded(headers.get(b"content-encoding", b"")) else handler
 
 
 class Routes:
@@ -74,7 +82,8 @@ class Routes:
             return create_get_handler(method, self._report_metrics)
         self._authorizer.check_scope(headers.get(b"authorization"), "predict")
         if path == b"/v1/predict":
-            return create_predict_handler(self._batcher, self._feature_count, read_min_version(method, headers))
+            handler = create_predict_handler(self._batcher, self._feature_count, read_min_version(method, headers))
+            return add_decompression(handler, headers)
         if path == b"/v2":
             return create_get_handler(method, lambda: encode_json_response(200, open_inference.describe_server()))
         if match := MODEL_PATH_PATTERN.fullmatch(path):
@@ -90,9 +99,10 @@ class Routes:
         if action == b"/infer":
             min_version = read_min_version(method, headers)
             json_size = headers.get(b"inference-header-content-length")
-            return open_inference.create_infer_handler(
+            handler = open_inference.create_infer_handler(
                 self._batcher, self._feature_count, min_version, version, json_size
             )
+            return add_decompression(handler, headers)
         if action == b"/ready":
             return create_get_handler(method, lambda: self._report_model_readiness(version))
         return create_get_handler(method, lambda: self._report_model_metadata(version))
