@@ -1,7 +1,12 @@
 """A cluster that release 0.1.0 created is upgraded one node at a time, under load."""
 
+import asyncio
+
 import psutil
 
+from expunge.config import TlsConfig
+from expunge.protocol import ProbeLeader
+from expunge.transport.rpc import RpcPool
 from tests.support.commands import get_json_output
 from tests.support.machines import NODE_NAMES, REPOSITORY_DIRECTORY, MachineCluster
 from tests.support.released import extract_released_build
@@ -36,3 +41,16 @@ def test_rolling_upgrade_fails_no_request_and_retrains_nothing(tmp_path):
             assert client.erase([user_id]).wait_until("purged", WAIT_SECONDS).matched_records == 1
             assert client.get_status().shards[IDLE_SHARD_INDEX].last_trained_slice_count == 1
             assert all(client.audit_shard(index).is_match for index in range(SHARD_COUNT))
+
+            # The cluster may now hold formats that the released build cannot read, so the leader refuses that build.
+            assert "upgrade the node" in " ".join(asyncio.run(probe_as_released_build(cluster)))
+
+
+async def probe_as_released_build(cluster: MachineCluster) -> list[str]:
+    tls_directory = cluster.ca_file.parent
+    tls = TlsConfig(*(str(tls_directory / name) for name in ("certificate.pem", "key.pem", "ca.pem")))
+    pool = RpcPool(cluster.secrets.internal_token, tls)
+    calls = [pool.call(node.host, node.get_port("controller"), ProbeLeader(), 30) for node in cluster.nodes.values()]
+    replies = await asyncio.gather(*calls, return_exceptions=True)
+    await pool.close()
+    return list(map(str, replies))
