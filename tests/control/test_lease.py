@@ -4,7 +4,7 @@ from expunge.control.leader_lease import MIN_TAKEOVER_SECONDS
 from expunge.control.lease import Lease
 from expunge.errors import InvariantError
 from expunge.formats import Countdown
-from expunge.services.controller.server import TAKEOVER_SECONDS
+from expunge.services.controller.standby import TAKEOVER_SECONDS
 
 
 def create_held_lease() -> Lease:

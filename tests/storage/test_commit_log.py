@@ -4,20 +4,22 @@ import pytest
 
 from expunge.control.journal import Changes
 from expunge.errors import UnavailableError
-from expunge.storage.commit_log import MAX_PART_BYTES, CommitLog, LeadershipLostError, read_position
+from expunge.storage.commit_log import MAX_PART_BYTES, CommitLog, LeadershipLostError, read_heartbeat, read_position
 
 
 class FaultyStore:
     """`faults` holds the outcome of the next writes: "lost reply", "lost request", "crash" or None."""
 
     def __init__(self):
-        self.values, self.faults = {}, []
+        self.values, self.faults, self.read_byte_count = {}, [], 0
 
     async def read(self, keys):
         return [self.values.get(key) for key in keys]
 
     async def read_range(self, start, end):
-        return sorted(item for item in self.values.items() if start <= item[0] < end)
+        items = sorted(item for item in self.values.items() if start <= item[0] < end)
+        self.read_byte_count += sum(len(value) for _, value in items)
+        return items
 
     async def compare_and_write(self, expected, writes, deleted_ranges=()):
         fault = self.faults.pop(0) if self.faults else None
@@ -70,7 +72,7 @@ async def test_entry_with_a_missing_last_part_is_discarded():
     assert (await take_over(store, b"second")).state == {"key": b"old"}
 
 
-async def test_snapshots_bound_the_stored_size_and_keep_the_state():
+async def test_compactions_bound_the_stored_size_and_keep_the_state():
     store = FaultyStore()
     log = await take_over(store, b"first")
     await log.commit(Changes({"kept": b"1", "deleted": b"2"}, {}))
@@ -78,3 +80,33 @@ async def test_snapshots_bound_the_stored_size_and_keep_the_state():
         await log.commit(Changes({"large": bytes([index]) * 600_000, "deleted": None}, {}))
         assert sum(map(len, store.values.values())) < 4_000_000
     assert (await take_over(store, b"second")).state == {"kept": b"1", "large": bytes([199]) * 600_000}
+
+
+async def test_no_commit_grows_with_the_state_and_a_standby_reads_only_new_entries():
+    store = FaultyStore()
+    log = await take_over(store, b"first")
+    standby, stalled_standby = CommitLog(store, log.position), CommitLog(store, log.position)
+    for index in range(1000):
+        old_keys = set(store.values)
+        changes = {f"key/{index % 100}": bytes([index % 251]) * 50_000, f"{index}": b"", f"{index - 1}": None}
+        await log.commit(Changes(changes, {}))
+        assert sum(len(store.values[key]) for key in store.values.keys() - old_keys) <= MAX_PART_BYTES
+        standby.position, store.read_byte_count = log.position, 0
+        await standby.read_state()
+        assert standby.state == log.state and store.read_byte_count <= 2 * MAX_PART_BYTES
+        if index == 50:
+            stalled_standby.position = log.position
+            await stalled_standby.read_state()
+    assert sum(map(len, store.values.values())) < 5 * sum(map(len, log.state.values()))
+    stalled_standby.position = log.position
+    await stalled_standby.take_over(b"second")
+    assert stalled_standby.state == log.state
+
+
+async def test_each_part_of_a_large_entry_is_a_heartbeat():
+    store = FaultyStore()
+    log = await take_over(store, b"first")
+    heartbeat, store.faults = await read_heartbeat(store), [None, "crash"]
+    with pytest.raises(InterruptedError):
+        await log.commit(Changes({"key": bytes(2 * MAX_PART_BYTES)}, {}))
+    assert await read_position(store) == heartbeat.position and await read_heartbeat(store) != heartbeat

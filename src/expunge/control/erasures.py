@@ -4,8 +4,10 @@ import math
 from collections import deque
 from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass
+from operator import attrgetter
 from typing import Any
 
+from msgspec.msgpack import Decoder
 from msgspec.structs import replace
 
 from expunge.control.acknowledgment import PredictorRegistry
@@ -13,13 +15,12 @@ from expunge.control.ages import AgeTracker
 from expunge.control.archive_progress import ArchiveProgress
 from expunge.control.journal import Journal, load_values
 from expunge.control.state import (
-    ERASURE_PREFIX,
-    RESULT_PREFIX,
     Erasure,
     ErasureRecord,
     Shard,
     create_erasure_record,
     decode_shard_indexes,
+    encode_shard_indexes,
     get_erasure_key,
     get_result_key,
 )
@@ -28,6 +29,8 @@ from expunge.formats import ErasureDetails, ErasureStatus, LedgerEntry, ShardRes
 
 # An erasure is lone if it and the other small erasures of about the last second name at most this many ids.
 MAX_LONE_ID_COUNT = 16
+# An iteration acknowledges, and purges, about this many erasures at most, so a backlog cannot delay the heartbeat.
+MAX_ERASURES_PER_ITERATION = 10_000
 MAX_FEED_LENGTH = 200_000
 LAST_DEADLINE_MISS_KEY = "last-deadline-miss"
 
@@ -51,11 +54,11 @@ class ErasureTracker:
         shards: list[Shard],
         deadline_seconds: float,
         now: float,
-        unix_time: float,
     ) -> None:
         self._deadline_seconds = deadline_seconds
         self._journal = journal
         self._shards = shards
+        self._single_shard_lists = {encode_shard_indexes([shard.record.index]): [shard] for shard in shards}
         self._admitted: list[Erasure] = []
         self._newly_enforced: list[Erasure] = []
         self._enforcements: deque[Enforcement] = deque()
@@ -87,16 +90,20 @@ class ErasureTracker:
         # When an erasure was last acknowledged after its deadline. It is durable, so that a new leader reports it too.
         self.last_deadline_miss_at = next(load_values(stored, LAST_DEADLINE_MISS_KEY, float), None)
         self.wave = WaveCounters()
-        records = load_values(stored, ERASURE_PREFIX, ErasureRecord)
-        for record in sorted(records, key=lambda record: record.status.sequence):
-            if record.status.deadline_seconds is None:  # A restore or release 0.1.0 created the record.
-                record.status = replace(record.status, deadline_seconds=deadline_seconds)
-            self._track_erasure(record, now, unix_time, is_lone=False)
         # A restore removes records, and counts them, before any train job. These are the indexes of its results.
         self._restored_indexes: dict[tuple[str, int], int] = {}
-        for result in load_values(stored, RESULT_PREFIX, ShardResult):
+
+    def load_erasures(
+        self, erasure_values: list[bytes], result_values: list[bytes], now: float, unix_time: float
+    ) -> None:
+        """Track the stored ErasureRecord and ShardResult values of an earlier leader."""
+        for record in sorted(map(Decoder(ErasureRecord).decode, erasure_values), key=attrgetter("status.sequence")):
+            if record.status.deadline_seconds is None:  # A restore or release 0.1.0 created the record.
+                record.status = replace(record.status, deadline_seconds=self._deadline_seconds)
+            self._track_erasure(record, now, unix_time, is_lone=False)
+        for result in map(Decoder(ShardResult).decode, result_values):
             erasure = self.unfinished[result.erasure_id]
-            if shards[result.shard_index].record.trained_sequence < erasure.sequence:
+            if erasure.untrained_count and self._shards[result.shard_index].record.trained_sequence < erasure.sequence:
                 self._restored_indexes[result.erasure_id, result.shard_index] = len(erasure.results)
             erasure.results.append(result)
 
@@ -120,13 +127,17 @@ class ErasureTracker:
 
     def _track_erasure(self, record: ErasureRecord, now: float, unix_time: float, is_lone: bool) -> None:
         status = record.status
-        shards = [self._shards[index] for index in decode_shard_indexes(record.shard_indexes)]
-        erasure = Erasure(record, shards, now - max(0, unix_time - status.received_at), is_lone)
-        self.unfinished[status.id] = erasure
-        self._admitted.append(erasure)
-        for field_name, ages in self._ages_by_field.items():
-            if getattr(status, field_name) is None:
-                ages.add_time(erasure.received_time)
+        shards = self._single_shard_lists.get(record.shard_indexes)
+        if shards is None:
+            shards = [self._shards[index] for index in decode_shard_indexes(record.shard_indexes)]
+        received_time = now - (unix_time - status.received_at) if status.received_at < unix_time else now
+        erasure = self.unfinished[status.id] = Erasure(record, shards, received_time, is_lone)
+        if status.acknowledged_at is None:
+            self.unacknowledged.add_time(received_time)
+        if status.retrained_at is None:
+            self.unretrained.add_time(received_time)
+        if status.purged_at is None:
+            self.unpurged.add_time(received_time)
         for shard in shards:
             if is_lone:
                 shard.last_lone_sequence = status.sequence
@@ -142,6 +153,8 @@ class ErasureTracker:
             if shard.record.clean_sequence < status.sequence:
                 shard.unclean.append(erasure)
                 erasure.unclean_count += 1
+        if erasure.unenforced_count or erasure.untrained_count:
+            self._admitted.append(erasure)
         if not is_lone and status.retrained_at is None:
             if not self.wave.unretrained_erasure_count:
                 self.wave = WaveCounters()
@@ -156,7 +169,7 @@ class ErasureTracker:
             self._advance_erasure(erasure, unix_time)
 
     def take_admitted_erasures(self) -> list[Erasure]:
-        """Return the erasures that were admitted or loaded since the last call."""
+        """Return the erasures that were admitted or loaded since the last call, and that need a fence or a job."""
         erasures, self._admitted = self._admitted, []
         return erasures
 
@@ -224,7 +237,8 @@ class ErasureTracker:
         now: float,
         unix_time: float,
     ) -> None:
-        while self._enforcements:
+        remaining_count = MAX_ERASURES_PER_ITERATION
+        while self._enforcements and remaining_count > 0:
             enforcement = self._enforcements[0]
             # I4: the number of the enforcing commit is in the ledger.
             if enforcement.commit_number is None or enforcement.commit_number > marked_commit_number:
@@ -235,7 +249,14 @@ class ErasureTracker:
                 return
             if not predictors.is_version_enforced(enforcement.version, enforcement.commit_time, now):
                 return
-            for erasure in self._enforcements.popleft().erasures:
+            erasures, enforcement.erasures = (
+                enforcement.erasures[:remaining_count],
+                enforcement.erasures[remaining_count:],
+            )
+            remaining_count -= len(erasures)
+            if not enforcement.erasures:
+                self._enforcements.popleft()
+            for erasure in erasures:
                 status = erasure.record.status
                 self._update_status(erasure, acknowledged_at=max(unix_time, status.received_at))
                 if unix_time - status.received_at > (status.deadline_seconds or self._deadline_seconds):
@@ -288,7 +309,8 @@ class ErasureTracker:
             )
         if erasure.unclean_count == 0:
             self.clean.setdefault(status.sequence, {})[status.id] = erasure
-            self.last_clean_sequence = max(self.last_clean_sequence, status.sequence)
+            if status.sequence > self.last_clean_sequence:
+                self.last_clean_sequence = status.sequence
 
     def _update_status(self, erasure: Erasure, **changes: Any) -> None:
         for field_name in changes:

@@ -42,6 +42,9 @@ class Journal:
         self._registration_write_count += 1
         return self._registration_write_count <= MAX_REGISTRATION_WRITES
 
+    def count_changes(self) -> int:
+        return len(self._state)
+
     def has_changes(self) -> bool:
         return bool(self._state or self._serving)
 

@@ -11,20 +11,18 @@ import math
 from collections.abc import Mapping
 from typing import Any
 
-import msgspec
-
 from expunge import protocol
 from expunge.config import Config
 from expunge.control.acknowledgment import PredictorRegistry
 from expunge.control.archive_progress import ArchiveProgress
 from expunge.control.dispatcher import Dispatcher
-from expunge.control.erasures import ErasureTracker
 from expunge.control.ingest import IngestTracker
-from expunge.control.journal import Changes, Journal, load_values
+from expunge.control.journal import Changes, load_values
+from expunge.control.loading import LoadedState, load_state
 from expunge.control.publication import ModelPublisher
 from expunge.control.purge import PurgeTracker
-from expunge.control.shards import ShardTransitions, create_snapshot, load_shards
-from expunge.control.state import HEADER_KEY, UNREAD_DATA_KEY, HeaderRecord, Shard
+from expunge.control.shards import ShardTransitions, create_snapshot
+from expunge.control.state import HEADER_KEY, UNREAD_DATA_KEY, Shard
 from expunge.control.trainers import TrainerPool
 from expunge.control.versions import VersionTracker
 from expunge.errors import InvariantError, NotFoundError
@@ -41,34 +39,26 @@ class ControlMachine:
     def __init__(
         self,
         config: Config,
-        stored: Mapping[str, bytes],
+        state: LoadedState | Mapping[str, bytes],
         leader_term: int,
         now: float,
         unix_time: float,
         has_archive: bool = False,
     ) -> None:
-        """Take over from the state in `stored`. `now` is after the commit that made this controller the leader."""
+        """Take over from `state`. `now` is after the commit that made this controller the leader."""
         self.config = config
         self.leader_term = leader_term
         self.start_time = now
         self.now, self.unix_time = now, unix_time
-        self.header = HeaderRecord()
-        if HEADER_KEY in stored:
-            self.header = msgspec.msgpack.decode(stored[HEADER_KEY], type=HeaderRecord)
-        PROTOCOL.check_version(self.header.protocol_version, "the control state")
+        if not isinstance(state, LoadedState):
+            state = load_state(config, state, now, unix_time)
+        stored = state.other_values
+        self.header = state.header
         self.last_attempt_id = self.header.reserved_attempt_id
-        self.journal = Journal()
-        self.shards = load_shards(stored, config, now)
+        self.journal = state.journal
+        self.shards = state.shards
+        self.erasures = state.erasures
         self.versions = VersionTracker(self.journal, stored, self.shards, config.serving.threshold)
-        # A leader whose clock is behind its predecessor's must not extend the deadlines.
-        self.erasures = ErasureTracker(
-            self.journal,
-            stored,
-            self.shards,
-            config.erasure.deadline_seconds,
-            now,
-            max(unix_time, self.header.saved_at),
-        )
         self.ingest = IngestTracker(self.journal, stored, self.shards, now)
         self.predictors = PredictorRegistry(self.journal, stored, config.serving.lease_seconds, now)
         self.purge = PurgeTracker(self.journal, stored, config.cluster.nodes, leader_term)
@@ -76,7 +66,7 @@ class ControlMachine:
         self.archive = ArchiveProgress(has_archive, config.erasure.deadline_seconds)
         self.trainers = TrainerPool()
         self.transitions = ShardTransitions(self.journal, self.versions, self.erasures, self.ingest, self.trainers)
-        self.publisher = ModelPublisher(self.trainers, self.predictors, self.transitions, leader_term)
+        self.publisher = ModelPublisher(self.journal, self.trainers, self.predictors, self.transitions, leader_term)
         self.dispatcher = Dispatcher(
             config,
             self.shards,

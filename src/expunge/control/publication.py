@@ -8,6 +8,7 @@ journal/version-rate.md has the measurements.
 import math
 
 from expunge.control.acknowledgment import PredictorRegistry
+from expunge.control.journal import Journal
 from expunge.control.shards import ShardTransitions
 from expunge.control.state import Attempt, Shard
 from expunge.control.trainers import TrainerPool
@@ -17,6 +18,9 @@ MIN_ANNOUNCEMENT_INTERVAL_SECONDS = 0.1
 # A model is committed after this time even if a predictor is still loading it. Only a lone erasure is worth the stall.
 MAX_PREFETCH_SECONDS = 1
 MAX_LONE_PREFETCH_SECONDS = 0.1
+# A model is committed with the results of all its erasures. Once an iteration has changed this many keys, the other
+# models wait for the next one, so that a large backlog does not delay the heartbeat.
+MAX_ITERATION_CHANGES = 20_000
 
 
 def _serves_erasure(shard: Shard, attempt: Attempt) -> bool:
@@ -29,8 +33,14 @@ def _get_publish_time(shard: Shard, attempt: Attempt) -> float:
 
 class ModelPublisher:
     def __init__(
-        self, trainers: TrainerPool, predictors: PredictorRegistry, transitions: ShardTransitions, leader_term: int
+        self,
+        journal: Journal,
+        trainers: TrainerPool,
+        predictors: PredictorRegistry,
+        transitions: ShardTransitions,
+        leader_term: int,
     ) -> None:
+        self._journal = journal
         self._trainers = trainers
         self._predictors = predictors
         self._transitions = transitions
@@ -55,7 +65,7 @@ class ModelPublisher:
                     attempt.prefetch_number = self.prefetch_number
         loaded_number = self._predictors.get_loaded_prefetch_number()
         for shard, attempt in attempts:
-            if attempt.result is None:
+            if attempt.result is None or self._journal.count_changes() >= MAX_ITERATION_CHANGES:
                 continue
             is_loaded = attempt.result.model is None or 0 < attempt.prefetch_number <= loaded_number
             if is_loaded or now >= _get_publish_time(shard, attempt):

@@ -13,7 +13,7 @@ from msgspec import Struct
 
 from expunge.config import NodeConfig
 from expunge.control.archive_progress import ArchiveProgress
-from expunge.control.erasures import ErasureTracker
+from expunge.control.erasures import MAX_ERASURES_PER_ITERATION, ErasureTracker
 from expunge.control.journal import Journal, load_values
 from expunge.control.state import Erasure
 from expunge.errors import ForbiddenError, InvalidInputError, NotFoundError, OverloadedError, UnavailableError
@@ -109,7 +109,8 @@ class PurgeTracker:
         for clean_sequence in [key for key in erasures.clean if key <= sequence]:
             self.sweeping.append((self.round + 1, list(erasures.clean.pop(clean_sequence).values())))
         swept_round = min(member.swept_round for member in self.members.values())
-        while self.sweeping and self.sweeping[0][0] <= swept_round:
+        max_purged_count = len(erasures.purged) + MAX_ERASURES_PER_ITERATION
+        while self.sweeping and self.sweeping[0][0] <= swept_round and len(erasures.purged) < max_purged_count:
             # Until the archive has an erasure, a rollback of every disk would bring its records back unnoticed.
             if not all(archive.covers_erasure(erasure.record.status) for erasure in self.sweeping[0][1]):
                 return

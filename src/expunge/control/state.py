@@ -70,7 +70,7 @@ class ShardRecord(Struct, array_like=True):
     needs_repair_audit: bool = False
 
 
-class ErasureRecord(Struct, array_like=True):
+class ErasureRecord(Struct, array_like=True, gc=False):
     status: ErasureStatus
     # Distinct, as little-endian uint16.
     shard_indexes: bytes
@@ -86,6 +86,7 @@ class BatchRecord(Struct, array_like=True):
 @dataclass(slots=True, eq=False)
 class Erasure:
     record: ErasureRecord
+    # Erasures of the same single shard share one list.
     shards: list["Shard"]
     received_time: float
     # A lone erasure names few ids and did not arrive in a wave.

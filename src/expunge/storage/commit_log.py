@@ -1,8 +1,12 @@
-"""The leader's state in the metadata store: a snapshot, then one entry for each commit that changed it.
+"""The leader's state in the metadata store: a log with one entry for each commit that changed it.
 
 Every transaction compares the leader's key and the previous commit number, so neither a deposed leader nor a delayed
 transaction can land. An entry too large for one transaction is written in parts, and counts only once the last
 transaction has advanced the commit number.
+
+A compaction adds a few of the state's unchanged keys to each commit. Once every key has been written again, the entries
+from before the compaction are deleted. No commit therefore grows with the state, and replaying the log from its first
+entry always gives the whole state.
 """
 
 import asyncio
@@ -19,17 +23,23 @@ from expunge.storage.metadata import MetadataStore
 
 LEADER_KEY = "control/leader"
 COMMIT_NUMBER_KEY = "control/commit"
+# Changes with each part of a large entry, so that the standbys see that its writer is alive.
+LAST_PART_KEY = "control/last-part"
 LOG_START_KEY = "control/log/"
 LOG_END_KEY = "control/log0"
 SERVING_KEY_RANGE = ("serving/", "serving0")
 REGISTRATION_KEY_RANGE = ("serving/predictors/", "serving/predictors0")
 MAX_PART_BYTES = 512 * 1024
-# A snapshot replaces the log when the log outgrows both this size and the state.
+# A compaction starts when the log exceeds this size plus MAX_LOG_STATE_RATIO times the state.
 MIN_LOG_BYTES = 1024**2
+MAX_LOG_STATE_RATIO = 3
+# A commit carries this much of a compaction, or as much as its own changes, so that the compaction keeps up with them.
+MIN_COMPACTION_STEP_BYTES = 256 * 1024
 ENTRY_OVERHEAD_BYTES = 256
 RESOLVE_TIMEOUT_SECONDS = 10
 RETRY_DELAY_SECONDS = 0.02
 
+_EMPTY_ENTRY = msgspec.msgpack.encode({})
 _entry_decoder = msgspec.msgpack.Decoder(dict[str, bytes | None])
 
 
@@ -47,9 +57,21 @@ class Position:
         return {LEADER_KEY: self.leader_id, COMMIT_NUMBER_KEY: number}
 
 
+@dataclass(frozen=True)
+class Heartbeat:
+    """Differs between two reads if the leader has written anything in between."""
+
+    position: Position
+    last_part_key: bytes | None
+
+
+async def read_heartbeat(store: MetadataStore) -> Heartbeat:
+    leader_id, commit_number, last_part_key = await store.read([LEADER_KEY, COMMIT_NUMBER_KEY, LAST_PART_KEY])
+    return Heartbeat(Position(leader_id, int(commit_number or 0)), last_part_key)
+
+
 async def read_position(store: MetadataStore) -> Position:
-    leader_id, commit_number = await store.read([LEADER_KEY, COMMIT_NUMBER_KEY])
-    return Position(leader_id, int(commit_number or 0))
+    return (await read_heartbeat(store)).position
 
 
 def _get_entry_key(commit_number: int, part_index: int = 0) -> str:
@@ -63,24 +85,37 @@ class CommitLog:
         self._state_bytes = 0
         self.position = position
         self.state: dict[str, bytes] = {}
+        # The position of the last `read_state`, and the key and value of the last part that it has applied.
+        self._read_position: Position | None = None
+        self._last_read_part: tuple[str, bytes] | None = None
+        # During a compaction: the number of its first commit, and the keys that it has yet to write again.
+        self._compaction_start: int | None = None
+        self._uncompacted_keys: list[str] = []
 
     async def take_over(self, leader_id: bytes) -> None:
-        """Become the leader if nothing was committed since `position`, and load `state`."""
+        """Load `state`, and become the leader if nothing was committed since `position`."""
+        if self._read_position != self.position:
+            await self.read_state()
         number = self.position.commit_number + 1
         # The previous leader may have left the first parts of an entry that it never committed.
-        await self._write(
-            {_get_entry_key(number): msgspec.msgpack.encode({})},
-            [(_get_entry_key(number, 1), LOG_END_KEY)],
-            Position(leader_id, number),
-        )
-        items = await self.store.read_range(LOG_START_KEY, LOG_END_KEY)
-        if not items or items[-1][0] != _get_entry_key(number):
-            raise LeadershipLostError(f"the log does not end with the takeover: commit_number={number}")
-        self._apply_entries(items)
+        deleted_ranges = [(_get_entry_key(number, 1), LOG_END_KEY)]
+        await self._write({_get_entry_key(number): _EMPTY_ENTRY}, deleted_ranges, Position(leader_id, number))
 
     async def read_state(self) -> None:
-        """Load `state` as of `position`, without leading."""
-        self._apply_entries(await self.store.read_range(LOG_START_KEY, _get_entry_key(self.position.commit_number + 1)))
+        """Bring `state` up to `position`, without leading. A later call reads only the new entries.
+
+        The result is exact only if the store is still at `position`. Otherwise a compaction may have moved keys to
+        later entries, which the next call applies.
+        """
+        self._read_position, end_key = None, _get_entry_key(self.position.commit_number + 1)
+        items = await self.store.read_range(self._last_read_part[0], end_key) if self._last_read_part else []
+        if items and items[0] == self._last_read_part:
+            # Only the start of the log is ever deleted, so no entry after that part is missing.
+            self._apply_entries(items[1:])
+        else:
+            self.state, self._state_bytes, self._log_bytes, self._last_read_part = {}, 0, 0, None
+            self._apply_entries(await self.store.read_range(LOG_START_KEY, end_key))
+        self._read_position = self.position
 
     async def stop_serving(self) -> None:
         """Depose the leader, and remove the version and every registration, so that no predictor renews its lease."""
@@ -97,13 +132,17 @@ class CommitLog:
         await self._write(changes.serving | entry, deleted_ranges, Position(None, commit_number))
 
     def _apply_entries(self, items: list[tuple[str, bytes]]) -> None:
-        for _, parts in itertools.groupby(items, key=lambda item: item[0].rpartition("/")[0]):
-            data = b"".join(part for _, part in parts)
+        for _, group in itertools.groupby(items, key=lambda item: item[0].rpartition("/")[0]):
+            parts = list(group)
+            data = b"".join(value for _, value in parts)
             try:
                 self._apply_changes(_entry_decoder.decode(data))
             except msgspec.DecodeError as error:
                 raise InvariantError(f"the control state is corrupt: {error}") from error
             self._log_bytes += len(data) + ENTRY_OVERHEAD_BYTES
+            # A takeover's entry is the same in every history, so it could not reveal that the store was rolled back.
+            if data != _EMPTY_ENTRY:
+                self._last_read_part = parts[-1]
 
     async def commit(self, changes: Changes) -> None:
         """Apply `changes` atomically. Without changes, the commit proves that this controller still leads."""
@@ -111,14 +150,28 @@ class CommitLog:
         writes, deleted_ranges = dict(changes.serving), []
         if changes.state:
             self._apply_changes(changes.state)
-            is_snapshot = self._log_bytes > MIN_LOG_BYTES + 3 * self._state_bytes
-            data = msgspec.msgpack.encode(self.state if is_snapshot else changes.state)
-            if is_snapshot:
-                self._log_bytes = 0
-                deleted_ranges.append((LOG_START_KEY, _get_entry_key(number)))
+            data = msgspec.msgpack.encode(changes.state)
+            is_log_large = self._log_bytes > MIN_LOG_BYTES + MAX_LOG_STATE_RATIO * self._state_bytes
+            if self._compaction_start is None and is_log_large:
+                self._compaction_start, self._uncompacted_keys, self._log_bytes = number, list(reversed(self.state)), 0
+            if self._compaction_start is not None:
+                copied_values = self._take_uncompacted_values(max(MIN_COMPACTION_STEP_BYTES, len(data)))
+                data = msgspec.msgpack.encode(copied_values | changes.state)
+                if not self._uncompacted_keys:
+                    deleted_ranges.append((LOG_START_KEY, _get_entry_key(self._compaction_start)))
+                    self._compaction_start = None
             self._log_bytes += len(data) + ENTRY_OVERHEAD_BYTES
             writes |= await self._write_parts(number, data)
         await self._write(writes, deleted_ranges, Position(self.position.leader_id, number))
+
+    def _take_uncompacted_values(self, max_bytes: int) -> dict[str, bytes]:
+        values, byte_count = {}, 0
+        while self._uncompacted_keys and byte_count < max_bytes:
+            key = self._uncompacted_keys.pop()
+            if (value := self.state.get(key)) is not None:
+                values[key] = value
+                byte_count += len(key) + len(value)
+        return values
 
     async def resign(self) -> None:
         """Let a standby take over without waiting for its timeout."""
@@ -128,7 +181,8 @@ class CommitLog:
         """Write all parts of an entry but the last, and return the write of that one."""
         *parts, last_part = (data[start : start + MAX_PART_BYTES] for start in range(0, len(data), MAX_PART_BYTES))
         for part_index, part in enumerate(parts):
-            await self._write({_get_entry_key(commit_number, part_index): part}, [], self.position)
+            key = _get_entry_key(commit_number, part_index)
+            await self._write({key: part, LAST_PART_KEY: key.encode()}, [], self.position)
         return {_get_entry_key(commit_number, len(parts)): last_part}
 
     def _apply_changes(self, changes: Mapping[str, bytes | None]) -> None:

@@ -14,6 +14,7 @@ from expunge import protocol
 from expunge.config import ProcessSettings
 from expunge.control import events
 from expunge.control.leader import Leader
+from expunge.control.loading import LoadedState
 from expunge.control.machine import ControlMachine
 from expunge.control.status import create_status
 from expunge.errors import ExpungeError, NotLeaderError, UnavailableError
@@ -34,7 +35,13 @@ SAMPLE_INTERVAL_SECONDS = 1
 
 class Leadership:
     def __init__(
-        self, settings: ProcessSettings, log: CommitLog, ledger: Ledger, probe: QuorumProbe, guard: RollbackGuard
+        self,
+        settings: ProcessSettings,
+        log: CommitLog,
+        state: LoadedState,
+        ledger: Ledger,
+        probe: QuorumProbe,
+        guard: RollbackGuard,
     ) -> None:
         self._guard = guard
         self._archive = ArchiveSession(guard.archive_client) if guard.archive_client else None
@@ -44,7 +51,7 @@ class Leadership:
         self._log = log
         machine = ControlMachine(
             settings.config,
-            log.state,
+            state,
             log.position.commit_number,
             time.monotonic(),
             time.time(),

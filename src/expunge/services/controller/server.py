@@ -17,6 +17,7 @@ from expunge.services.controller.archive_client import RollbackSuspectedError
 from expunge.services.controller.leadership import Leadership
 from expunge.services.controller.quorum_probe import QuorumProbe
 from expunge.services.controller.rollback_guard import RollbackGuard
+from expunge.services.controller.standby import POLL_SECONDS, TAKEOVER_SECONDS, Standby
 from expunge.services.identity import IDENTITY_KEY, check_identity, create_identity
 from expunge.storage.commit_log import CommitLog, LeadershipLostError, Position, read_position
 from expunge.storage.ledger import Ledger
@@ -25,9 +26,6 @@ from expunge.transport.rpc import Handler, RpcPool, RpcServer
 
 logger = logging.getLogger(__name__)
 
-# A standby takes over after it has seen no commit for this long. It must be at least MIN_TAKEOVER_SECONDS.
-TAKEOVER_SECONDS = 2
-STANDBY_POLL_SECONDS = 0.2
 RESIGN_TIMEOUT_SECONDS = 1
 
 
@@ -73,12 +71,7 @@ class Controller:
     async def run_elections(self) -> None:
         while True:
             try:
-                position = await self._check_state(await self._wait_for_vacancy())
-                self._log = CommitLog(self._store, position)
-                await self._log.take_over(self._create_leader_id())
-                self._leadership = Leadership(self._settings, self._log, self._ledger, self.probe, self._guard)
-                logger.info("leading", extra={"leader_term": self._log.position.commit_number})
-                await self._leadership.run_term()
+                await self._run_term()
             except* RolledBackError:
                 logger.error("%s", self._refusal)
                 await asyncio.sleep(TAKEOVER_SECONDS)
@@ -89,9 +82,18 @@ class Controller:
                 logger.info("standing by", extra={"reason": str(errors.exceptions[0])})
             finally:
                 self._leadership = None
-            await asyncio.sleep(STANDBY_POLL_SECONDS)
+            await asyncio.sleep(POLL_SECONDS)
 
-    async def _wait_for_vacancy(self) -> Position:
+    async def _run_term(self) -> None:
+        standby = Standby(self._settings.config, self._store)
+        position = await self._check_state(await self._wait_for_vacancy(standby))
+        state = await standby.take_over(position, self._create_leader_id())
+        self._log = standby.log
+        self._leadership = Leadership(self._settings, self._log, state, self._ledger, self.probe, self._guard)
+        logger.info("leading", extra={"leader_term": self._log.position.commit_number})
+        await self._leadership.run_term()
+
+    async def _wait_for_vacancy(self, standby: Standby) -> Position:
         position = await read_position(self._store)
         # A leader on this node was an earlier process, which is gone because this one holds its port.
         if self._is_first_election and (position.leader_id or b"").startswith(self._leader_prefix):
@@ -99,16 +101,11 @@ class Controller:
             await asyncio.sleep(MIN_TAKEOVER_SECONDS)
             return position
         self._is_first_election = False
-        # Polls are counted, not time: while the metadata store stalls, the leader cannot commit either.
-        silent_poll_count = 0
-        while position.leader_id is not None and silent_poll_count < TAKEOVER_SECONDS / STANDBY_POLL_SECONDS:
-            await asyncio.sleep(STANDBY_POLL_SECONDS)
-            previous_position, position = position, await read_position(self._store)
-            # A commit that changes no leader is made within a term, so a controller has passed the start-up checks.
-            if position.leader_id == previous_position.leader_id and position != previous_position:
-                self._guard.is_at_rest, self._refusal = False, None
-            silent_poll_count = silent_poll_count + 1 if position == previous_position else 0
-        return position
+        return await standby.wait_for_vacancy(self._record_leader_commit)
+
+    def _record_leader_commit(self) -> None:
+        """Another controller commits within its term, so it has passed the start-up checks."""
+        self._guard.is_at_rest, self._refusal = False, None
 
     def _create_leader_id(self) -> bytes:
         return self._leader_prefix + secrets.token_hex(8).encode()
