@@ -3,18 +3,13 @@
 import contextlib
 import json
 import shutil
-import signal
 import sqlite3
 import subprocess
 import sys
 
 import pytest
 
-from expunge import Client
-from expunge.client.description import read_description
-from expunge.cluster.backup.ledger_history import SKIPPED_EPOCH_COUNT
-from expunge.cluster.ports import reserve_ports
-from expunge.cluster.temporary import EXPUNGE_COMMAND
+from expunge.control.restore_plan import SKIPPED_EPOCH_COUNT
 from expunge.errors import RolledBackError, UnavailableError
 from expunge.formats import EPOCH_SHIFT
 from tests.support.commands import get_json_output, run_expunge
@@ -25,46 +20,27 @@ from tests.support.disks import (
     read_files,
     replace_directory,
 )
+from tests.support.restores import (
+    NO_ARCHIVE_CONFIG,
+    OBJECT_PATTERN,
+    RECORDS,
+    TEXTS,
+    check_cluster,
+    run_backup,
+    run_nodes,
+    run_restore,
+    start_etcd,
+    start_with_backup,
+    write_cluster_config,
+)
 from tests.support.system import (
     SHARD_COUNT,
-    compute_expected_digests,
     create_config,
-    create_records,
-    get_settled_digests,
     get_shard_index,
     remove_users,
     send_request,
 )
 from tests.support.waiting import WAIT_SECONDS, wait_until
-
-TEXTS = ["word1 word2 word3"]
-RECORDS = create_records() + [create_canary(f"u{index}") for index in range(6)]
-OBJECT_PATTERN = "node-*/objects/*/*"
-
-
-def start_with_backup(start_cluster, backup_directory, **options):
-    cluster = start_cluster(create_config(), **options)
-    with cluster.create_client() as client:
-        client.ingest(RECORDS)
-        client.wait_until_settled(WAIT_SECONDS)
-    run_backup(cluster, backup_directory)
-    return cluster
-
-
-def run_backup(cluster, directory):
-    return get_json_output("backup", "--data-directory", cluster.data_directory, "--output", directory)
-
-
-def run_restore(cluster, directory, *flags, expected_status=0):
-    arguments = ["restore", "--data-directory", cluster.data_directory, "--backup", directory, *flags]
-    return get_json_output(*arguments, expected_status=expected_status)
-
-
-def check_cluster(client, records, erased_ids):
-    assert get_settled_digests(client) == compute_expected_digests(remove_users(records, erased_ids))
-    assert client.ingest([create_canary(user_id) for user_id in erased_ids]).suppressed == len(erased_ids)
-    assert all(client.audit_shard(index).is_match for index in range(SHARD_COUNT))
-    wait_until(lambda: client.get_status().unpurged_erasures == 0)
 
 
 def test_purged_erasure_stays_purged_and_untouched_shards_serve_at_once(start_cluster, metadata, tmp_path):
@@ -85,7 +61,7 @@ def test_purged_erasure_stays_purged_and_untouched_shards_serve_at_once(start_cl
         old_version = client.wait_until_settled(WAIT_SECONDS).version
     cluster.stop()
 
-    result = run_restore(cluster, backup)
+    result = run_restore(cluster, backup, "--discard-newer-records")
     assert (result["voting_shards"], result["dropped_shards"], result["removed_record_count"]) == (3, 1, 7)
     assert find_canary(backup, "u0") and find_canary(cluster.data_directory, "u1")
     assert find_canary(cluster.data_directory, "u0") == []
@@ -180,7 +156,9 @@ def test_backups_restore_twice_and_in_any_order(start_cluster, tmp_path):
         with cluster.create_client() as client:
             client.erase(erased_ids[-1:])
         cluster.stop()
-        versions += [run_restore(cluster, tmp_path / name)["version"] for _ in range(1 + index % 2)]
+        versions += [
+            run_restore(cluster, tmp_path / name, "--discard-newer-records")["version"] for _ in range(1 + index % 2)
+        ]
         cluster.start()
         with cluster.create_client() as client:
             check_cluster(client, records, erased_ids)
@@ -223,7 +201,7 @@ def test_interrupted_restore_serves_nothing_and_can_be_repeated(start_cluster, m
 
 def test_refused_restore_changes_nothing(start_cluster, tmp_path):
     backup, damaged = tmp_path / "backup", tmp_path / "damaged"
-    cluster = start_with_backup(start_cluster, backup)
+    cluster = start_with_backup(start_cluster, backup, NO_ARCHIVE_CONFIG)
     cluster.stop()
     ledger_directories = sorted(cluster.data_directory.glob("node-*/ledger"))
     for index, directory in enumerate(ledger_directories):
@@ -267,7 +245,7 @@ def test_refused_restore_changes_nothing(start_cluster, tmp_path):
     for index, directory in enumerate(ledger_directories):
         shutil.copytree(directory, tmp_path / f"ledger-{index}")
         replace_directory(directory, tmp_path / f"old-ledger-{index}")
-    assert "behind the metadata store" in run_restore(cluster, backup, expected_status=1)["error"]
+    assert "lost or rolled back" in run_restore(cluster, backup, expected_status=1)["error"]
     for sequence in (1, 2):
         for index, directory in enumerate(ledger_directories):
             replace_directory(directory, tmp_path / f"ledger-{index}")
@@ -319,43 +297,12 @@ def test_lost_ledger_is_refused_unless_the_one_in_the_backup_is_accepted(start_c
         check_cluster(client, RECORDS, ["u0"])
 
 
-@contextlib.contextmanager
-def run_nodes(directory, names, *flags):
-    with contextlib.ExitStack() as resources:
-        for name in names:
-            arguments = ["--config", directory / "cluster.toml", "--name", name, "--data-directory", directory / name]
-            supervisor = resources.enter_context(subprocess.Popen([*EXPUNGE_COMMAND, "node", *arguments, *flags]))
-            resources.callback(supervisor.send_signal, signal.SIGTERM)
-        wait_until(lambda: all((directory / name / "cluster.json").exists() for name in names), 400)
-        description = read_description(directory / names[0])
-        with Client(description.gateway_urls, description.token, timeout_seconds=WAIT_SECONDS) as client:
-            yield client
-
-
-def start_etcd(directory, resources):
-    port = reserve_ports(1, resources)
-    url, peer_url = f"http://127.0.0.1:{port}", f"http://127.0.0.1:{port + 1}"
-    flags = {
-        "data-dir": directory,
-        "listen-client-urls": url,
-        "advertise-client-urls": url,
-        "listen-peer-urls": peer_url,
-    }
-    command = ["etcd", *(f"--{name}={value}" for name, value in flags.items())]
-    resources.callback(resources.enter_context(subprocess.Popen(command, stderr=subprocess.DEVNULL)).kill)
-    return url
-
-
 @pytest.mark.parametrize("has_own_etcd", [False, True])
 def test_cluster_on_several_machines_is_restored(tmp_path, has_own_etcd):
     names = ["a", "b", "c", "d"]
     with contextlib.ExitStack() as resources:
-        base_port = reserve_ports(len(names), resources)
-        nodes = ", ".join(f'{{name = "{name}", base_port = {base_port + 50 * i}}}' for i, name in enumerate(names))
-        settings = f'[cluster]\nnodes = [{nodes}]\nsecrets_file = "secrets.json"\n'
-        if has_own_etcd:
-            settings += f"etcd_endpoints = [{start_etcd(tmp_path / 'etcd', resources)!r}]"
-        (tmp_path / "cluster.toml").write_text(create_config(extra=settings))
+        etcd_setting = f"etcd_endpoints = [{start_etcd(tmp_path / 'etcd', resources)!r}]" if has_own_etcd else ""
+        write_cluster_config(tmp_path, names, resources, etcd_setting)
         get_json_output("init-secrets", "--output", tmp_path / "secrets.json")
         command = ["restore", "--config", tmp_path / "cluster.toml", "--backup", tmp_path / "backup"]
         command += ["--data-directory", tmp_path / "b"]

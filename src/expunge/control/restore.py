@@ -1,6 +1,7 @@
-"""I9: the ledger's chain, and the first commit of a restored cluster."""
+"""I9: the control state that a restore replaces, and the first commit of the restored cluster."""
 
 from collections.abc import Collection, Iterable, Mapping, Sequence
+from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
@@ -12,6 +13,8 @@ from expunge.control.state import (
     ERASURE_PREFIX,
     HEADER_KEY,
     RESULT_PREFIX,
+    UNREAD_DATA_KEY,
+    BatchRecord,
     ErasureRecord,
     HeaderRecord,
     Shard,
@@ -32,29 +35,10 @@ from expunge.formats import (
     ShardResult,
     VersionHistory,
 )
+from expunge.protocol import UnreadData
 
 # Versions stay below 2^53.
 MAX_EPOCH = 2 ** (53 - EPOCH_SHIFT) - 1
-
-
-def find_chain(entries: Mapping[LedgerHead, LedgerEntry], required_heads: Iterable[LedgerHead]) -> list[LedgerHead]:
-    """Return the heads of sequences 0, 1, and so on, or raise InvalidInputError for a gap.
-
-    Of several entries with one sequence, only the one with the highest commit number can have been committed. The last
-    entry may never have been committed; its erasures were requested all the same.
-    """
-    candidates = {head.sequence: head for head in sorted(entries, key=lambda head: entries[head].commit_number)}
-    chain = [LedgerHead()]
-    while (head := candidates.get(len(chain))) and entries[head].parent_digest == chain[-1].digest:
-        chain.append(head)
-    missing_sequences = [sequence for sequence in candidates if sequence >= len(chain)]
-    missing_sequences += [head.sequence for head in required_heads if head not in chain[head.sequence :][:1]]
-    if missing_sequences:
-        raise InvalidInputError(
-            f"the ledger has a gap: the entry with sequence {min(len(chain), *missing_sequences)} is missing or belongs"
-            " to another history, so a restore could bring erased users back"
-        )
-    return chain
 
 
 def compute_epoch_start(commit_numbers: Iterable[int]) -> int:
@@ -63,6 +47,22 @@ def compute_epoch_start(commit_numbers: Iterable[int]) -> int:
     if epoch > MAX_EPOCH:
         raise InvalidInputError(f"the cluster has been restored too often: {epoch=}, {MAX_EPOCH=}")
     return epoch << EPOCH_SHIFT
+
+
+@dataclass(frozen=True)
+class OldState:
+    """What a restore uses of the control state that it replaces. That state may be empty or rolled back."""
+
+    commit_number: int
+    ledger_head: LedgerHead = field(default_factory=LedgerHead)
+    # Those that had not yet moved to the ledger.
+    erasures: list[ErasureDetails] = field(default_factory=list)
+    members: list[NodeConfig] = field(default_factory=list)
+    # None if the state is empty.
+    version_history: VersionHistory | None = None
+    manifest_keys: list[str] = field(default_factory=list)
+    batch_keys: list[str] = field(default_factory=list)
+    unread_data: UnreadData | None = None
 
 
 def load_erasures(stored: Mapping[str, bytes]) -> list[ErasureDetails]:
@@ -78,12 +78,24 @@ def load_version_history(stored: Mapping[str, bytes], config: Config) -> Version
     return VersionTracker(Journal(), stored, load_shards(stored, config, 0)).get_history()
 
 
-def load_ledger_head(stored: Mapping[str, bytes]) -> LedgerHead:
-    return next(load_values(stored, HEADER_KEY, HeaderRecord), HeaderRecord()).ledger_head
-
-
 def load_members(stored: Mapping[str, bytes]) -> list[NodeConfig]:
     return [record.node for record in load_values(stored, "member/", MemberRecord)]
+
+
+def load_old_state(stored: Mapping[str, bytes], commit_number: int, config: Config) -> OldState:
+    if not stored:
+        return OldState(commit_number)
+    shards = load_shards(stored, config, 0)
+    return OldState(
+        commit_number,
+        ledger_head=next(load_values(stored, HEADER_KEY, HeaderRecord), HeaderRecord()).ledger_head,
+        erasures=load_erasures(stored),
+        members=load_members(stored),
+        version_history=load_version_history(stored, config),
+        manifest_keys=[shard.record.manifest.key for shard in shards if shard.record.manifest],
+        batch_keys=[record.batch.object.reference.key for record in load_values(stored, "batch/", BatchRecord)],
+        unread_data=next(load_values(stored, UNREAD_DATA_KEY, UnreadData), None),
+    )
 
 
 class RestoredState:
@@ -103,12 +115,12 @@ class RestoredState:
             ),
         )
 
-    def add_shards(self, copies: Sequence[ShardCopy]) -> None:
+    def add_shards(self, copies: Sequence[ShardCopy], threshold: float) -> None:
         """Add every shard. A copy without a model is fenced."""
         records = [self._create_shard_record(copy) for copy in copies]
         for record in records:
             self._journal.save(get_shard_key(record.index), record)
-        versions = VersionTracker(self._journal, {}, [Shard(record) for record in records])
+        versions = VersionTracker(self._journal, {}, [Shard(record) for record in records], threshold)
         versions.start_version(self._first_number, set(range(len(versions.header.page_versions))))
 
     def add_erasures(
@@ -129,11 +141,10 @@ class RestoredState:
                     continue
                 unfinished_ids.add(erasure.id)
                 record = create_erasure_record(erasure, entry.sequence)
-                known = known_erasures.get(erasure.id)
-                if known and known.status.acknowledged_at is not None:
+                if known := known_erasures.get(erasure.id):
                     record.status = replace(known.status, sequence=entry.sequence)
-                else:
-                    acknowledged_at = max(self._unix_time, erasure.received_at)
+                if record.status.acknowledged_at is None:
+                    acknowledged_at = max(self._unix_time, record.status.received_at)
                     record.status = replace(
                         record.status, first_clean_version=self._first_number, acknowledged_at=acknowledged_at
                     )
@@ -146,6 +157,10 @@ class RestoredState:
     def add_members(self, nodes: Collection[NodeConfig]) -> None:
         # A tracker without stored members saves `nodes` to the journal.
         PurgeTracker(self._journal, {}, nodes, self._first_number)
+
+    def add_unread_data(self, unread_data: UnreadData | None) -> None:
+        if unread_data:
+            self._journal.save(UNREAD_DATA_KEY, unread_data)
 
     def take_changes(self) -> Changes:
         return self._journal.take_changes()

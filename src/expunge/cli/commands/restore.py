@@ -1,54 +1,140 @@
 """`expunge restore`."""
 
+import contextlib
 from pathlib import Path
+from typing import Literal
 
 from expunge.cli.connection import DEFAULT_DATA_DIRECTORY
 from expunge.cli.output import create_progress, print_result
-from expunge.cluster.backup.ledger_history import LedgerLoss
-from expunge.cluster.backup.restore_processes import restore_from_backup
+from expunge.cluster.backup.directory import Backup
+from expunge.cluster.backup.restoration import RestoreOptions, RestoreResult
+from expunge.cluster.backup.restore_processes import restore_deployment
+from expunge.cluster.deployment import (
+    SECRETS_FILE_NAME,
+    load_cluster_config,
+    read_stored_cluster,
+    resolve_local_deployment,
+    resolve_node_deployment,
+)
+from expunge.cluster.files import lock_data_directory
+from expunge.config import ClusterConfig
+from expunge.errors import InvalidInputError
+
+_MAX_LISTED_NAMES = 5
 
 
 def run_restore(
     *,
-    backup: Path,
+    backup: Path | None = None,
+    from_disks: bool = False,
     data_directory: Path = DEFAULT_DATA_DIRECTORY,
     config: Path | None = None,
+    nodes: int | None = None,
+    metadata: Literal["sqlite", "etcd"] | None = None,
+    base_port: int | None = None,
     allow_two_ledgers: bool = False,
     allow_lost_ledger: bool = False,
+    discard_newer_records: bool = False,
+    discard_unread: bool = False,
+    replace_metadata: bool = False,
     json: bool = False,
 ) -> None:
-    """Replace a stopped cluster's records and models with those of a backup, less everything erased since.
+    """Rebuild a stopped cluster from its surviving disks, a backup or both, less everything that was erased.
 
-    Records that arrived after the backup are lost. If the command is interrupted, run it again.
+    If the command is interrupted, run it again.
 
     Parameters
     ----------
     backup
-        A directory from `expunge backup`.
+        A directory from `expunge backup`. Its records are merged with those on the disks.
+    from_disks
+        Restore from what the nodes still hold, which needs no backup.
     data_directory
-        The directory of `expunge up`, or of this machine's `expunge node`.
+        The directory of `expunge up`, which may be a new one with the secrets, or of this machine's `expunge node`.
     config
-        The TOML file of a multi-machine cluster. Its machines must be running `expunge node --restore`.
+        The cluster's TOML file. If it lists nodes, they must be running `expunge node --restore`.
+    nodes
+        As for `expunge up`.
+    metadata
+        As for `expunge up`.
+    base_port
+        As for `expunge up`.
     allow_two_ledgers
         Continue although one of the three ledger nodes is lost. Safe if neither other node was rolled back.
     allow_lost_ledger
-        Continue with the ledger in the backup. Users erased since the backup return until they are erased again.
+        Continue with the erasures that any node, the backup or the ledger archive has. Other erased users return.
+    discard_newer_records
+        Restore only the records of the backup, and delete all others.
+    discard_unread
+        Delete damaged objects, and those of nodes that do not answer. Otherwise they are kept, and block purges.
+    replace_metadata
+        For `expunge up`: replace a metadata store that does not start. The old one is renamed.
     json
         Print the result as JSON.
     """
-    accepted_loss: LedgerLoss = "all_nodes" if allow_lost_ledger else "one_node" if allow_two_ledgers else "none"
-    with create_progress() as progress:
+    if backup is None and not from_disks:
+        raise InvalidInputError("pass --backup DIR, --from-disks or both")
+    if discard_newer_records and from_disks:
+        raise InvalidInputError("--discard-newer-records discards the records that --from-disks restores: pass one")
+    options = RestoreOptions(
+        accepted_loss="all_nodes" if allow_lost_ledger else "one_node" if allow_two_ledgers else "none",
+        discards_newer_records=discard_newer_records,
+        discards_unread_data=discard_unread,
+        replaces_metadata=replace_metadata,
+    )
+    stored = read_stored_cluster(data_directory)
+    cluster = load_cluster_config(config).cluster if config else ClusterConfig()
+    with contextlib.ExitStack() as stack:
+        if config and cluster.nodes:
+            if (nodes, metadata, base_port) != (None, None, None) or replace_metadata:
+                raise InvalidInputError("--nodes, --metadata, --base-port and --replace-metadata are for `expunge up`")
+            node_name = stored.node_name if stored and stored.node_name else cluster.nodes[0].name
+            deployment = resolve_node_deployment(data_directory, config, node_name)
+        else:
+            has_secrets = cluster.secrets_file or (data_directory / SECRETS_FILE_NAME).exists()
+            if stored.node_name if stored else not (backup and has_secrets):
+                raise InvalidInputError(
+                    f"{data_directory} holds no cluster of `expunge up`. Pass --data-directory, or the --config of a"
+                    f" multi-machine cluster. A new directory needs --backup and the cluster's {SECRETS_FILE_NAME}"
+                )
+            stack.enter_context(lock_data_directory(data_directory))
+            deployment = resolve_local_deployment(data_directory, config, nodes, metadata, base_port)
+        progress = stack.enter_context(create_progress())
         task_id = progress.add_task("Restoring shards", total=None)
-        result = restore_from_backup(
-            backup,
-            data_directory,
-            config,
-            accepted_loss,
+        result = restore_deployment(
+            deployment,
+            Backup(backup) if backup else None,
+            options,
             lambda count, total: progress.update(task_id, completed=count, total=total),
         )
-    text = (
+    print_result(result, _describe_result(result), json)
+
+
+def _describe_result(result: RestoreResult) -> str:
+    lines = [
         f"Restored {result.record_count:,} records as version {result.version}, and left out"
-        f" {result.removed_record_count:,} that were erased since the backup. {result.voting_shards} shards vote at"
-        f" once and {result.dropped_shards} will be retrained. Start the cluster as usual."
-    )
-    print_result(result, text, json)
+        f" {result.removed_record_count:,} erased ones. {result.voting_shards} shards vote at once and"
+        f" {result.dropped_shards} will be retrained. Start the cluster as usual."
+    ]
+    if result.renumbered_erasure_count:
+        lines.append(f"Merged {result.renumbered_erasure_count:,} erasures from another history of the ledger.")
+    if result.lost_erasure_ids:
+        lines.append(
+            f"Warning: send these lost erasures again before any traffic: {_join_names(result.lost_erasure_ids)}."
+        )
+    if result.missing_keys:
+        lines.append(
+            f"Warning: no disk has a valid copy of {_join_names(result.missing_keys)}. Records that neither the backup"
+            " nor another object holds are missing, so ingest them again."
+        )
+    if unread_names := [*result.unread_nodes, *result.unread_keys]:
+        lines.append(
+            f"Warning: could not read {_join_names(unread_names)}. That data is kept, and blocks every purge until"
+            " `expunge restore --from-disks` merges it, or deletes it with --discard-unread."
+        )
+    return "\n".join(lines)
+
+
+def _join_names(names: list[str]) -> str:
+    omitted_count = len(names) - _MAX_LISTED_NAMES
+    return ", ".join(names[:_MAX_LISTED_NAMES]) + (f" and {omitted_count:,} more" if omitted_count > 0 else "")

@@ -1,64 +1,134 @@
-"""Reads the ledger for a restore, and refuses one that may lack an erasure."""
+"""Reads every copy of the ledger for a restore, and writes the merged ledger to the nodes."""
 
-from dataclasses import dataclass
-from typing import Literal
+import itertools
+from collections.abc import Iterable
+from dataclasses import dataclass, field
 
-import msgspec
+from msgspec import msgpack
 
 from expunge.cluster.backup.directory import Backup
-from expunge.control.restore import find_chain
-from expunge.errors import InvalidInputError
-from expunge.formats import EPOCH_SHIFT, LedgerEntry, LedgerHead
-from expunge.storage.ledger import ENTRY_PREFIX, MARK_KEY, Ledger
-from expunge.storage.ledger_protocol import LedgerItem
+from expunge.config import ProcessSettings
+from expunge.control.restore_plan import LedgerContents, RestorePlan
+from expunge.errors import InvalidInputError, UnavailableError
+from expunge.formats import EPOCH_SHIFT, ErasureDetails, LedgerEntry, LedgerHead
+from expunge.storage.ledger import (
+    ENTRY_PREFIX,
+    FINISHED_ERASURE_PREFIX,
+    MARK_KEY,
+    Ledger,
+    create_revocation_items,
+    get_revocation_epoch,
+)
+from expunge.storage.ledger_archive import ARCHIVE_KEY, find_ledger_archives
+from expunge.storage.ledger_protocol import (
+    VERSION_PREFIX,
+    LedgerItem,
+    create_item,
+    paginate_items,
+)
 from expunge.storage.objects import compute_digest
 
-# How much of the ledger the operator accepts to have lost.
-LedgerLoss = Literal["none", "one_node", "all_nodes"]
-
-# A lost ledger may have seen restores that the backup has not. Their versions and object keys must not be reused.
-SKIPPED_EPOCH_COUNT = 32
-LOST_LEDGER_ADVICE = (
-    "erasures made since the backup would be forgotten, and their users would return. Recover the ledger directories,"
-    " or pass --allow-lost-ledger and send those erasures again"
-)
+_BACKUP_MARKER_PREFIX = "backup/"
 
 
-@dataclass(frozen=True)
-class LedgerHistory:
-    entries: list[LedgerEntry]
-    head: LedgerHead
-    # No commit was in a later epoch than this number.
-    commit_number: int
+@dataclass
+class LedgerSource:
+    """The decoded items of one copy of the ledger."""
+
+    key_fingerprint: bytes
+    contents: LedgerContents = field(default_factory=LedgerContents)
+    # An entry's digest covers its stored bytes, so the entry is copied as this item and never encoded again.
+    entry_items: dict[LedgerHead, LedgerItem] = field(default_factory=dict)
+    # The items that need no decision, by key: old versions and the markers of backups.
+    plain_items: dict[str, LedgerItem] = field(default_factory=dict)
+
+    # The item that names the cluster's ledger archive, if it has one.
+    archive_items: list[LedgerItem] = field(default_factory=list)
+
+    def add_items(self, items: Iterable[LedgerItem]) -> None:
+        contents = self.contents
+        for item in items:
+            if item.key.startswith(ENTRY_PREFIX):
+                entry = msgpack.decode(item.value, type=LedgerEntry)
+                if entry.key_fingerprint != self.key_fingerprint:
+                    raise InvalidInputError(f"the ledger was written with another tombstone_key: {entry.sequence=}")
+                head = LedgerHead(entry.sequence, compute_digest(item.value))
+                contents.entries[head], self.entry_items[head] = entry, item
+            elif item.key == MARK_KEY:
+                contents.commit_number, contents.head = item.rank, msgpack.decode(item.value, type=LedgerHead)
+            elif item.key.startswith(FINISHED_ERASURE_PREFIX) and item.value:
+                contents.erasures.append(msgpack.decode(item.value, type=ErasureDetails))
+            elif item.key.startswith(FINISHED_ERASURE_PREFIX):
+                contents.revocation_epochs[item.key.removeprefix(FINISHED_ERASURE_PREFIX)] = get_revocation_epoch(item)
+            elif item.key.startswith((VERSION_PREFIX, _BACKUP_MARKER_PREFIX)):
+                self.plain_items[item.key] = item
+            elif item.key == ARCHIVE_KEY:
+                self.archive_items.append(item)
 
 
-async def read_history(ledger: Ledger, backup: Backup, accepted_loss: LedgerLoss) -> LedgerHistory:
-    """Merge the entries of every node of `ledger`, and those of `backup` if the ledger may be lost."""
+async def read_node_ledger(ledger: Ledger, key_fingerprint: bytes) -> LedgerSource:
+    """Return the union of the items of every node of `ledger`."""
+    source = LedgerSource(key_fingerprint)
+    async for items in ledger.iterate_items("", reads_all_nodes=True):
+        source.add_items(items)
+    return source
 
-    async def read_items(prefix: str) -> list[LedgerItem]:
-        return [item async for page in ledger.iterate_items(prefix, reads_all_nodes=True) for item in page]
 
-    items = await read_items(ENTRY_PREFIX) + await read_items(MARK_KEY)
-    if accepted_loss == "all_nodes":
-        backup_items = (item for page in backup.iterate_ledger_pages() for item in page)
-        items += [item for item in backup_items if item.key.startswith((ENTRY_PREFIX, MARK_KEY))]
-    elif not await read_items(backup.ledger.marker_key):
-        raise InvalidInputError(
-            f"the ledger has no record of this backup, so it was lost or rolled back: {LOST_LEDGER_ADVICE}"
-        )
-    entries: dict[LedgerHead, LedgerEntry] = {}
-    required_heads, commit_number = {shard.ledger_head for shard in backup.shards}, 0
-    for item in items:
-        if item.key == MARK_KEY:
-            required_heads.add(msgspec.msgpack.decode(item.value, type=LedgerHead))
-            commit_number = max(commit_number, item.rank)
-            continue
-        entry = msgspec.msgpack.decode(item.value, type=LedgerEntry)
-        if entry.key_fingerprint != backup.ledger.identity.key_fingerprint:
-            raise InvalidInputError(f"the ledger was written with another tombstone_key: {entry.sequence=}")
-        entries[LedgerHead(entry.sequence, compute_digest(item.value))] = entry
-        commit_number = max(commit_number, entry.commit_number)
-    if accepted_loss == "all_nodes":
-        commit_number += SKIPPED_EPOCH_COUNT << EPOCH_SHIFT
-    chain = find_chain(entries, required_heads)
-    return LedgerHistory([entries[head] for head in chain[1:]], chain[-1], commit_number)
+def read_backup_ledger(backup: Backup) -> LedgerSource:
+    source = LedgerSource(backup.ledger.identity.key_fingerprint)
+    source.add_items(itertools.chain.from_iterable(backup.iterate_ledger_pages()))
+    source.contents.erasures += backup.ledger.unfinished_erasures
+    return source
+
+
+async def read_archived_ledgers(settings: ProcessSettings, sources: list[LedgerSource]) -> list[LedgerSource]:
+    """Return the cluster's own archive, and those of the clusters that wrote `sources`."""
+    archived_sources = []
+    try:
+        for archive in await find_ledger_archives(
+            settings, [item for source in sources for item in source.archive_items]
+        ):
+            # A version is at most the number of its commit, and is in the same epoch.
+            contents = LedgerContents(commit_number=archive.version, head=archive.head)
+            archived_sources.append(LedgerSource(sources[0].key_fingerprint, contents))
+            async for items in archive.iterate_items():
+                archived_sources[-1].add_items(items)
+    except UnavailableError as error:
+        # No flag skips it: the archive matters most when the nodes' ledgers are lost.
+        raise UnavailableError(
+            f"cannot read the ledger archive: {error}. If it is lost, restore with a --config that sets"
+            ' [cluster] ledger_archive = "none"'
+        ) from error
+    return archived_sources
+
+
+async def write_merged_ledger(
+    ledger: Ledger, plan: RestorePlan, nodes: LedgerSource, others: list[LedgerSource]
+) -> None:
+    """Start the epoch of `plan`. From its watermark on, the old metadata counts as rolled back."""
+    stored_items = {head: item for source in (*others, nodes) for head, item in source.entry_items.items()}
+    # An entry after the nodes' watermark may be on a minority of them.
+    heads = (
+        head
+        for head in plan.ledger.chain
+        if head not in nodes.entry_items or head.sequence > nodes.contents.head.sequence
+    )
+    for items in paginate_items(stored_items[head] for head in heads if head in stored_items):
+        await ledger.merge_items(items)
+    for entry in plan.ledger.new_entries:
+        await ledger.append_entry(entry)
+    # One transaction: the old watermark is the evidence for some revocations, and a cluster that started in the old
+    # epoch could never replace one.
+    epoch = plan.epoch_start >> EPOCH_SHIFT
+    revocations = [item for status in plan.revoked_statuses for item in create_revocation_items(status, epoch)]
+    await ledger.merge_items([*revocations, create_item(MARK_KEY, plan.epoch_start, msgpack.encode(plan.ledger.head))])
+
+    stored_statuses = {details.status for details in nodes.contents.erasures}
+    finished_erasures = (plan.erasures[erasure_id] for erasure_id in plan.find_finished_ids())
+    await ledger.put_erasures([details for details in finished_erasures if details.status not in stored_statuses])
+    # A backup's marker states that the ledger has the backup's entries, so it comes after them.
+    plain_items = (
+        item for source in others for key, item in source.plain_items.items() if key not in nodes.plain_items
+    )
+    for items in paginate_items(plain_items):
+        await ledger.merge_items(items)

@@ -1,48 +1,60 @@
 """I9: a restore, against running stores and a running metadata store, with no controller.
 
 1. Every check. Nothing has changed yet.
-2. A new epoch is marked in the ledger. From here on the old metadata counts as rolled back, so no controller leads.
-3. The shards are copied into the object store under the new epoch, without the data that the ledger erases.
-4. One commit replaces the control state. The stores then sweep every older object.
+2. The merged ledger starts a new epoch. From here on the old metadata counts as rolled back, so no controller leads.
+3. The shards are written to the object store under the new epoch, without the data that the ledger erases.
+4. One commit replaces the control state. The stores then sweep the older objects that the restore has read.
 After a crash at any point, the same command starts again with a later epoch.
 """
 
 import asyncio
 import contextlib
 import logging
-import math
 import time
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass
-from typing import Any
+from typing import Literal, TypeVar
 
 import msgspec
-from msgspec.structs import replace
 
 from expunge.cluster.backup.directory import Backup
-from expunge.cluster.backup.ledger_history import LOST_LEDGER_ADVICE, LedgerHistory, LedgerLoss, read_history
-from expunge.config import NodeConfig, ProcessSettings
+from expunge.cluster.backup.ledger_history import (
+    LedgerSource,
+    read_archived_ledgers,
+    read_backup_ledger,
+    read_node_ledger,
+    write_merged_ledger,
+)
+from expunge.cluster.backup.record_merge import MergedRecords, RecordMerge, ReportProgress
+from expunge.cluster.backup.surviving_disks import SurvivingDisks
+from expunge.config import NodeConfig, ProcessSettings, Service, TrainingSpecification
 from expunge.control import restore
 from expunge.control.acknowledgment import MAX_CLOCK_DRIFT
-from expunge.control.replicas import compute_quorum_size, rank_nodes
-from expunge.data.parallel import map_in_threads
-from expunge.data.tombstones import TombstoneIndex
+from expunge.control.replicas import compute_quorum_size
+from expunge.control.restore_plan import (
+    LOST_LEDGER_ADVICE,
+    LedgerContents,
+    RestorePlan,
+    plan_restore,
+    select_unread_data,
+)
 from expunge.errors import DiskFullError, InvalidInputError, InvariantError, UnavailableError
-from expunge.formats import EPOCH_SHIFT, ERASURE_STATES, ErasureDetails, ShardCopy, get_shard_group
-from expunge.models.registry import load_model
-from expunge.protocol import Request, ShardSnapshot
+from expunge.formats import EPOCH_SHIFT, ClusterIdentity
+from expunge.protocol import Request, UnreadData
 from expunge.services.identity import IDENTITY_KEY
-from expunge.services.object_access import BlockingObjectAccess
 from expunge.storage.commit_log import CommitLog, read_position
 from expunge.storage.ledger import MARK_KEY, Ledger
 from expunge.storage.ledger_protocol import ReadItems
 from expunge.storage.metadata import MetadataStore
-from expunge.storage.object_backends import open_object_store
-from expunge.storage.object_protocol import ConfirmCopies
-from expunge.training.shard_copy import ShardCopier
+from expunge.storage.object_backends import open_bucket
+from expunge.storage.object_protocol import DescribeDisk
 from expunge.transport.rpc import RpcPool
 
 logger = logging.getLogger(__name__)
+
+Reply = TypeVar("Reply")
+# How much of the nodes' ledger the operator accepts to have lost.
+LedgerLoss = Literal["none", "one_node", "all_nodes"]
 
 NODE_TIMEOUT_SECONDS = 10
 RETRY_DELAY_SECONDS = 0.1
@@ -50,179 +62,250 @@ RETRY_DELAY_SECONDS = 0.1
 LEADER_SILENCE_SECONDS = 0.6
 
 
+@dataclass(frozen=True, kw_only=True)
+class RestoreOptions:
+    """The losses that the operator accepts. By default there are none."""
+
+    accepted_loss: LedgerLoss = "none"
+    # Restore only the records of the backup.
+    discards_newer_records: bool = False
+    # Let the stores delete the objects that this restore cannot read.
+    discards_unread_data: bool = False
+    # Replace a metadata store that does not answer, although it may be intact.
+    replaces_metadata: bool = False
+
+
 @dataclass(frozen=True)
 class RestoreResult:
     epoch: int
     version: int
     record_count: int
+    # Records of the backup and the disks that the restore left out, for erasures that they had not applied.
     removed_record_count: int
     erasure_sequence: int
     voting_shards: int
     dropped_shards: int
+    # Erasures from a fork of the ledger or from after a gap in it, which got new sequences.
+    renumbered_erasure_count: int
+    lost_erasure_ids: list[str]
+    # Segments, batches and manifests that the cluster referred to, and of which no surviving disk has a valid copy.
+    missing_keys: list[str]
+    # The nodes that did not answer, and the invalid objects. The stores keep these, and so no purge completes.
+    unread_nodes: list[str]
+    unread_keys: list[str]
 
 
 class Restoration:
-    """`settings` is that of any process of the cluster."""
+    """Call `read_sources`, and then `restore_cluster`. `settings` is that of any process of the cluster."""
 
-    def __init__(self, settings: ProcessSettings, pool: RpcPool, backup: Backup, accepted_loss: LedgerLoss) -> None:
+    def __init__(
+        self,
+        settings: ProcessSettings,
+        identity: ClusterIdentity,
+        pool: RpcPool,
+        backup: Backup | None,
+        options: RestoreOptions,
+    ) -> None:
         self._settings = settings
         self._cluster = settings.config.cluster
+        self._identity = identity
         self._pool = pool
         self._backup = backup
-        self._accepted_loss = accepted_loss
+        self._options = options
         self._ledger = Ledger(pool, self._cluster.get_quorum_nodes())
 
-    async def read_ledger(self) -> LedgerHistory:
-        """Return the ledger's chain, or raise InvalidInputError if it may lack an erasure."""
-        quorum_nodes = self._cluster.get_quorum_nodes()
-        nodes = await self._list_answering_nodes(quorum_nodes, ReadItems([MARK_KEY]))
-        if silent_names := [node.name for node in quorum_nodes if node not in nodes]:
-            has_majority = len(nodes) >= compute_quorum_size(len(quorum_nodes))
-            if not has_majority or self._accepted_loss == "none":
-                raise InvalidInputError(
-                    f"the ledger does not answer on {silent_names}: start `expunge node --restore` there"
-                    + (", or pass --allow-two-ledgers if the machine is lost" if has_majority else "")
-                )
-        return await read_history(Ledger(self._pool, nodes), self._backup, self._accepted_loss)
+    async def read_sources(self, stored_specification: TrainingSpecification | None = None) -> None:
+        """Read the ledgers and list the disks. Raise InvalidInputError for any fault that shows without the metadata.
+
+        `stored_specification` is the one with which the disks were written, if their stores now run with another.
+        """
+        self._node_ledger, self._disks = await asyncio.gather(self._read_node_ledger(), self._scan_disks())
+        self._other_ledgers = [read_backup_ledger(self._backup)] if self._backup else []
+        self._evidence = self._disks.collect_evidence()
+        self._check_specifications(stored_specification)
+        self._other_ledgers += await read_archived_ledgers(self._settings, [self._node_ledger, *self._other_ledgers])
+        if (
+            self._backup is None
+            and self._evidence.last_attempt_id == 0
+            and not self._node_ledger.contents.commit_number
+        ):
+            raise InvalidInputError("the disks hold nothing to restore from: pass --backup")
+        is_backup_unknown = self._backup and self._backup.ledger.marker_key not in self._node_ledger.plain_items
+        if is_backup_unknown and self._options.accepted_loss != "all_nodes":
+            raise InvalidInputError(
+                f"the ledger has no record of this backup, so it was lost or rolled back, and {LOST_LEDGER_ADVICE}"
+            )
+        self._create_plan(LedgerContents())
 
     async def restore_cluster(
-        self, store: MetadataStore, lease_seconds: float, report_progress: Callable[[int, int], None]
+        self, store: MetadataStore, lease_seconds: float, report_progress: ReportProgress
     ) -> RestoreResult:
         """`lease_seconds` is 0 if no predictor can be running."""
         log = CommitLog(store, await read_position(store))
-        history, nodes, _ = await asyncio.gather(
-            self.read_ledger(), self._list_store_nodes(), asyncio.sleep(LEADER_SILENCE_SECONDS)
-        )
+        # The ledger is read again, because only now is it known that no leader appends to it.
+        self._node_ledger, _ = await asyncio.gather(self._read_node_ledger(), asyncio.sleep(LEADER_SILENCE_SECONDS))
         if await read_position(store) != log.position:
             raise InvalidInputError("the cluster is running: a leader commits to its metadata store. Stop it first")
-        known_erasures, members = await self._read_old_state(log)
-        if self._accepted_loss != "all_nodes" and restore.load_ledger_head(log.state).sequence > history.head.sequence:
-            raise InvalidInputError(
-                f"the ledger is behind the metadata store, so it was rolled back: {LOST_LEDGER_ADVICE}"
-            )
-        epoch_start = restore.compute_epoch_start([history.commit_number, log.position.commit_number])
+        old_state = await self._read_old_state(log)
+        self._check_metadata_owner(old_state)
+        plan = self._create_plan(LedgerContents({}, old_state.commit_number, old_state.ledger_head, old_state.erasures))
 
-        await self._start_epoch(history, epoch_start)
+        await write_merged_ledger(self._ledger, plan, self._node_ledger, self._other_ledgers)
         await log.stop_serving()
         lease_end_time = time.monotonic() + lease_seconds * (1 + MAX_CLOCK_DRIFT)
-        finished_ids = await self._archive_old_state(log, known_erasures.values())
-        copies = await self._copy_shards(history, nodes, epoch_start + 1, report_progress)
+        if old_state.version_history:
+            await self._ledger.put_versions(old_state.version_history)
+        records = await self._merge_records(plan, report_progress)
         # I6: the commit acknowledges erasures, so a predictor that was overlooked must have lost its lease.
         await asyncio.sleep(lease_end_time - time.monotonic())
 
-        state = restore.RestoredState(epoch_start + 1, history.head, time.time())
-        state.add_shards(copies)
+        missing_keys, unread_data = self._find_unread_data(plan, old_state, records)
+        members = {node.name: node for node in (*old_state.members, *self._cluster.nodes)}
+        state = restore.RestoredState(plan.epoch_start + 1, plan.ledger.head, time.time())
+        state.add_shards(records.copies, self._settings.config.serving.threshold)
         # For an erasure that both have applied, the backup has the count.
-        results = [result for copy in (*copies, *self._backup.shards) for result in copy.results]
-        state.add_erasures(history.entries, finished_ids, known_erasures, results)
-        state.add_members({node.name: node for node in (*members, *self._cluster.nodes)}.values())
+        copies = [*records.copies, *(self._backup.shards if self._backup else ())]
+        results = [result for copy in copies for result in copy.results]
+        state.add_erasures(plan.ledger.chain.values(), plan.find_finished_ids(), plan.erasures, results)
+        state.add_members(members.values())
+        state.add_unread_data(unread_data)
         # An empty cluster that was founded only to be restored may have recorded other defaults than the backup's.
-        await store.compare_and_write({}, {IDENTITY_KEY: msgspec.json.encode(self._backup.ledger.identity)})
-        await log.replace_state(epoch_start + 1, state.take_changes())
-        record_count = sum(copy.record_count for copy in copies)
+        await store.compare_and_write({}, {IDENTITY_KEY: msgspec.json.encode(self._identity)})
+        await log.replace_state(plan.epoch_start + 1, state.take_changes())
+        read_names = {node.name for node in self._disks.descriptions}
         return RestoreResult(
-            epoch=epoch_start >> EPOCH_SHIFT,
-            version=epoch_start + 1,
-            record_count=record_count,
-            removed_record_count=sum(copy.record_count for copy in self._backup.shards) - record_count,
-            erasure_sequence=history.head.sequence,
-            voting_shards=sum(copy.model is not None for copy in copies),
-            dropped_shards=sum(copy.model is None and copy.record_count > 0 for copy in copies),
+            epoch=plan.epoch_start >> EPOCH_SHIFT,
+            version=plan.epoch_start + 1,
+            record_count=sum(copy.record_count for copy in records.copies),
+            removed_record_count=sum(result.matched_records for copy in records.copies for result in copy.results),
+            erasure_sequence=plan.ledger.head.sequence,
+            voting_shards=sum(copy.model is not None for copy in records.copies),
+            dropped_shards=sum(copy.model is None and copy.record_count > 0 for copy in records.copies),
+            renumbered_erasure_count=sum(len(entry.erasures) for entry in plan.ledger.new_entries),
+            lost_erasure_ids=plan.lost_erasure_ids,
+            missing_keys=sorted(missing_keys),
+            # With s3, the nodes hold no records.
+            unread_nodes=sorted(members.keys() - read_names) if unread_data and not self._cluster.s3 else [],
+            unread_keys=sorted(unread_data.damaged_keys) if unread_data else [],
         )
 
-    async def _list_store_nodes(self) -> list[NodeConfig]:
-        nodes = await self._list_answering_nodes(self._cluster.nodes, ConfirmCopies([]))
-        if len(nodes) < compute_quorum_size(len(self._cluster.nodes)):
-            raise InvalidInputError(f"only {len(nodes)} stores accept writes: start `expunge node --restore` on each")
-        return nodes
+    def _create_plan(self, metadata: LedgerContents) -> RestorePlan:
+        return plan_restore(
+            self._node_ledger.contents,
+            [*(source.contents for source in self._other_ledgers), metadata],
+            self._evidence,
+            accepts_lost_ledger=self._options.accepted_loss == "all_nodes",
+        )
 
-    async def _list_answering_nodes(
-        self, nodes: Sequence[NodeConfig], request: ReadItems | ConfirmCopies
-    ) -> list[NodeConfig]:
-        async def call_node(node: NodeConfig, request: Request[Any]) -> bool:
-            port = node.get_port("ledger" if isinstance(request, ReadItems) else "store")
+    async def _read_node_ledger(self) -> LedgerSource:
+        quorum_nodes = self._cluster.get_quorum_nodes()
+        nodes = list(await self._call_nodes(quorum_nodes, "ledger", ReadItems([MARK_KEY])))
+        if absent_names := [node.name for node in quorum_nodes if node not in nodes]:
+            has_majority = len(nodes) >= compute_quorum_size(len(quorum_nodes))
+            if not has_majority or self._options.accepted_loss == "none":
+                raise InvalidInputError(
+                    f"the ledger does not answer on {absent_names}: start `expunge node --restore` there"
+                    + (", or pass --allow-two-ledgers if the machine is lost" if has_majority else "")
+                )
+        return await read_node_ledger(Ledger(self._pool, nodes), self._identity.key_fingerprint)
+
+    async def _scan_disks(self) -> SurvivingDisks:
+        try:
+            descriptions = await self._call_nodes(self._cluster.nodes, "store", DescribeDisk())
+        except InvalidInputError as error:
+            raise InvalidInputError(f"start every node from this release, with --restore: {error}") from error
+        if len(descriptions) < compute_quorum_size(len(self._cluster.nodes)):
+            raise InvalidInputError(
+                f"only {len(descriptions)} stores accept writes: start `expunge node --restore` on each"
+            )
+        disks = SurvivingDisks(self._pool, descriptions, open_bucket(self._settings))
+        await disks.scan_objects(self._identity.specification.ensemble.shard_count)
+        return disks
+
+    async def _call_nodes(
+        self, nodes: Sequence[NodeConfig], service: Service, request: Request[Reply]
+    ) -> dict[NodeConfig, Reply]:
+        """Return the replies of the nodes that answer within NODE_TIMEOUT_SECONDS."""
+        replies = {}
+
+        async def call_node(node: NodeConfig) -> None:
             deadline = time.monotonic() + NODE_TIMEOUT_SECONDS
             while (timeout_seconds := deadline - time.monotonic()) > 0:
                 with contextlib.suppress(UnavailableError):
-                    await self._pool.call(node.host, port, request, timeout_seconds)
-                    return True
+                    replies[node] = await self._pool.call(node.host, node.get_port(service), request, timeout_seconds)
+                    return
                 await asyncio.sleep(RETRY_DELAY_SECONDS)
-            return False
 
-        answers = await asyncio.gather(*(call_node(node, request) for node in nodes))
-        return [node for node, has_answered in zip(nodes, answers, strict=True) if has_answered]
+        await asyncio.gather(*map(call_node, nodes))
+        return replies
 
-    async def _read_old_state(self, log: CommitLog) -> tuple[dict[str, ErasureDetails], list[NodeConfig]]:
-        """Return the latest known state of the unfinished erasures, and the members. Old metadata is still true."""
+    def _check_specifications(self, stored_specification: TrainingSpecification | None) -> None:
+        """Ids are normalized, hashed and placed by the specification, so data from another one cannot be merged."""
+        specification = self._identity.specification
+        backup_heads = {head for source in self._other_ledgers for head in source.entry_items}
+        has_own_entries = not backup_heads.issuperset(self._node_ledger.entry_items)
+        for node, disk in self._disks.descriptions.items():
+            disk_specification = stored_specification or disk.specification
+            has_own_objects = bool(disk.groups) and not self._options.discards_newer_records
+            # A node with an empty disk has the defaults of a new cluster, and has copied its entries from its peers.
+            has_own_data = has_own_objects or (has_own_entries and bool(disk.groups or stored_specification))
+            if disk_specification != specification and has_own_data:
+                raise InvalidInputError(
+                    f"{node.name} holds records or erasures of another specification: {disk_specification}, not"
+                    f" {specification}. Restore a backup into an empty cluster, and run --from-disks on {node.name}"
+                )
+
+    async def _read_old_state(self, log: CommitLog) -> restore.OldState:
         try:
             await log.read_state()
-            erasures, members = restore.load_erasures(log.state), restore.load_members(log.state)
+            return restore.load_old_state(log.state, log.position.commit_number, self._settings.config)
         except (InvariantError, msgspec.DecodeError) as error:
             logger.warning("ignoring the old control state: %s", error)
-            log.state, erasures, members = {}, [], []
-        erasures = sorted(
-            [*self._backup.ledger.unfinished_erasures, *erasures],
-            key=lambda details: (ERASURE_STATES.index(details.status.get_state()), len(details.results)),
-        )
-        return {details.status.id: details for details in erasures}, members
+            return restore.OldState(log.position.commit_number)
 
-    async def _start_epoch(self, history: LedgerHistory, epoch_start: int) -> None:
-        if history.entries:
-            # Only the last entry can be on a minority of the nodes.
-            await self._ledger.append_entry(history.entries[-1])
-        await self._ledger.write_mark(epoch_start, history.head)
-        if self._accepted_loss == "all_nodes":
-            # In descending order, so that the backups' markers are merged only after their entries.
-            for items in reversed(list(self._backup.iterate_ledger_pages())):
-                await self._ledger.merge_items(items)
+    def _check_metadata_owner(self, old_state: restore.OldState) -> None:
+        """A rehearsal that copies `etcd_endpoints` and `etcd_prefix` would replace the state of the original."""
+        old_addresses = {(node.host, node.base_port) for node in old_state.members}
+        addresses = {(node.host, node.base_port) for node in self._cluster.nodes}
+        if self._cluster.etcd_endpoints and old_addresses and old_addresses.isdisjoint(addresses):
+            raise InvalidInputError(
+                f"[cluster] etcd_prefix {self._cluster.etcd_prefix!r} holds the cluster at {sorted(old_addresses)}:"
+                " give this one another etcd_prefix"
+            )
 
-    async def _archive_old_state(self, log: CommitLog, erasures: Iterable[ErasureDetails]) -> set[str]:
-        """Move the old versions and the purged erasures to the ledger. Return the ids of all finished erasures."""
-        if log.state:
-            await self._ledger.put_versions(restore.load_version_history(log.state, self._settings.config))
-        await self._ledger.put_erasures([details for details in erasures if details.status.purged_at is not None])
-        return {status.id for status in await self._ledger.list_erasure_statuses(0, math.inf)}
-
-    async def _copy_shards(
-        self,
-        history: LedgerHistory,
-        nodes: list[NodeConfig],
-        attempt_id: int,
-        report_progress: Callable[[int, int], None],
-    ) -> list[ShardCopy]:
-        specification = self._settings.config.get_specification()
-        model = load_model(specification)
-        tombstones = TombstoneIndex(bytes.fromhex(self._settings.secrets.tombstone_key))
-        tombstones.add_entries(history.entries)
-        # An object with one copy goes to the node of the client, which is the node that will train its shard.
-        clients = {node.name: open_object_store(replace(self._settings, node=node), self._pool) for node in nodes}
-        for client in clients.values():
-            client.set_nodes(nodes)
-        loop = asyncio.get_running_loop()
-        destinations = {name: BlockingObjectAccess(client, loop) for name, client in clients.items()}
-
-        def copy_shard(old: ShardCopy) -> ShardCopy:
-            index, head = old.shard_index, history.head
-            destination = destinations[rank_nodes(get_shard_group(index), destinations)[0]]
-            with self._backup.open_shard(index) as source:
-                copier = ShardCopier(specification, model, tombstones, source, destination, attempt_id)
-                return copier.copy_shard(ShardSnapshot(index, old.manifest, [], 0, head.sequence, head, old.model))
-
-        def copy_all_shards() -> list[ShardCopy]:
-            copies = []
-            for copy in map_in_threads(copy_shard, self._backup.shards):
-                copies.append(copy)
-                report_progress(len(copies), len(self._backup.shards))
-            return copies
-
+    async def _merge_records(self, plan: RestorePlan, report_progress: ReportProgress) -> MergedRecords:
+        disks = None if self._options.discards_newer_records else self._disks
+        merge = RecordMerge(self._settings, plan, self._backup, disks)
         try:
-            return await asyncio.to_thread(copy_all_shards)
+            return await merge.write_shards(self._pool, list(self._disks.descriptions), report_progress)
         except DiskFullError as error:
             raise DiskFullError(
-                f"{error}. The old objects are no longer needed: stop each node, delete its `objects` directory, and"
-                " run the restore again"
+                f"{error}. A restore needs room for the old and the new objects: free space or add nodes, and run it"
+                " again"
             ) from error
-        finally:
-            for name, client in clients.items():
-                destinations[name].cancel_operations()
-                await client.close()
+
+    def _find_unread_data(
+        self, plan: RestorePlan, old_state: restore.OldState, records: MergedRecords
+    ) -> tuple[set[str], UnreadData | None]:
+        """Return the keys that are known to be missing from `records`, and what the stores must keep."""
+        if self._options.discards_newer_records:
+            return set(), None
+        ledgers = [source.contents for source in (self._node_ledger, *self._other_ledgers)]
+        is_metadata_current = (
+            old_state.version_history is not None
+            and self._options.accepted_loss != "all_nodes"
+            and old_state.commit_number >= max(ledger.commit_number for ledger in ledgers)
+            and old_state.ledger_head.sequence >= max(ledger.head.sequence for ledger in ledgers)
+        )
+        if is_metadata_current:
+            missing_keys = records.find_missing_keys(self._disks, old_state.manifest_keys, old_state.batch_keys)
+        else:
+            missing_keys = records.find_missing_keys(self._disks, self._disks.list_latest_manifest_keys(), [])
+        if self._options.discards_unread_data:
+            return missing_keys, None
+        read_disk_ids = frozenset(disk.disk_id for disk in self._disks.descriptions.values())
+        return missing_keys, select_unread_data(
+            old_state.unread_data,
+            UnreadData(plan.epoch_start, read_disk_ids, frozenset(records.damaged_keys)),
+            has_all_committed_records=is_metadata_current and not missing_keys,
+        )

@@ -3,82 +3,55 @@
 import asyncio
 import contextlib
 import dataclasses
-import logging
-import shutil
-from collections.abc import AsyncIterator, Callable
-from pathlib import Path
+from collections.abc import AsyncIterator
 
 from expunge.cluster.backup.directory import Backup
-from expunge.cluster.backup.ledger_history import LOST_LEDGER_ADVICE, LedgerLoss
-from expunge.cluster.backup.restoration import RETRY_DELAY_SECONDS, Restoration, RestoreResult
-from expunge.cluster.deployment import (
-    Deployment,
-    load_cluster_config,
-    read_stored_cluster,
-    resolve_local_deployment,
-    resolve_node_deployment,
-    store_deployment,
-)
-from expunge.cluster.files import lock_data_directory
+from expunge.cluster.backup.metadata_recovery import connect_to_metadata, start_local_metadata
+from expunge.cluster.backup.record_merge import ReportProgress
+from expunge.cluster.backup.restoration import LedgerLoss, Restoration, RestoreOptions, RestoreResult
+from expunge.cluster.deployment import Deployment, read_stored_cluster, store_deployment
 from expunge.cluster.ports import is_listening
 from expunge.cluster.supervisor import Supervisor
 from expunge.cluster.validation import check_machine
 from expunge.config import ProcessSettings, Service
 from expunge.control.replicas import compute_quorum_size
+from expunge.control.restore_plan import LOST_LEDGER_ADVICE
 from expunge.data.keys import compute_key_fingerprint
-from expunge.errors import ExpungeError, InvalidInputError, UnavailableError
+from expunge.errors import InvalidInputError, UnavailableError
+from expunge.formats import ClusterIdentity
 from expunge.models.registry import load_model
-from expunge.storage.commit_log import LOG_END_KEY, LOG_START_KEY
-from expunge.storage.metadata import MetadataStore
-from expunge.storage.metadata_backends import open_metadata_store
+from expunge.storage.commit_log import read_position
 from expunge.transport.rpc import RpcPool
 
-logger = logging.getLogger(__name__)
 
-METADATA_TIMEOUT_SECONDS = 20
-
-ReportProgress = Callable[[int, int], None]
-
-
-def restore_from_backup(
-    backup_directory: Path,
-    data_directory: Path,
-    config_path: Path | None,
-    accepted_loss: LedgerLoss,
-    report_progress: ReportProgress,
+def restore_deployment(
+    deployment: Deployment, backup: Backup | None, options: RestoreOptions, report_progress: ReportProgress
 ) -> RestoreResult:
-    """Restore the cluster that `config_path` lists, or else the stopped one of `expunge up` in `data_directory`."""
-    stored = read_stored_cluster(data_directory)
-    if config_path and (nodes := load_cluster_config(config_path).cluster.nodes):
-        node_name = stored.node_name if stored and stored.node_name else nodes[0].name
-        deployment = resolve_node_deployment(data_directory, config_path, node_name)
-        backup, deployment = _open_backup(backup_directory, deployment)
-        return asyncio.run(_restore_with_running_processes(deployment, backup, accepted_loss, report_progress))
-    if stored is None or stored.node_name:
-        raise InvalidInputError(
-            f"{data_directory} holds no cluster of `expunge up`. Pass --data-directory, or the --config of a"
-            " multi-machine cluster. If the directory is lost, see docs/backup.md"
-        )
-    with lock_data_directory(data_directory):
-        deployment = dataclasses.replace(resolve_local_deployment(data_directory, config_path), is_restoring=True)
-        backup, deployment = _open_backup(backup_directory, deployment)
-        _check_ledger_directories(deployment, accepted_loss)
-        check_machine(deployment.list_processes())
-        return asyncio.run(_restore_with_own_processes(deployment, backup, accepted_loss, report_progress))
+    """Restore the cluster of `deployment`. For `expunge up`, the caller holds the lock of the data directory."""
+    deployment = dataclasses.replace(deployment, is_restoring=True)
+    if backup:
+        deployment = deployment.inherit_specification(backup.ledger.identity.specification)
+    specification = deployment.config.get_specification()
+    key_fingerprint = compute_key_fingerprint(bytes.fromhex(deployment.secrets.tombstone_key))
+    identity = ClusterIdentity(specification, load_model(specification).version, key_fingerprint)
+    if backup:
+        _check_backup_identity(backup.ledger.identity, identity)
+    if deployment.node_name:
+        return asyncio.run(_restore_with_running_processes(deployment, identity, backup, options, report_progress))
+    _check_ledger_directories(deployment, options.accepted_loss)
+    check_machine(deployment.list_processes())
+    return asyncio.run(_restore_with_own_processes(deployment, identity, backup, options, report_progress))
 
 
-def _open_backup(directory: Path, deployment: Deployment) -> tuple[Backup, Deployment]:
-    """Return the backup, and `deployment` with its omitted keys from the backup."""
-    backup = Backup(directory)
-    deployment = deployment.inherit_specification(backup.ledger.identity.specification)
-    identity, specification = backup.ledger.identity, deployment.config.get_specification()
-    if identity.key_fingerprint != compute_key_fingerprint(bytes.fromhex(deployment.secrets.tombstone_key)):
+def _check_backup_identity(backup: ClusterIdentity, cluster: ClusterIdentity) -> None:
+    if backup.key_fingerprint != cluster.key_fingerprint:
         raise InvalidInputError("the backup was made by a cluster with another tombstone_key")
-    if identity.specification != specification:
-        raise InvalidInputError(f"the backup has another specification: {identity.specification}, not {specification}")
-    if identity.model_version != (model_version := load_model(specification).version):
-        raise InvalidInputError(f"the backup has {identity.model_version=}, and this build has {model_version=}")
-    return backup, deployment
+    if backup.specification != cluster.specification:
+        raise InvalidInputError(
+            f"the backup has another specification: {backup.specification}, not {cluster.specification}"
+        )
+    if backup.model_version != cluster.model_version:
+        raise InvalidInputError(f"{backup.model_version=}, and this build has model_version={cluster.model_version!r}")
 
 
 def _check_ledger_directories(deployment: Deployment, accepted_loss: LedgerLoss) -> None:
@@ -86,7 +59,7 @@ def _check_ledger_directories(deployment: Deployment, accepted_loss: LedgerLoss)
     nodes = deployment.config.cluster.get_quorum_nodes()
     names = [node.name for node in nodes if not any((deployment.data_directory / node.name).glob("ledger/*.sqlite"))]
     if accepted_loss != "all_nodes" and len(nodes) - len(names) < compute_quorum_size(len(nodes)):
-        raise InvalidInputError(f"the ledger is missing on {names}: {LOST_LEDGER_ADVICE}")
+        raise InvalidInputError(f"the ledger is missing on {names}, so {LOST_LEDGER_ADVICE}")
     if accepted_loss == "none" and names:
         raise InvalidInputError(
             f"the ledger is missing on {names}: pass --allow-two-ledgers if neither other node was rolled back"
@@ -101,90 +74,68 @@ async def _check_cluster_is_stopped(settings: ProcessSettings) -> None:
         raise InvalidInputError(f"the cluster is running ({', '.join(names)}): restart each node with --restore")
 
 
+async def _check_etcd_prefix_is_unused(settings: ProcessSettings) -> None:
+    """Every cluster of `expunge up` is on loopback, so the stored addresses cannot identify the prefix's owner."""
+    async with connect_to_metadata(settings) as store:
+        if (await read_position(store)).commit_number:
+            raise InvalidInputError(
+                f"[cluster] etcd_prefix {settings.config.cluster.etcd_prefix!r} holds the cluster of another data"
+                " directory: give this one another etcd_prefix"
+            )
+
+
 async def _restore_with_running_processes(
-    deployment: Deployment, backup: Backup, accepted_loss: LedgerLoss, report_progress: ReportProgress
+    deployment: Deployment,
+    identity: ClusterIdentity,
+    backup: Backup | None,
+    options: RestoreOptions,
+    report_progress: ReportProgress,
 ) -> RestoreResult:
     settings = deployment.list_processes()[0]
     await _check_cluster_is_stopped(settings)
-    async with _open_restoration(settings, backup, accepted_loss) as restoration:
-        await restoration.read_ledger()
+    async with contextlib.AsyncExitStack() as stack:
+        restoration = Restoration(
+            settings, identity, await stack.enter_async_context(_open_pool(settings)), backup, options
+        )
+        await restoration.read_sources()
         try:
-            store = await asyncio.wait_for(_wait_for_metadata(settings), METADATA_TIMEOUT_SECONDS)
-        except TimeoutError:
+            store = await stack.enter_async_context(connect_to_metadata(settings))
+        except UnavailableError as error:
             raise UnavailableError(
-                "the metadata store does not answer. If managed etcd has lost its majority, stop the first three"
-                " nodes, delete the `etcd` directory of each, and start them again with --restore"
-            ) from None
-        try:
-            return await restoration.restore_cluster(store, settings.config.serving.lease_seconds, report_progress)
-        finally:
-            await store.close()
+                f"{error}. If managed etcd has lost its majority, stop the first three nodes, rename the `etcd`"
+                " directory of each, and start them again with --restore"
+            ) from error
+        return await restoration.restore_cluster(store, settings.config.serving.lease_seconds, report_progress)
 
 
 async def _restore_with_own_processes(
-    deployment: Deployment, backup: Backup, accepted_loss: LedgerLoss, report_progress: ReportProgress
+    deployment: Deployment,
+    identity: ClusterIdentity,
+    backup: Backup | None,
+    options: RestoreOptions,
+    report_progress: ReportProgress,
 ) -> RestoreResult:
-    settings = deployment.list_processes()[0]
+    settings, stored = deployment.list_processes()[0], read_stored_cluster(deployment.data_directory)
+    if stored is None and deployment.config.cluster.etcd_endpoints:
+        await _check_etcd_prefix_is_unused(settings)
     async with contextlib.AsyncExitStack() as stack:
         await stack.enter_async_context(Supervisor(dataclasses.replace(deployment, roles=("store",))).run_processes())
-        restoration = await stack.enter_async_context(_open_restoration(settings, backup, accepted_loss))
+        restoration = Restoration(
+            settings, identity, await stack.enter_async_context(_open_pool(settings)), backup, options
+        )
         # The checks precede the start of the metadata store, which may replace it.
-        await restoration.read_ledger()
-        store_deployment(deployment, settings.model_version)
-        try:
-            store = await stack.enter_async_context(_start_metadata(deployment))
-        except (TimeoutError, ExpungeError) as error:
-            if deployment.config.cluster.etcd_endpoints:
-                raise UnavailableError("the etcd cluster of [cluster] etcd_endpoints does not answer") from error
-            logger.warning("the metadata store does not start, and is replaced with an empty one")
-            _delete_metadata(deployment)
-            store = await stack.enter_async_context(_start_metadata(deployment))
+        await restoration.read_sources(stored.config.get_specification() if stored else None)
+        store_deployment(deployment, identity.model_version)
+        store = await stack.enter_async_context(
+            start_local_metadata(deployment, replaces_metadata=options.replaces_metadata)
+        )
         return await restoration.restore_cluster(store, 0, report_progress)
 
 
 @contextlib.asynccontextmanager
-async def _open_restoration(
-    settings: ProcessSettings, backup: Backup, accepted_loss: LedgerLoss
-) -> AsyncIterator[Restoration]:
+async def _open_pool(settings: ProcessSettings) -> AsyncIterator[RpcPool]:
     pool = RpcPool(settings.secrets.internal_token, settings.config.cluster.tls)
     try:
-        yield Restoration(settings, pool, backup, accepted_loss)
+        yield pool
     finally:
         await pool.close()
-
-
-@contextlib.asynccontextmanager
-async def _start_metadata(deployment: Deployment) -> AsyncIterator[MetadataStore]:
-    async with contextlib.AsyncExitStack() as stack:
-        async with asyncio.timeout(METADATA_TIMEOUT_SECONDS):
-            await stack.enter_async_context(
-                Supervisor(dataclasses.replace(deployment, roles=("etcd",))).run_processes()
-            )
-            store = await _wait_for_metadata(deployment.list_processes()[0])
-        stack.push_async_callback(store.close)
-        yield store
-
-
-async def _wait_for_metadata(settings: ProcessSettings) -> MetadataStore:
-    """Return the store once its whole log is readable."""
-    store = open_metadata_store(settings)
-    try:
-        while True:
-            try:
-                await store.read_range(LOG_START_KEY, LOG_END_KEY)
-                return store
-            except UnavailableError:
-                if settings.sqlite_path:
-                    raise
-                await asyncio.sleep(RETRY_DELAY_SECONDS)
-    except BaseException:
-        await store.close()
-        raise
-
-
-def _delete_metadata(deployment: Deployment) -> None:
-    sqlite_path = deployment.get_sqlite_path()
-    etcd_directories = [deployment.data_directory / node.name / "etcd" for node in deployment.config.cluster.nodes]
-    for directory in [sqlite_path.parent] if sqlite_path else etcd_directories:
-        with contextlib.suppress(FileNotFoundError):
-            shutil.rmtree(directory)

@@ -1,0 +1,146 @@
+"""The objects that the restoring stores, and with s3 the bucket, still hold."""
+
+import asyncio
+import contextlib
+from collections import defaultdict
+from collections.abc import Coroutine, Iterator, Mapping, Sequence
+from concurrent.futures import Future
+from typing import Any, TypeVar
+
+from expunge.config import EnsembleConfig, NodeConfig
+from expunge.control.restore_plan import DiskEvidence
+from expunge.data.parallel import map_in_threads
+from expunge.errors import NotFoundError, ObjectUnavailableError
+from expunge.formats import (
+    BATCH_GROUP,
+    EPOCH_SHIFT,
+    BatchObject,
+    ByteRange,
+    ObjectReference,
+    ShardManifest,
+    parse_object_key,
+)
+from expunge.protocol import Request
+from expunge.storage.bucket import Bucket
+from expunge.storage.object_files import KEY_PATTERN
+from expunge.storage.object_protocol import DiskDescription, ListObjects, ObjectRange, ReadUnverifiedObject
+from expunge.storage.objects import compute_digest
+from expunge.training.disk_records import read_stored_batch, read_stored_manifests
+from expunge.training.objects import Data
+from expunge.transport.frames import MAX_BODY_BYTES
+from expunge.transport.rpc import RpcPool
+
+Result = TypeVar("Result")
+
+# The size of an object is unknown before it is read. A store that stops answering fails the restore after this long.
+_TIMEOUT_SECONDS = 300
+
+
+class SurvivingDisks:
+    """Implements StoredObjects. Never call a method that is not a coroutine on the thread of the event loop.
+
+    A store that fails raises UnavailableError. Only a file that is absent or invalid counts as unreadable.
+    """
+
+    def __init__(
+        self, pool: RpcPool, descriptions: Mapping[NodeConfig, DiskDescription], bucket: Bucket | None
+    ) -> None:
+        self._pool = pool
+        self._bucket = bucket
+        self._loop = asyncio.get_running_loop()
+        # By group and key, the holders of a copy.
+        self._holders: dict[str, dict[str, list[NodeConfig | Bucket]]] = defaultdict(dict)
+        self.descriptions = descriptions
+        # By shard index and key.
+        self.manifests: list[dict[str, ShardManifest]] = []
+
+    async def scan_objects(self, shard_count: int) -> None:
+        """List the objects, and read the manifests."""
+
+        async def list_node(node: NodeConfig) -> None:
+            for group in self.descriptions[node].groups:
+                self._add_keys(node, await self._call_store(node, ListObjects(group)))
+
+        await asyncio.gather(*map(list_node, self.descriptions))
+        if self._bucket:
+            self._add_keys(self._bucket, list(filter(KEY_PATTERN.fullmatch, await self._bucket.list_keys())))
+        manifests = map_in_threads(lambda shard_index: read_stored_manifests(self, shard_index), range(shard_count))
+        self.manifests = await asyncio.to_thread(list, manifests)
+
+    def collect_evidence(self) -> DiskEvidence:
+        sequences: dict[int, int] = defaultdict(int)
+        for manifests in self.manifests:
+            for key, manifest in manifests.items():
+                epoch = _get_attempt_id(key) >> EPOCH_SHIFT
+                sequences[epoch] = max(sequences[epoch], manifest.erasure_sequence)
+        attempt_ids = (_get_attempt_id(key) for holders in self._holders.values() for key in holders)
+        return DiskEvidence(max(attempt_ids, default=0), sequences)
+
+    def list_latest_manifest_keys(self) -> list[str]:
+        return [max(manifests, key=_get_attempt_id) for manifests in self.manifests if manifests]
+
+    def list_segments(self, manifest_keys: Sequence[str]) -> dict[str, list[ObjectReference]]:
+        """Return the segments of each of `manifest_keys` that is readable."""
+        manifests = {key: manifest for stored in self.manifests for key, manifest in stored.items()}
+        return {
+            key: [segment for entry in manifests[key].slices for segment in entry.list_segments()]
+            for key in manifest_keys
+            if key in manifests
+        }
+
+    def verify_batches(self, ensemble: EnsembleConfig) -> dict[str, BatchObject | None]:
+        """Return every batch by key, or None for one without a valid copy."""
+        keys = self.list_keys(BATCH_GROUP)
+        return dict(zip(keys, map_in_threads(lambda key: read_stored_batch(self, key, ensemble), keys), strict=True))
+
+    def list_keys(self, group: str) -> list[str]:
+        return sorted(self._holders.get(group, ()))
+
+    def iterate_copies(self, key: str) -> Iterator[Data]:
+        for holder in self._list_holders(key):
+            if isinstance(holder, Bucket):
+                read = holder.read(key, 0, MAX_BODY_BYTES)
+            else:
+                read = self._call_store(holder, ReadUnverifiedObject(key))
+            with contextlib.suppress(NotFoundError):
+                yield self._start_operation(read).result()
+
+    def start_get(self, reference: ObjectReference) -> Future[Data]:
+        return self._start_operation(self._read_range(reference.key, ByteRange(0, reference.size, reference.digest)))
+
+    def start_get_ranges(self, ranges: list[tuple[ObjectReference, ByteRange]]) -> Future[list[Data]]:
+        async def read_ranges() -> list[Data]:
+            return [await self._read_range(reference.key, part) for reference, part in ranges]
+
+        return self._start_operation(read_ranges())
+
+    async def _read_range(self, key: str, part: ByteRange) -> Data:
+        for holder in self._list_holders(key):
+            with contextlib.suppress(NotFoundError):
+                if isinstance(holder, Bucket):
+                    data = await holder.read(key, part.offset, part.size)
+                else:
+                    data = await self._call_store(holder, ObjectRange(key, part.offset, part.size, part.digest))
+                if compute_digest(data) == part.digest:
+                    return data
+        raise ObjectUnavailableError(f"no surviving disk has a valid copy of {key}")
+
+    def _add_keys(self, holder: NodeConfig | Bucket, keys: list[str]) -> None:
+        for key in keys:
+            group, _ = parse_object_key(key)
+            self._holders[group].setdefault(key, []).append(holder)
+
+    def _list_holders(self, key: str) -> list[NodeConfig | Bucket]:
+        """`key` may come from a damaged manifest, and so need not parse."""
+        return self._holders.get(key.partition("/")[0], {}).get(key, [])
+
+    def _start_operation(self, coroutine: Coroutine[Any, Any, Result]) -> Future[Result]:
+        return asyncio.run_coroutine_threadsafe(coroutine, self._loop)
+
+    async def _call_store(self, node: NodeConfig, request: Request[Result]) -> Result:
+        return await self._pool.call(node.host, node.get_port("store"), request, _TIMEOUT_SECONDS)
+
+
+def _get_attempt_id(key: str) -> int:
+    _, attempt_id = parse_object_key(key)
+    return attempt_id
