@@ -76,7 +76,8 @@ class Dispatcher:
         self._now, self._unix_time = now, unix_time
         admitted_erasures = self._erasures.take_admitted_erasures()
         for erasure in admitted_erasures:
-            heapq.heappush(self._deadlines, (erasure.received_time, erasure.record.status.id))
+            deadline_seconds = scheduler.get_deadline_seconds(self._config, erasure.record.status)
+            heapq.heappush(self._deadlines, (erasure.received_time + deadline_seconds, erasure.record.status.id))
         changed_shards = dict.fromkeys(shard for erasure in admitted_erasures for shard in erasure.shards)
         for shard in changed_shards:
             self._cancel_superseded_job(shard)
@@ -92,8 +93,8 @@ class Dispatcher:
         if now >= self._scan_time + SCAN_INTERVAL_SECONDS * min(1, MAX_SCANNED_SHARDS / len(self._shards)):
             self._scan_shards()
         self._start_jobs()
-        oldest = self._find_oldest_unenforced_erasure()
-        self._versions.set_countdown(scheduler.create_countdown(self._config, oldest, now) if oldest else None)
+        next_due = self._find_next_due_erasure()
+        self._versions.set_countdown(scheduler.create_countdown(self._config, next_due, now) if next_due else None)
 
     def can_drop_voter(self) -> bool:
         return self._versions.voter_count > self._compute_minimum_voter_counts()[0]
@@ -116,11 +117,13 @@ class Dispatcher:
             self._queue_erasure_job(fence.shard)
 
     def _fence_due_erasures(self) -> None:
-        due_time = self._now - scheduler.get_fence_age_seconds(self._config)
-        while (erasure := self._find_oldest_unenforced_erasure()) and erasure.received_time <= due_time:
+        while erasure := self._find_next_due_erasure():
+            deadline_seconds = scheduler.get_deadline_seconds(self._config, erasure.record.status)
+            if erasure.received_time > self._now - scheduler.get_fence_age_seconds(deadline_seconds):
+                return
             self._apply_fences(scheduler.select_deadline_fences(erasure))
 
-    def _find_oldest_unenforced_erasure(self) -> Erasure | None:
+    def _find_next_due_erasure(self) -> Erasure | None:
         if not self._erasures.unenforced:
             self._deadlines.clear()
         while self._deadlines:

@@ -15,7 +15,7 @@ from dataclasses import dataclass
 
 from expunge.config import Config
 from expunge.control.state import Attempt, Erasure, Shard
-from expunge.formats import Countdown
+from expunge.formats import Countdown, ErasureStatus
 
 MAX_DEADLINE_MARGIN_SECONDS = 60
 # The predictors' countdown ends this share of the margin before the deadline, because its commit takes time too.
@@ -73,8 +73,12 @@ def _get_margin_seconds(deadline_seconds: float) -> float:
     return min(MAX_DEADLINE_MARGIN_SECONDS, deadline_seconds / 4)
 
 
-def get_fence_age_seconds(config: Config) -> float:
-    deadline_seconds = config.erasure.deadline_seconds
+def get_deadline_seconds(config: Config, status: ErasureStatus) -> float:
+    """An erasure keeps the deadline of its admission, whatever the configuration of a later leader."""
+    return status.deadline_seconds or config.erasure.deadline_seconds
+
+
+def get_fence_age_seconds(deadline_seconds: float) -> float:
     return deadline_seconds - _get_margin_seconds(deadline_seconds)
 
 
@@ -88,7 +92,7 @@ def get_max_retrain_seconds(deadline_seconds: float) -> float:
 
 def create_countdown(config: Config, erasure: Erasure, now: float) -> Countdown:
     """Return how long the predictors may answer from a version that does not enforce `erasure`."""
-    deadline_seconds = config.erasure.deadline_seconds
+    deadline_seconds = get_deadline_seconds(config, erasure.record.status)
     max_age_seconds = deadline_seconds - COUNTDOWN_MARGIN_SHARE * _get_margin_seconds(deadline_seconds)
     return Countdown(
         erasure.record.status.received_at + deadline_seconds, erasure.received_time + max_age_seconds - now

@@ -4,7 +4,7 @@ import math
 
 from msgspec.structs import replace
 
-from expunge.config import Config, EnsembleConfig, ErasureConfig
+from expunge.config import EnsembleConfig
 from expunge.control.planning.workload import SECONDS_PER_DAY, Layout, Placement, Population, Workload
 from expunge.control.scheduler import get_fence_age_seconds, get_max_retrain_seconds
 
@@ -38,7 +38,7 @@ def round_up_to_power_of_two(value: float) -> int:
 
 def get_retrain_window_seconds(workload: Workload) -> float:
     """Return the time from the end of a wave's arrival to the first fence that its deadline forces."""
-    fence_age_seconds = get_fence_age_seconds(Config(erasure=ErasureConfig(workload.deadline_seconds)))
+    fence_age_seconds = get_fence_age_seconds(workload.deadline_seconds)
     return max(fence_age_seconds - workload.wave_seconds, fence_age_seconds / 2)
 
 

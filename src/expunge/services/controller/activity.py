@@ -7,6 +7,7 @@ import logging
 from bisect import bisect_left
 
 from expunge.control.machine import ControlMachine
+from expunge.control.scheduler import get_deadline_seconds
 from expunge.formats import ErasureStatus
 from expunge.protocol import ACKNOWLEDGMENT_BOUNDS_SECONDS, ClusterActivity
 
@@ -33,7 +34,7 @@ class ActivityMonitor:
         for seconds in durations:
             self._acknowledgment_counts[bisect_left(ACKNOWLEDGMENT_BOUNDS_SECONDS, seconds)] += 1
         self._acknowledgment_seconds += sum(durations)
-        self._count_missed_deadlines(durations)
+        self._count_missed_deadlines([status for status in statuses if status.retrained_at is None])
         self.activity = self._create_activity(self._machine.predictors.get_prediction_rate(self._machine.now))
         self._log_erasures(admitted_count - self._admitted_count, statuses, durations)
         self._admitted_count = admitted_count
@@ -51,13 +52,13 @@ class ActivityMonitor:
             missed_deadline_count=self._missed_deadline_count,
         )
 
-    def _count_missed_deadlines(self, durations: list[float]) -> None:
-        deadline_seconds = self._machine.config.erasure.deadline_seconds
-        if missed_count := sum(seconds > deadline_seconds for seconds in durations):
-            self._missed_deadline_count += missed_count
-            logger.error(
-                "erasures missed the deadline", extra={"count": missed_count, "deadline_seconds": deadline_seconds}
-            )
+    def _count_missed_deadlines(self, statuses: list[ErasureStatus]) -> None:
+        config = self._machine.config
+        missed = [item for item in statuses if _get_acknowledgment_seconds(item) > get_deadline_seconds(config, item)]
+        if missed:
+            self._missed_deadline_count += len(missed)
+            fields = {"count": len(missed), "deadline_seconds": get_deadline_seconds(config, missed[0])}
+            logger.error("erasures missed the deadline", extra=fields)
 
     def _log_erasures(self, admitted_count: int, statuses: list[ErasureStatus], durations: list[float]) -> None:
         if admitted_count or statuses:
