@@ -110,9 +110,36 @@ class ListChanges(BulkRequest[ChangePage], frozen=True):
     """Anti-entropy: list the items inserted after `cursor`. A node answers this before it has caught up."""
 
     cursor: ChangeCursor
+    # The caller's own position, and its cursors for its other peers. A database that began as a copy of one of those
+    # nodes' files knows that node's sessions, and skips the items that the caller has merged from there.
+    other_cursors: tuple[ChangeCursor, ...] = ()
 
 
 class CopyItems(BulkRequest[ItemPage], frozen=True):
     """Anti-entropy: the same as ReadItems, but a node answers this before it has caught up."""
 
     keys: list[str]
+
+
+class Snapshot(Message, frozen=True):
+    """A node's database file of `size` bytes, which holds its items through `cursor`."""
+
+    id: bytes
+    size: int
+    cursor: ChangeCursor
+
+
+class OpenSnapshot(BulkRequest[Snapshot | None], frozen=True):
+    """Keep the database file unchanged while it is read. Returns None if it is too small to be worth copying."""
+
+
+class SnapshotPart(Message, frozen=True):
+    data: bytes
+    digest: bytes
+
+
+class ReadSnapshot(BulkRequest[SnapshotPart], frozen=True):
+    """Return MAX_PAGE_BYTES of the file from `offset` on, or the rest of it."""
+
+    snapshot: Snapshot
+    offset: int

@@ -7,6 +7,8 @@ import pytest
 
 from expunge.errors import InvariantError, UnavailableError
 from expunge.formats import ErasureDetails, ErasureStatus, LedgerEntry, LedgerErasure, LedgerHead, VersionHistory
+from expunge.services.ledger import node
+from expunge.services.ledger.database import LedgerDatabase
 from expunge.storage.ledger import Ledger
 from expunge.storage.ledger_protocol import MAX_PAGE_ITEMS, create_item
 from tests.support.store_cluster import StoreCluster, run_store_cluster
@@ -209,3 +211,44 @@ async def test_node_confirms_no_write_to_a_deleted_database(cluster: StoreCluste
         await cluster.stop_nodes(0)
     await cluster.start_nodes(0)
     assert await wait_for_entries(ledger, head)
+
+
+@pytest.mark.parametrize("is_interrupted", [False, True])
+async def test_empty_disk_copies_a_file_and_no_node_lists_the_old_items_again(
+    cluster: StoreCluster, monkeypatch: pytest.MonkeyPatch, is_interrupted: bool
+) -> None:
+    head = await append_entries(cluster.open_ledger(), EMPTY_HEAD, 3, bytes(3_000_000))
+    for index in range(3):
+        await wait_for_entries(cluster.open_ledger(index), head)
+    cluster.start_id = "second"
+    await cluster.stop_nodes(0, 1, 2)
+    await cluster.start_nodes(0, 1, 2)
+    for index in range(3):  # A node answers after it has merged both peers, and a write saves its cursors.
+        await cluster.open_ledger(index).write_mark(1, head)
+    await cluster.wipe_nodes(0)
+
+    listed_keys, late_items = [], []
+    find_missing_keys, download_snapshot = LedgerDatabase.find_missing_keys, node.download_snapshot
+
+    def record_listed_keys(database, headers):
+        listed_keys.extend(header.key for header in headers)
+        return find_missing_keys(database, headers)
+
+    async def download_during_writes(snapshot, read_part, path):
+        for index in (1, 2):  # Each write is large enough for SQLite to checkpoint, and only one node confirms it.
+            late_items.append(create_item(f"late/{len(late_items)}", 0, bytes(5_000_000)))
+            await cluster.open_ledger(index).merge_items(late_items[-1:])
+        await download_snapshot(snapshot, read_part, path)
+        if is_interrupted and len(late_items) == 2:
+            raise UnavailableError("the connection was lost")
+
+    monkeypatch.setattr(LedgerDatabase, "find_missing_keys", record_listed_keys)
+    monkeypatch.setattr(node, "download_snapshot", download_during_writes)
+    await cluster.start_nodes(0)
+    assert len(await wait_for_entries(cluster.open_ledger(0), head)) == 3
+    assert len(late_items) == 2 + 2 * is_interrupted
+    assert await cluster.open_ledger(0).read_items([item.key for item in late_items]) == late_items
+    head = await append_entries(cluster.open_ledger(0), head, 1)
+    for index in (1, 2):
+        await wait_for_entries(cluster.open_ledger(index), head)
+    assert not [key for key in listed_keys if key.startswith(f"entry/{1:020d}")]

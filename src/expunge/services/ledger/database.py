@@ -21,7 +21,9 @@ from expunge.storage.ledger_protocol import (
     ItemHeader,
     ItemPage,
     LedgerItem,
+    ListChanges,
     ReadItemRange,
+    Snapshot,
     get_prefix_end,
 )
 
@@ -43,6 +45,7 @@ _WINS_OVER_STORED_ITEM = (
     "NOT EXISTS (SELECT 1 FROM items WHERE key = given.key AND (rank, checksum) >= (given.rank, given.checksum))"
 )
 _SCRUB_ROW_COUNT = 100
+_DEFAULT_CHECKPOINT_PAGE_COUNT = 1000
 
 
 class DamagedLedgerError(UnavailableError):
@@ -74,6 +77,9 @@ class LedgerDatabase:
         self.is_initialized = False
         self.peer_cursors: dict[str, ChangeCursor] = {}
         self._saved_peer_cursors: dict[str, ChangeCursor] = {}
+        self.download_path = directory / "download.sqlite"
+        # Set while all writes stay in the write-ahead log, so that the file itself can be copied.
+        self.snapshot: Snapshot | None = None
         self._session_id = b""
         self._last_row_id = 0
         self._scrubbed_row_id = 0
@@ -81,7 +87,9 @@ class LedgerDatabase:
     def open(self) -> None:
         create_directory(self.path.parent)
         self.path.touch(mode=0o600)
-        self._file_status = self.path.stat()
+        # Closing any descriptor of the file releases SQLite's locks on it, so this one outlasts the connection.
+        self._file = self.path.open("rb", buffering=0)
+        self._file_status = os.fstat(self._file.fileno())
         self._connection = connection = sqlite3.connect(self.path, cached_statements=16)
         connection.text_factory = lambda data: data.decode(errors="replace")
         if format_version := self._query_value("PRAGMA user_version"):  # SQLite gives a new file version 0.
@@ -98,8 +106,46 @@ class LedgerDatabase:
         sync_path(self.path.parent)
 
     def close(self) -> None:
+        self.snapshot = None
         if hasattr(self, "_connection"):
             self._connection.close()
+            self._file.close()
+
+    def is_new(self) -> bool:
+        return not self.is_initialized and self._last_row_id == 0
+
+    def get_size(self) -> int:
+        return int(self._query_value("PRAGMA page_count") * self._query_value("PRAGMA page_size"))
+
+    def freeze_file(self) -> Snapshot:
+        """Move every write so far into the file, and leave it unchanged until `unfreeze_file` or `close`."""
+        if self._query_value("PRAGMA wal_checkpoint(TRUNCATE)"):
+            raise UnavailableError(f"another process is reading {self.path}")
+        self._connection.execute("PRAGMA wal_autocheckpoint = 0")
+        self.snapshot = Snapshot(secrets.token_bytes(16), self.get_size(), self.get_position())
+        return self.snapshot
+
+    def unfreeze_file(self) -> None:
+        self.snapshot = None
+        self._connection.execute(f"PRAGMA wal_autocheckpoint = {_DEFAULT_CHECKPOINT_PAGE_COUNT}")
+
+    def read_file(self, offset: int, size: int) -> bytes:
+        """Unlike the other methods, this one may run in any thread."""
+        return os.pread(self._file.fileno(), size, offset)
+
+    def install_download(self, peer_name: str, cursor: ChangeCursor) -> None:
+        """Replace this new database with `download_path`, which is the file of `peer_name` at `cursor`."""
+        with contextlib.closing(sqlite3.connect(self.download_path)) as connection:
+            # No journal may outlive a crash, because the next download would inherit it.
+            connection.execute("PRAGMA journal_mode = OFF")
+            with connection:
+                connection.execute("DELETE FROM initialized")
+                row = (peer_name, cursor.session_id, cursor.row_id)
+                connection.execute("INSERT OR REPLACE INTO peer_cursors VALUES (?, ?, ?)", row)
+        sync_path(self.download_path)
+        self.close()
+        self.download_path.replace(self.path)
+        self.open()
 
     def check_file(self) -> None:
         """Raise UnavailableError if the file was deleted or replaced, since no later process would find a write."""
@@ -171,15 +217,22 @@ class LedgerDatabase:
         with contextlib.closing(self._connection.execute(query, (request.start, request.end))) as rows:
             return _create_page(rows, min(request.max_count, MAX_PAGE_ITEMS))
 
-    def list_changes(self, cursor: ChangeCursor) -> ChangePage:
-        row_id = cursor.row_id
-        if cursor.session_id != self._session_id:
-            # This file may be an older copy of the one that issued `cursor`, in which case row ids were reused.
-            first_row_id = self._query_value(
-                "SELECT min(first_row_id) FROM sessions WHERE number > (SELECT number FROM sessions WHERE id = ?)",
-                cursor.session_id,
-            )
-            row_id = min(row_id, (first_row_id or 1) - 1)
+    def get_position(self) -> ChangeCursor:
+        return ChangeCursor(self._session_id, self._last_row_id)
+
+    def _find_merged_row_id(self, cursor: ChangeCursor) -> int:
+        """Return the row of this file through which the holder of `cursor` has merged."""
+        if cursor.session_id == self._session_id:
+            return cursor.row_id
+        # This file may be an older copy of the one that issued `cursor`, in which case row ids were reused.
+        first_row_id: int | None = self._query_value(
+            "SELECT min(first_row_id) FROM sessions WHERE number > (SELECT number FROM sessions WHERE id = ?)",
+            cursor.session_id,
+        )
+        return min(cursor.row_id, (first_row_id or 1) - 1)
+
+    def list_changes(self, request: ListChanges) -> ChangePage:
+        row_id = max(map(self._find_merged_row_id, (request.cursor, *request.other_cursors)))
         rows = self._connection.execute(
             "SELECT row_id, key, rank, checksum FROM items WHERE row_id > ? ORDER BY row_id LIMIT ?",
             (row_id, MAX_PAGE_ITEMS),

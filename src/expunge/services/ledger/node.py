@@ -10,6 +10,7 @@ import contextlib
 import logging
 import time
 from collections.abc import Callable, Sequence
+from functools import partial
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -17,14 +18,17 @@ from expunge.config import NodeConfig
 from expunge.errors import ExpungeError, InvalidInputError, InvariantError
 from expunge.protocol import Request
 from expunge.services.ledger.database import DamagedLedgerError, LedgerDatabase, translate_errors
+from expunge.services.ledger.snapshot import SnapshotSource, download_snapshot
 from expunge.services.readiness import Readiness
 from expunge.storage.ledger_protocol import (
     ChangeCursor,
     CopyItems,
     LedgerItem,
     ListChanges,
+    OpenSnapshot,
     ReadItemRange,
     ReadItems,
+    ReadSnapshot,
     WriteItems,
 )
 from expunge.transport.rpc import Handler, RpcPool
@@ -51,6 +55,7 @@ class LedgerNode:
         self._start_id_path = directory / "start-id"
         self._trusts_disk = trusts_disk
         self._database = LedgerDatabase(directory)
+        self._snapshots = SnapshotSource(self._database)
         self._pool = pool
         self._peers = peers
         self._is_open = Readiness("the ledger database is not open")
@@ -65,7 +70,9 @@ class LedgerNode:
             WriteItems: lambda request: self._answer(is_caught_up, self._write_intact_items, request.items),
             ReadItems: lambda request: self._answer(is_caught_up, database.read_items, request.keys),
             ReadItemRange: lambda request: self._answer(is_caught_up, database.read_range, request),
-            ListChanges: lambda request: self._answer(is_open, database.list_changes, request.cursor),
+            ListChanges: lambda request: self._answer(is_open, database.list_changes, request),
+            OpenSnapshot: lambda request: self._answer(is_open, self._snapshots.open_snapshot, request),
+            ReadSnapshot: self._snapshots.read_snapshot,
             CopyItems: lambda request: self._answer(is_open, database.read_items, request.keys),
         }
 
@@ -88,12 +95,12 @@ class LedgerNode:
         self._call_database(self._database.open)
         self._is_open.set()
         async with asyncio.TaskGroup() as tasks:
-            for peer in self._peers:
-                tasks.create_task(self._follow_peer(peer))
+            tasks.create_task(self._follow_peers(tasks))
             await self._catch_up()
             while self._damage is None:
                 self._database.check_file()  # A failure restarts the process, which then catches up.
                 self._call_database(self._database.scrub_rows)
+                self._call_database(self._snapshots.close_expired_snapshot)
                 await asyncio.sleep(_MERGE_INTERVAL_SECONDS)
             raise self._damage
 
@@ -135,6 +142,31 @@ class LedgerNode:
         except DamagedLedgerError:
             self._call_database(self._database.discard_damage, None)
 
+    async def _follow_peers(self, tasks: asyncio.TaskGroup) -> None:
+        while self._peers and self._database.is_new() and not await self._try_copy_file():
+            await asyncio.sleep(_CATCH_UP_INTERVAL_SECONDS)
+        for peer in self._peers:
+            tasks.create_task(self._follow_peer(peer))
+
+    async def _try_copy_file(self) -> bool:
+        """Copy the file of the first peer that offers one. Return False if every peer has failed."""
+        has_answer = False
+        for peer in self._peers:
+            try:
+                if snapshot := await self._call_peer(peer, OpenSnapshot()):
+                    logger.info("copying the ledger of %s: %d bytes", peer.name, snapshot.size)
+                    await download_snapshot(snapshot, partial(self._call_peer, peer), self._database.download_path)
+                    self._call_database(self._database.install_download, peer.name, snapshot.cursor)
+                    return True
+                has_answer = True
+            except InvalidInputError:  # Release 0.1.0 lacks the request.
+                has_answer = True
+            except ExpungeError as error:
+                logger.debug("cannot copy the ledger of %s: %s", peer.name, error)
+            finally:
+                self._database.download_path.unlink(missing_ok=True)
+        return has_answer
+
     async def _follow_peer(self, peer: NodeConfig) -> None:
         while True:
             try:
@@ -147,7 +179,9 @@ class LedgerNode:
         """Copy every item that `peer` had at the start of this call, and return whether `peer` is initialized."""
         database = self._database
         while True:
-            changes = await self._call_peer(peer, ListChanges(database.peer_cursors.get(peer.name, ChangeCursor())))
+            other_cursors = (database.get_position(), *database.peer_cursors.values())
+            request = ListChanges(database.peer_cursors.get(peer.name, ChangeCursor()), other_cursors)
+            changes = await self._call_peer(peer, request)
             keys = self._call_database(database.find_missing_keys, changes.headers)
             while keys:
                 page = await self._call_peer(peer, CopyItems(keys))
