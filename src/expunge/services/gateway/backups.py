@@ -13,12 +13,12 @@ from starlette.responses import Response, StreamingResponse
 
 from expunge.control.purge import PIN_TIMEOUT_SECONDS
 from expunge.errors import ExpungeError, ObjectUnavailableError
-from expunge.formats import ErasureDetails, ShardCopy
+from expunge.formats import ShardCopy
 from expunge.models.base import Model
 from expunge.models.registry import load_model
-from expunge.protocol import GetErasureDetails, GetErasures
 from expunge.services.gateway.context import GatewayContext
 from expunge.services.gateway.http import Endpoint, describe_exception
+from expunge.services.gateway.receipt_issuer import read_unfinished_erasures
 from expunge.services.gateway.shards import MAX_CONCURRENT_PINS, ShardService
 from expunge.services.identity import create_identity
 from expunge.services.object_access import BlockingObjectAccess
@@ -30,7 +30,6 @@ from expunge.training.shard_copy import ShardCopier
 logger = logging.getLogger(__name__)
 
 MAX_QUEUED_PARTS = 4
-MAX_CONCURRENT_LOOKUPS = 256
 
 # Writes the parts of an archive from a worker thread, and returns its contents.
 Producer = Callable[[ArchiveWriter, BlockingObjectAccess], Awaitable[object]]
@@ -107,7 +106,7 @@ class BackupRoutes:
     async def _copy_ledger(self, writer: ArchiveWriter, objects: BlockingObjectAccess) -> LedgerCopy:
         ledger = self._context.ledger
         # An erasure moves from the leader to the ledger, so this order cannot miss it.
-        erasures = await self._read_unfinished_erasures()
+        erasures = await read_unfinished_erasures(self._context.leader, None)
         marker_key = f"backup/{secrets.token_hex(16)}"
         await ledger.merge_items([create_item(marker_key, 0, b"")])
         # The pages are from different times. `cluster/backup/ledger_copy.py` selects their consistent part.
@@ -115,12 +114,3 @@ class BackupRoutes:
             data = msgspec.msgpack.encode(items)
             await asyncio.get_running_loop().run_in_executor(self._executor, writer.start_put, items[0].key, data)
         return LedgerCopy(create_identity(self._context.settings), marker_key, erasures)
-
-    async def _read_unfinished_erasures(self) -> list[ErasureDetails]:
-        leader = self._context.leader
-        statuses = await leader.call(GetErasures(None))
-        erasures: list[ErasureDetails | None] = []
-        for start in range(0, len(statuses), MAX_CONCURRENT_LOOKUPS):
-            requests = [GetErasureDetails(status.id) for status in statuses[start : start + MAX_CONCURRENT_LOOKUPS]]
-            erasures += await asyncio.gather(*map(leader.call, requests))
-        return [details for details in erasures if details is not None]
