@@ -47,3 +47,14 @@ def test_model_that_fails_every_audit_keeps_the_floor_and_settles(shard_count, m
         voter_counts.append(driver.machine.versions.voter_count)
     assert (min(voter_counts), voter_counts[-1], driver.list_jobs()) == (expected_count, shard_count, [])
     assert all(shard.record.has_failed_audit and shard.record.training_count == 3 for shard in driver.machine.shards)
+
+
+def test_failed_shard_keeps_voting_if_a_deadline_fence_of_the_same_commit_reaches_the_floor():
+    driver = ControlDriver(trainer_count=8)
+    driver.erase(0, 1, 2)
+    driver.run_turn(protocol.RequestAudit(7))
+    driver.advance_time(TICK_SECONDS)
+    driver.now += 850
+    attempt_id = driver.machine.shards[7].attempt.job.attempt_id
+    driver.run_turn(protocol.FinishAudit(attempt_id, protocol.AuditOutcome(b"served", b"computed", 100, 0)))
+    assert driver.list_dropped_shards() == [0, 1, 2]

@@ -83,6 +83,8 @@ class Dispatcher:
             self._cancel_superseded_job(shard)
         self._fence_due_erasures()
         for shard in changed_shards | self._trainers.take_closed_shards():
+            if shard.record.needs_full_retrain and shard.is_voting:
+                self._drop_failed_shard(shard)
             if fence := scheduler.select_free_fence(shard):
                 self._apply_fences([fence])
             self._queue_erasure_job(shard)
@@ -95,9 +97,6 @@ class Dispatcher:
         self._start_jobs()
         next_due = self._find_next_due_erasure()
         self._versions.set_countdown(scheduler.create_countdown(self._config, next_due, now) if next_due else None)
-
-    def can_drop_voter(self) -> bool:
-        return self._versions.voter_count > self._compute_minimum_voter_counts()[0]
 
     def get_next_retry_time(self) -> float:
         return self._delayed_jobs[0][0] if self._delayed_jobs else math.inf
@@ -136,6 +135,12 @@ class Dispatcher:
         # This is `not shard.is_empty`, without a call for each shard.
         nonempty_count = len([shard for shard in self._shards if shard.record.record_count or shard.batches])
         return scheduler.compute_minimum_voter_counts(self._config, nonempty_count)
+
+    def _drop_failed_shard(self, shard: Shard) -> None:
+        """Keep the floor, counting this iteration's other drops: every audit of a nondeterministic model fails."""
+        floor_count, _ = self._compute_minimum_voter_counts()
+        if self._versions.voter_count > floor_count:
+            self._transitions.fence_shard(shard, shard.record.required_sequence, self._unix_time)
 
     def _apply_early_fences(self, erasures: Iterable[Erasure], minimum_voter_count: int) -> None:
         for erasure in erasures:

@@ -130,8 +130,7 @@ class ControlMachine:
                 self._finish_job(request)
             case protocol.FinishAudit():
                 shard, attempt = self.trainers.get_attempt(request.attempt_id)
-                can_drop = self.dispatcher.can_drop_voter()
-                self.transitions.record_audit(shard, attempt.job.attempt_id, request.outcome, can_drop, self.unix_time)
+                self.transitions.record_audit(shard, attempt.job.attempt_id, request.outcome, self.unix_time)
             case protocol.FailJob():
                 shard, attempt = self.trainers.get_attempt(request.attempt_id)
                 self.transitions.record_failure(shard, attempt, request.message, self.now)

@@ -128,10 +128,8 @@ class ShardTransitions:
         shard.record.manifest = manifest
         self._save_shard(shard)
 
-    def record_audit(
-        self, shard: Shard, attempt_id: int, outcome: AuditOutcome, can_drop_voter: bool, unix_time: float
-    ) -> None:
-        """A shard that fails is retrained from nothing. It leaves the vote meanwhile, if `can_drop_voter`."""
+    def record_audit(self, shard: Shard, attempt_id: int, outcome: AuditOutcome, unix_time: float) -> None:
+        """A shard that fails is retrained from nothing. The dispatcher decides whether it votes meanwhile."""
         shard.audited_attempt_id = attempt_id
         shard.audit_outcome = outcome
         shard.error = None
@@ -140,8 +138,6 @@ class ShardTransitions:
         # Only the first repair is audited at once: a model that is not deterministic would be retrained for ever.
         shard.record.needs_repair_audit = has_failed and not shard.record.has_failed_audit
         shard.record.has_failed_audit = shard.record.needs_full_retrain = has_failed
-        if has_failed and can_drop_voter:
-            self._versions.replace_model(shard, None)
         self._trainers.close_attempt(shard)
         self._save_shard(shard)
 
