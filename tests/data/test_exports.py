@@ -72,6 +72,13 @@ def test_fraction_or_invalid_utf8_is_no_id(tmp_path, user_id):
         read_rows(tmp_path / "a.parquet")
 
 
+def test_decimal_with_a_scale_beyond_its_precision_is_refused():
+    ids = pa.array([Decimal(81)], pa.decimal128(38, 0)).view(pa.decimal128(38, 10**6))
+    table = pa.table({"user_id": ids, "text": ["hello"], "label": [1]})
+    with pytest.raises(InvalidInputError, match="field user_id"):
+        decode_arrow_records(bytes(encode_arrow_records(table)), ENSEMBLE)
+
+
 def test_int96_dates_do_not_overflow_and_only_an_import_refuses_future_ones(tmp_path):
     dates, path = [datetime(year, 1, 2, tzinfo=UTC) for year in (1, 2024, 9999)], tmp_path / "a.parquet"
     table = pa.Table.from_pylist([RECORD | {"created_at": date} for date in dates])

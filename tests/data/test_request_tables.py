@@ -48,8 +48,10 @@ def test_unusual_last_request_is_accepted(read_ids, row):
     assert len(read_ids(TICKETS + row)) == 7
 
 
-@pytest.mark.parametrize("numbers", [range(1, 4), range(11), range(1, 1001), range(1001), range(1000, -1, -1)])
-def test_consecutive_ids_are_no_total(read_ids, numbers):
+@pytest.mark.parametrize(
+    "numbers", [range(1, 4), range(11), range(1, 1001), range(1001), range(1000, -1, -1), (3, 10, 20, 30)]
+)
+def test_sorted_ids_hold_no_total(read_ids, numbers):
     user_ids = list(map(str, numbers))
     assert read_ids("\n".join(user_ids), "list.txt") == user_ids
 

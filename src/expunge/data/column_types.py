@@ -15,7 +15,8 @@ def decode_column(column: pa.Array) -> pa.Array:
     """
     if pa.types.is_dictionary(column.type):
         column = column.dictionary_decode()
-    if pa.types.is_decimal(column.type):
+    # A stream can declare any scale, and Arrow's table of powers of ten ends at the maximum precision.
+    if pa.types.is_decimal(column.type) and 0 <= column.type.scale <= column.type.precision:
         return column.cast(pa.decimal256(_MAX_DECIMAL_DIGITS, 0)).cast(pa.large_string())
     if column.type == pa.uuid():
         encoded = column.storage.dictionary_encode()

@@ -86,6 +86,8 @@ def _is_total(rows: Sequence[Row], row_index: int, id_index: int) -> bool:
         return match_count >= _USUAL_SHARE * len(other_rows)
 
     user_id, is_last = cells[id_index], row_index == len(other_rows)
+    if len(cells) == 1 and not is_last:
+        return False  # Without a label, only its position at the end marks a total.
     if not _NUMBER.fullmatch(user_id):
         # "Summe: 5", or the "(5 rows)" of psql.
         is_footer = TOTAL_LABEL.fullmatch(user_id) or re.fullmatch(r"\(\d+ \D+\)|\D+: +\d+", user_id)
