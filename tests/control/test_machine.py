@@ -111,7 +111,7 @@ def test_node_removal_can_be_repeated_after_a_change_of_leader():
     driver.run_turn(protocol.RemoveNode("node-2"), protocol.RemoveNode("node-2"))
     driver.replace_leader()
     driver.run_turn(protocol.RemoveNode("node-2"))
-    assert driver.machine.purge.list_nodes() == list(NODES[:2])
+    assert driver.machine.membership.list_storage_nodes() == list(NODES[:2])
     with pytest.raises(NotFoundError):
         driver.run_turn(protocol.RemoveNode("node-9"))
 

@@ -30,6 +30,7 @@ PROBLEM_SEVERITIES: dict[str, Severity] = {
     "predictors_down": "degraded",
     "objects_lost": "degraded",
     "copies_missing": "degraded",
+    "unswept_directory": "degraded",
     "disk_full": "degraded",
     "deadline_missed": "degraded",
     "purge_stalled": "degraded",
@@ -38,6 +39,7 @@ PROBLEM_SEVERITIES: dict[str, Severity] = {
     "audit_failed": "degraded",
     "jobs_failing": "degraded",
     "earlier_deadline_miss": "notice",
+    "node_draining": "notice",
     "no_records": "notice",
 }
 # A process that has not polled the leader for this long counts as down.

@@ -19,6 +19,7 @@ from expunge.control.dispatcher import Dispatcher
 from expunge.control.ingest import IngestTracker
 from expunge.control.journal import Changes, load_values
 from expunge.control.loading import LoadedState, load_state
+from expunge.control.membership import Membership
 from expunge.control.publication import ModelPublisher
 from expunge.control.purge import PurgeTracker
 from expunge.control.shards import ShardTransitions, create_snapshot
@@ -61,7 +62,8 @@ class ControlMachine:
         self.versions = VersionTracker(self.journal, stored, self.shards, config.serving.threshold)
         self.ingest = IngestTracker(self.journal, stored, self.shards, now)
         self.predictors = PredictorRegistry(self.journal, stored, config.serving.lease_seconds, now)
-        self.purge = PurgeTracker(self.journal, stored, config.cluster.nodes, leader_term)
+        self.membership = Membership(self.journal, stored, config.cluster, self.predictors, now)
+        self.purge = PurgeTracker(self.membership, leader_term)
         self.unread_data = next(load_values(stored, UNREAD_DATA_KEY, protocol.UnreadData), None)
         self.archive = ArchiveProgress(has_archive, config.erasure.deadline_seconds)
         self.trainers = TrainerPool()
@@ -113,7 +115,7 @@ class ControlMachine:
             case protocol.PollJobs():
                 self.trainers.record_poll(request, self.now)
             case protocol.PollSweep():
-                self.purge.record_poll(request, self.now)
+                self.purge.record_sweep(self.membership.record_poll(request, self.now), request)
                 self._handle_lost_objects(request.lost_keys)
                 self._advance_protocol_version()
             case protocol.RegisterPredictor():
@@ -138,7 +140,7 @@ class ControlMachine:
                 self.ingest.check_capacity()
                 attempt_id = self._create_attempt_id()
                 self.ingest.open_attempt(attempt_id, self.header.ledger_head.sequence, self.now)
-                nodes = self.purge.list_nodes()
+                nodes = self.membership.list_storage_nodes()
                 return protocol.IngestAttempt(attempt_id, self.header.ledger_head, nodes, self.header.protocol_version)
             case protocol.CommitBatch():
                 return self._commit_batch(request)
@@ -155,7 +157,8 @@ class ControlMachine:
                 shard = self.get_shard(request.shard_index)
                 shard.audit_ticket = max(shard.audit_ticket, request.ticket)
             case protocol.RemoveNode():
-                self.purge.remove_member(request.name)
+                self.membership.remove_node(request.name, self.now)
+                self.purge.require_next_round()
         return None
 
     def get_shard(self, shard_index: int) -> Shard:
@@ -189,7 +192,7 @@ class ControlMachine:
         pin_id = self._create_attempt_id()
         self._save_header()  # The commit proves that this leader is current, and so that the snapshot is.
         self.purge.add_pin(pin_id, snapshot, min(sequences), self.now)
-        return protocol.Pin(pin_id, snapshot, self.purge.list_nodes())
+        return protocol.Pin(pin_id, snapshot, self.membership.list_storage_nodes())
 
     def _handle_lost_objects(self, keys: tuple[str, ...]) -> None:
         for shard in self.shards if keys else ():
@@ -199,7 +202,7 @@ class ControlMachine:
     def _advance_protocol_version(self) -> None:
         """Adopt the highest protocol version that every node has reported. A node that is down delays this."""
         if self.header.protocol_version < PROTOCOL.version:
-            reports = [member.report for member in self.purge.members.values()]
+            reports = [member.report for member in self.membership.members.values()]
             common_version = min(PROTOCOL.version, *(report.protocol_version if report else 0 for report in reports))
             if common_version > self.header.protocol_version:
                 self.header.protocol_version = common_version
@@ -239,6 +242,7 @@ class ControlMachine:
         self.transitions.fail_hung_jobs(self.now)
         self.predictors.remove_silent_predictors(self.now)
         self.ingest.close_expired_attempts(self.now)
+        self.membership.remove_timed_out_draining_stores(self.now)
         self.purge.advance_erasures(
             self.erasures, self.ingest.get_filtered_sequence(), self.archive, self.now, self.unix_time
         )
@@ -275,7 +279,7 @@ class ControlMachine:
                 for index, manifest, model in shard_references
             ],
             list({batch.object.reference for batch in batches}),
-            self.purge.list_nodes(),
+            self.membership.list_storage_nodes(),
             self.header.protocol_version,
             self.unread_data,
         )

@@ -29,7 +29,9 @@ def answer_poll(machine: ControlMachine, request: protocol.Request[Any], is_expi
             )
             if statuses != [] or is_expired:
                 cursor = machine.erasures.get_feed_cursor()
-                return protocol.ErasureChanges(machine.leader_term, cursor, statuses, machine.purge.list_nodes())
+                return protocol.ErasureChanges(
+                    machine.leader_term, cursor, statuses, machine.membership.list_storage_nodes()
+                )
         case protocol.PollAudit():
             shard = machine.shards[request.shard_index]
             if shard.is_empty and not shard.is_voting:
@@ -51,7 +53,7 @@ def _answer_trainer(
         # The trainer could not poll again while this poll was held, however long a commit took.
         trainer.contact_time = now
     new_jobs = [job for job in jobs if job.attempt_id not in request.known_attempt_ids]
-    return protocol.JobAssignment(attempt_ids, new_jobs, machine.purge.list_nodes())
+    return protocol.JobAssignment(attempt_ids, new_jobs, machine.membership.list_storage_nodes())
 
 
 def _answer_predictor(
@@ -65,4 +67,4 @@ def _answer_predictor(
         registration.contact_time = now
     prefetch = machine.publisher.list_announced_models(request.known_prefetch_number)
     pages = machine.versions.get_changed_pages(request.known_version)
-    return protocol.VersionUpdate(header, pages, prefetch_number, prefetch, machine.purge.list_nodes())
+    return protocol.VersionUpdate(header, pages, prefetch_number, prefetch, machine.membership.list_storage_nodes())

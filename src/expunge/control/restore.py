@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from expunge.config import Config, NodeConfig
 from expunge.control.journal import Changes, Journal, load_values
-from expunge.control.purge import MemberRecord, PurgeTracker
+from expunge.control.membership import MemberRecord, load_members, load_previous_directories, save_restored_members
 from expunge.control.shards import load_shards
 from expunge.control.state import (
     ERASURE_PREFIX,
@@ -57,7 +57,8 @@ class OldState:
     ledger_head: LedgerHead = field(default_factory=LedgerHead)
     # Those that had not yet moved to the ledger.
     erasures: list[ErasureDetails] = field(default_factory=list)
-    members: list[NodeConfig] = field(default_factory=list)
+    members: list[MemberRecord] = field(default_factory=list)
+    previous_directories: list[MemberRecord] = field(default_factory=list)
     # None if the state is empty.
     version_history: VersionHistory | None = None
     manifest_keys: list[str] = field(default_factory=list)
@@ -78,10 +79,6 @@ def load_version_history(stored: Mapping[str, bytes], config: Config) -> Version
     return VersionTracker(Journal(), stored, load_shards(stored, config, 0)).get_history()
 
 
-def load_members(stored: Mapping[str, bytes]) -> list[NodeConfig]:
-    return [record.node for record in load_values(stored, "member/", MemberRecord)]
-
-
 def load_old_state(stored: Mapping[str, bytes], commit_number: int, config: Config) -> OldState:
     if not stored:
         return OldState(commit_number)
@@ -91,6 +88,7 @@ def load_old_state(stored: Mapping[str, bytes], commit_number: int, config: Conf
         ledger_head=next(load_values(stored, HEADER_KEY, HeaderRecord), HeaderRecord()).ledger_head,
         erasures=load_erasures(stored),
         members=load_members(stored),
+        previous_directories=load_previous_directories(stored),
         version_history=load_version_history(stored, config),
         manifest_keys=[shard.record.manifest.key for shard in shards if shard.record.manifest],
         batch_keys=[record.batch.object.reference.key for record in load_values(stored, "batch/", BatchRecord)],
@@ -154,9 +152,8 @@ class RestoredState:
             if result.erasure_id in unfinished_ids:
                 self._journal.save(get_result_key(result), result)
 
-    def add_members(self, nodes: Collection[NodeConfig]) -> None:
-        # A tracker without stored members saves `nodes` to the journal.
-        PurgeTracker(self._journal, {}, nodes, self._first_number)
+    def add_members(self, nodes: Collection[NodeConfig], old_state: OldState) -> None:
+        save_restored_members(self._journal, nodes, old_state.members, old_state.previous_directories)
 
     def add_unread_data(self, unread_data: UnreadData | None) -> None:
         if unread_data:

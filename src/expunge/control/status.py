@@ -64,7 +64,7 @@ def create_status(
 
 def _list_leader_problems(machine: ControlMachine) -> Iterator[Problem]:
     """Yield the problems that no field of the status implies."""
-    reports = [member.report for member in machine.purge.members.values() if member.report]
+    reports = [member.report for member in machine.membership.members.values() if member.report]
     if lost_keys := sorted({key for report in reports for key in report.lost_keys}):
         yield create_problem("objects_lost", f"{len(lost_keys)} object(s) have no valid copy, such as {lost_keys[0]}.")
     archive_lag_seconds = machine.archive.get_lag_seconds(machine.now)
@@ -75,6 +75,14 @@ def _list_leader_problems(machine: ControlMachine) -> Iterator[Problem]:
             f"The ledger archive {cause}, and is {archive_lag_seconds:.0f} s behind. Purges wait for it, and later"
             " erasures would not survive a rollback of every disk.",
         )
+    for directory_id, record in machine.membership.previous_directories.items():
+        yield create_problem(
+            "unswept_directory",
+            f"Purges wait for {record.directory} on {record.node.host}, which {record.node.name} no longer uses. Delete"
+            f" it. If the node has left that host, then run `expunge remove-node {directory_id}`.",
+        )
+    for member in machine.membership.draining_stores.values():
+        yield create_problem("node_draining", f"{member.record.node.name} was removed, and still holds objects.")
     missed_at = machine.erasures.last_deadline_miss_at
     if missed_at is not None and (elapsed_seconds := machine.unix_time - missed_at) < DEADLINE_MISS_NOTICE_SECONDS:
         yield create_problem(
@@ -136,7 +144,7 @@ def _list_nodes(machine: ControlMachine) -> list[NodeStatus]:
         if machine.now - registration.contact_time < CONTACT_TIMEOUT_SECONDS
     )
     nodes = []
-    for name, member in sorted(machine.purge.members.items()):
+    for name, member in sorted(machine.membership.members.items()):
         # A store's timeout starts no earlier than this leader's term.
         is_store_up = machine.now - max(member.contact_time, machine.start_time) < CONTACT_TIMEOUT_SECONDS
         node = NodeStatus(name, is_store_up, trainer_counts[name], predictor_counts[name], 0, 0, has_reported=False)
@@ -164,8 +172,10 @@ def _list_warnings(machine: ControlMachine) -> list[str]:
         warnings.append("[cluster] ledger_archive is not set, so a rollback of every disk would undo erasures.")
     if config.cluster.metadata == "sqlite":
         warnings.append("The metadata store is SQLite, which does not survive the loss of its machine.")
-    if len(machine.purge.members) < 3:
-        warnings.append(f"The cluster has {len(machine.purge.members)} node(s); it needs 3 to survive the loss of one.")
+    if len(machine.membership.members) < 3:
+        warnings.append(
+            f"The cluster has {len(machine.membership.members)} node(s); it needs 3 to survive the loss of one."
+        )
     retrain_seconds = max(shard.full_training_seconds for shard in machine.shards)
     max_retrain_seconds = get_max_retrain_seconds(config.erasure.deadline_seconds)
     if retrain_seconds > max_retrain_seconds:

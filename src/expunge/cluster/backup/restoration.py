@@ -160,14 +160,14 @@ class Restoration:
         await asyncio.sleep(lease_end_time - time.monotonic())
 
         missing_keys, unread_data = self._find_unread_data(plan, old_state, records)
-        members = {node.name: node for node in (*old_state.members, *self._cluster.nodes)}
+        members = {node.name: node for node in (*(record.node for record in old_state.members), *self._cluster.nodes)}
         state = restore.RestoredState(plan.epoch_start + 1, plan.ledger.head, time.time())
         state.add_shards(records.copies, self._settings.config.serving.threshold)
         # For an erasure that both have applied, the backup has the count.
         copies = [*records.copies, *(self._backup.shards if self._backup else ())]
         results = [result for copy in copies for result in copy.results]
         state.add_erasures(plan.ledger.chain.values(), plan.find_finished_ids(), plan.erasures, results)
-        state.add_members(members.values())
+        state.add_members(members.values(), old_state)
         state.add_unread_data(unread_data)
         # An empty cluster that was founded only to be restored may have recorded other defaults than the backup's.
         await store.compare_and_write({}, {IDENTITY_KEY: msgspec.json.encode(self._identity)})
@@ -265,7 +265,7 @@ class Restoration:
 
     def _check_metadata_owner(self, old_state: restore.OldState) -> None:
         """A rehearsal that copies `etcd_endpoints` and `etcd_prefix` would replace the state of the original."""
-        old_addresses = {(node.host, node.base_port) for node in old_state.members}
+        old_addresses = {(record.node.host, record.node.base_port) for record in old_state.members}
         addresses = {(node.host, node.base_port) for node in self._cluster.nodes}
         if self._cluster.etcd_endpoints and old_addresses and old_addresses.isdisjoint(addresses):
             raise InvalidInputError(

@@ -9,7 +9,7 @@ import contextlib
 from collections.abc import Mapping
 
 from expunge.config import NodeConfig, ProcessSettings
-from expunge.control.restore import load_members
+from expunge.control.membership import load_members
 from expunge.control.rollback import list_root_keys, load_header
 from expunge.errors import UnavailableError
 from expunge.storage.object_inventory import InspectObjects, ObjectInventory, create_inventory
@@ -23,7 +23,7 @@ async def find_object_mismatch(settings: ProcessSettings, pool: RpcPool, stored:
     """Return why the objects do not belong to the control state `stored`, or None if they do."""
     request = InspectObjects(list_root_keys(stored))
     # A copy of a cluster has the original's addresses in its state, so only those of the configuration are called.
-    member_names = {node.name for node in load_members(stored)}
+    member_names = {record.node.name for record in load_members(stored)}
     nodes = settings.config.cluster.nodes
     replies = await asyncio.gather(*(_inspect_store(pool, node, request) for node in nodes))
     inventories = {node.name: reply for node, reply in zip(nodes, replies, strict=True) if reply is not None}

@@ -100,6 +100,8 @@ class Sweeper:
         """Return whether `key` holds records that the last restore could not read."""
         if (unread := self._references.view.unread_data) is None:
             return False
+        if self._references.view.is_draining and self._disk_id is not None:
+            return False  # `remove-node` has discarded this disk.
         _, attempt_id = parse_object_key(key)
         is_disk_unread = self._disk_id is not None and self._disk_id not in unread.read_disk_ids
         return (

@@ -1,0 +1,209 @@
+"""The nodes of a cluster, and what each is responsible for.
+
+| Responsibility       | Nodes                                                                              |
+|----------------------|------------------------------------------------------------------------------------|
+| Holds copies         | The members: each node whose store has joined, until `remove-node`.                |
+| Must sweep           | The members, the draining stores and the previous directories.                     |
+| Serves predictions   | The nodes with a registered predictor, whether or not they are members.            |
+| Forms the quorum     | The configured quorum nodes. `remove-node` does not change them.                   |
+
+A *draining* store runs on a removed disk. It hands its copies over and deletes them, and sweeps until it has none.
+A *previous directory* is one that a member has left for another path or host, so that no store sweeps it.
+"""
+
+import hashlib
+import math
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass
+
+from msgspec import Struct
+
+from expunge.config import ClusterConfig, NodeConfig
+from expunge.control.acknowledgment import PredictorRegistry
+from expunge.control.journal import Journal, load_values
+from expunge.errors import ForbiddenError, InvalidInputError, NotFoundError
+from expunge.protocol import PollSweep
+
+# The operator has declared a draining store's disk destroyed, so purges wait for it only while it polls.
+DRAINING_TIMEOUT_SECONDS = 5
+_MEMBER_PREFIX = "member/"
+_PREVIOUS_DIRECTORY_PREFIX = "previous-directory/"
+_DRAINING_PREFIX = "draining-disk/"
+_REMOVED_DISK_PREFIX = "removed-disk/"
+
+
+class MemberRecord(Struct, array_like=True):
+    node: NodeConfig
+    disk_id: str = ""
+    # See `PollSweep.directory`.
+    directory: str = ""
+
+    def get_directory_id(self) -> str:
+        """Return the name under which `remove-node` accepts this directory alone."""
+        digest = hashlib.sha256(f"{self.node.host}:{self.directory}".encode()).hexdigest()
+        return f"{self.node.name}@{digest[:8]}"
+
+
+@dataclass(slots=True)
+class Member:
+    record: MemberRecord
+    contact_time: float = -math.inf
+    sent_round: int = 0
+    swept_round: int = 0
+    report: PollSweep | None = None
+
+
+def load_members(stored: Mapping[str, bytes]) -> list[MemberRecord]:
+    return list(load_values(stored, _MEMBER_PREFIX, MemberRecord))
+
+
+def load_previous_directories(stored: Mapping[str, bytes]) -> list[MemberRecord]:
+    return list(load_values(stored, _PREVIOUS_DIRECTORY_PREFIX, MemberRecord))
+
+
+def save_restored_members(
+    journal: Journal,
+    nodes: Iterable[NodeConfig],
+    old_members: Iterable[MemberRecord],
+    previous_directories: Iterable[MemberRecord],
+) -> None:
+    """Make `nodes` the members of a restored cluster, which still knows the old directories on its hosts."""
+    old_records = {record.node: record for record in old_members}
+    records = [old_records.get(node, MemberRecord(node)) for node in nodes]
+    for record in records:
+        journal.save(_MEMBER_PREFIX + record.node.name, record)
+    # A node with another address belongs to a copy of the cluster, which is not responsible for these directories.
+    unchanged_names = {record.node.name for record in records if record.node in old_records}
+    for record in previous_directories:
+        if record.node.name in unchanged_names:
+            journal.save(_PREVIOUS_DIRECTORY_PREFIX + record.get_directory_id(), record)
+
+
+class Membership:
+    def __init__(
+        self,
+        journal: Journal,
+        stored: Mapping[str, bytes],
+        cluster: ClusterConfig,
+        predictors: PredictorRegistry,
+        now: float,
+    ) -> None:
+        self._journal = journal
+        self._cluster = cluster
+        self._predictors = predictors
+        self._start_time = now
+        self._removed_disk_ids = set(load_values(stored, _REMOVED_DISK_PREFIX, str))
+        self._known_names = {node.name for node in cluster.nodes}
+        self.members = {record.node.name: Member(record) for record in load_members(stored)}
+        self.draining_stores = {
+            record.disk_id: Member(record) for record in load_values(stored, _DRAINING_PREFIX, MemberRecord)
+        }
+        self.previous_directories = {record.get_directory_id(): record for record in load_previous_directories(stored)}
+        if not self.members:
+            for node in cluster.nodes:
+                self._save_member(MemberRecord(node))
+
+    # Responsibilities
+
+    def list_storage_nodes(self) -> list[NodeConfig]:
+        """Return the nodes that hold copies."""
+        return [member.record.node for member in self.members.values()]
+
+    def list_required_sweepers(self) -> list[Member]:
+        """Return the disks for which a purge waits. A previous directory never confirms a round."""
+        previous_directories = map(Member, self.previous_directories.values())
+        return [*self.members.values(), *self.draining_stores.values(), *previous_directories]
+
+    def list_serving_node_names(self) -> list[str]:
+        return sorted({registration.record.node_name for registration in self._predictors.list_registered()})
+
+    def list_quorum_nodes(self) -> list[NodeConfig]:
+        return list(self._cluster.get_quorum_nodes())
+
+    def list_local_previous_directories(self, node: NodeConfig) -> list[MemberRecord]:
+        """Return the previous directories that the store of `node` can inspect."""
+        records = self.previous_directories.values()
+        return [record for record in records if (record.node.name, record.node.host) == (node.name, node.host)]
+
+    def find_sender(self, request: PollSweep) -> Member | None:
+        if request.disk_id in self._removed_disk_ids:
+            return self.draining_stores.get(request.disk_id)
+        return self.members.get(request.node.name)
+
+    # Events
+
+    def record_poll(self, request: PollSweep, now: float) -> Member:
+        """Return the sender, which joins if it is new. Raise ForbiddenError for a removed disk that is not draining."""
+        record = MemberRecord(request.node, request.disk_id, request.directory)
+        member = self.find_sender(request)
+        if request.disk_id in self._removed_disk_ids:
+            if not request.may_hold_objects:
+                self._finish_draining(request.disk_id)
+                raise ForbiddenError(f"the disk of {record.node.name} was declared destroyed; empty its node directory")
+            member = member or self._start_draining(Member(record))
+        else:
+            if member is None or member.record != record:
+                if member is not None and _has_left_directory(member.record, record):
+                    self.previous_directories[member.record.get_directory_id()] = member.record
+                    self._journal.save(_PREVIOUS_DIRECTORY_PREFIX + member.record.get_directory_id(), member.record)
+                self._forget_directory(record.get_directory_id())  # The node may have returned to it.
+                member = self._save_member(record)
+            for previous in self.list_local_previous_directories(request.node):
+                if previous.directory in request.deleted_directories:
+                    self._forget_directory(previous.get_directory_id())
+        member.contact_time, member.report = now, request
+        return member
+
+    def remove_node(self, name: str, now: float) -> None:
+        """Declare all disks of a node destroyed, or one previous directory if `name` is its id.
+
+        A repeat succeeds. It commits too, so that a deposed leader cannot answer it.
+        """
+        names = self.members.keys() | self.previous_directories.keys()
+        if name not in names and name not in self._known_names:
+            raise NotFoundError(f"the cluster has no such node; its nodes are {sorted(names)}")
+        if self.members.keys() == {name}:
+            raise InvalidInputError(f"{name} is the only node of the cluster")
+        self._known_names.add(name)
+        for directory_id, record in list(self.previous_directories.items()):
+            if name in (directory_id, record.node.name):
+                self._forget_directory(directory_id)
+        if (member := self.members.pop(name, None)) and (disk_id := member.record.disk_id):
+            self._removed_disk_ids.add(disk_id)
+            self._journal.save(_REMOVED_DISK_PREFIX + disk_id, disk_id)
+            if not self._has_timed_out(member, now) and (member.report is None or member.report.may_hold_objects):
+                self._start_draining(member)
+        self._journal.save(_MEMBER_PREFIX + name, None)
+
+    def remove_timed_out_draining_stores(self, now: float) -> None:
+        for disk_id, member in list(self.draining_stores.items()):
+            if self._has_timed_out(member, now):
+                self._finish_draining(disk_id)
+
+    def _has_timed_out(self, member: Member, now: float) -> bool:
+        return now - max(member.contact_time, self._start_time) > DRAINING_TIMEOUT_SECONDS
+
+    def _save_member(self, record: MemberRecord) -> Member:
+        self.members[record.node.name] = member = Member(record)
+        self._journal.save(_MEMBER_PREFIX + record.node.name, record)
+        return member
+
+    def _start_draining(self, member: Member) -> Member:
+        self.draining_stores[member.record.disk_id] = member
+        self._journal.save(_DRAINING_PREFIX + member.record.disk_id, member.record)
+        return member
+
+    def _finish_draining(self, disk_id: str) -> None:
+        if self.draining_stores.pop(disk_id, None):
+            self._journal.save(_DRAINING_PREFIX + disk_id, None)
+
+    def _forget_directory(self, directory_id: str) -> None:
+        if self.previous_directories.pop(directory_id, None):
+            self._journal.save(_PREVIOUS_DIRECTORY_PREFIX + directory_id, None)
+
+
+def _has_left_directory(old: MemberRecord, new: MemberRecord) -> bool:
+    """A new disk id at the same path is a wiped or replaced disk. The same disk on a new host has a new address."""
+    if not old.directory or not new.directory:
+        return False
+    return old.directory != new.directory or (old.node.host != new.node.host and old.disk_id != new.disk_id)

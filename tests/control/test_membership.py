@@ -1,0 +1,123 @@
+"""A purge waits for every disk that is known to be able to hold records."""
+
+import pytest
+from msgspec.structs import replace
+
+from expunge import protocol
+from expunge.control.journal import Journal
+from expunge.control.membership import (
+    DRAINING_TIMEOUT_SECONDS,
+    load_members,
+    load_previous_directories,
+    save_restored_members,
+)
+from expunge.control.polls import answer_poll
+from expunge.control.status import create_status
+from expunge.errors import ForbiddenError
+from tests.support.control import NODES, ControlDriver
+
+NODE = NODES[2]
+FIRST_POLL = protocol.PollSweep(NODE, "first-disk", directory="/first", may_hold_objects=True)
+MOVED_POLL = replace(FIRST_POLL, disk_id="second-disk", directory="/second")
+
+
+@pytest.fixture
+def driver():
+    driver = ControlDriver()
+    driver.run_turn(FIRST_POLL)
+    return driver
+
+
+def erase_and_rewrite(driver):
+    erasure_id = driver.erase(3)
+    for _ in range(3):
+        driver.finish_jobs()
+    return erasure_id
+
+
+def sweep_all_nodes(driver, poll):
+    driver.sweep_nodes(NODES[:2])
+    driver.run_turn(replace(poll, swept_term=driver.machine.leader_term, swept_round=driver.machine.purge.round))
+    driver.advance_time(0.1)
+
+
+@pytest.mark.parametrize(
+    ("changes", "expected_state"),
+    [
+        ({"disk_id": "wiped-disk"}, "purged"),
+        ({"node": replace(NODE, host="new-address")}, "purged"),
+        ({"directory": ""}, "purged"),
+        ({"directory": "/copy"}, "retrained"),
+        ({"directory": "/second", "disk_id": "second-disk"}, "retrained"),
+        ({"node": replace(NODE, host="new-machine"), "disk_id": "second-disk"}, "retrained"),
+    ],
+)
+def test_purge_waits_only_for_a_directory_that_was_left_behind(driver, changes, expected_state):
+    driver.run_turn(poll := replace(FIRST_POLL, **changes))
+    driver.replace_leader()
+    erasure_id = erase_and_rewrite(driver)
+    sweep_all_nodes(driver, poll)
+    assert driver.get_state(erasure_id) == expected_state
+
+
+@pytest.mark.parametrize("resolution", ["returned", "deleted", "declared_destroyed"])
+def test_previous_directory_is_reported_until_it_is_resolved(driver, resolution):
+    erasure_id = erase_and_rewrite(driver)
+    sweep_all_nodes(driver, MOVED_POLL)
+    status = create_status(driver.machine, "node-0", 0)
+    (directory_id,) = driver.machine.membership.previous_directories
+    (message,) = [problem.message for problem in status.problems if problem.code == "unswept_directory"]
+    assert "/first" in message and f"remove-node {directory_id}" in message
+    assert status.purge_blocking_nodes == [NODE.name]
+    assert answer_poll(driver.machine, MOVED_POLL, True, driver.now).previous_directories == ("/first",)
+    polls = {"returned": FIRST_POLL, "deleted": replace(MOVED_POLL, deleted_directories=("/first",))}
+    if resolution == "returned":
+        driver.run_turn(FIRST_POLL, replace(FIRST_POLL, deleted_directories=("/second",)))
+    elif resolution == "declared_destroyed":
+        driver.run_turn(protocol.RemoveNode(directory_id), protocol.RemoveNode(directory_id))
+    sweep_all_nodes(driver, polls.get(resolution, MOVED_POLL))
+    assert driver.get_state(erasure_id) == "purged"
+    assert driver.machine.membership.list_storage_nodes() == list(NODES)
+
+
+@pytest.mark.parametrize(("host", "expected_count"), [(NODE.host, 1), ("rehearsal", 0)])
+def test_restore_keeps_the_previous_directories_of_its_own_hosts(driver, host, expected_count):
+    driver.run_turn(MOVED_POLL)
+    save_restored_members(
+        journal := Journal(),
+        [replace(node, host=host) for node in NODES],
+        load_members(driver.stored),
+        load_previous_directories(driver.stored),
+    )
+    driver.stored = journal.take_changes().state
+    driver.replace_leader()
+    assert len(driver.machine.membership.previous_directories) == expected_count
+
+
+@pytest.mark.parametrize("outcome", ["swept", "drained", "timed_out"])
+def test_removed_running_store_must_sweep_but_holds_no_copies(driver, outcome):
+    driver.run_turn(protocol.RemoveNode(NODE.name))
+    driver.replace_leader()
+    membership, erasure_id = driver.machine.membership, erase_and_rewrite(driver)
+    driver.sweep_nodes(NODES[:2])
+    assert (driver.get_state(erasure_id), driver.machine.purge.list_blocking_nodes()) == ("retrained", [NODE.name])
+    assert (membership.list_storage_nodes(), membership.list_quorum_nodes()) == (list(NODES[:2]), list(NODES))
+    assert answer_poll(driver.machine, FIRST_POLL, True, driver.now).is_draining
+    if outcome == "swept":
+        sweep_all_nodes(driver, FIRST_POLL)
+    elif outcome == "drained":
+        with pytest.raises(ForbiddenError):
+            driver.run_turn(replace(FIRST_POLL, may_hold_objects=False))
+    driver.advance_time(DRAINING_TIMEOUT_SECONDS if outcome == "timed_out" else 0.1)
+    assert driver.get_state(erasure_id) == "purged"
+
+
+def test_node_without_a_store_serves_predictions_and_delays_no_purge(driver):
+    driver.run_turn(
+        protocol.RegisterPredictor(
+            registration_id="predictor", node_name="worker", url="http://127.0.0.1:1", confirmed_version=0
+        )
+    )
+    membership = driver.machine.membership
+    assert membership.list_serving_node_names() == ["worker"]
+    assert [member.record.node for member in membership.list_required_sweepers()] == list(NODES)
