@@ -21,6 +21,8 @@ EXAMPLE_BODIES = {
     "create_erasure": {"user_ids": ["u0"]},
     "ingest_records": {"records": [{"user_id": "u0", "text": "suppressed", "label": 1}]},
     "create_receipt": {"user_id": "u0", "check_version": 1},
+    "create_user_receipts": {"user_ids": ["u0", "u1"]},
+    "export_user": {"user_id": "u1"},
     "preview_erasure": {"user_ids": ["u1"]},
     "search_damaged_ids": {"user_ids": ["u1"]},
     "get_results": {"user_ids": ["u0"]},

@@ -27,6 +27,7 @@ class ClusterDescription(Struct, frozen=True, kw_only=True):
     ingest_token: str
     erase_token: str
     monitor_token: str | None = None
+    export_token: str | None = None
     # The certificate authority that verifies the URLs, if they use TLS.
     ca_file: str | None = None
     processes: list[ProcessDescription]

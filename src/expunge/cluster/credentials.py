@@ -11,17 +11,10 @@ import msgspec
 from expunge.cluster.files import write_private_file
 from expunge.config import NodeConfig, Secrets
 from expunge.errors import InvalidInputError
+from expunge.services.authorization import TOKEN_NAMES
 
 MIN_TOKEN_LENGTH = 16
-_TOKEN_FIELDS = (
-    "token",
-    "predict_token",
-    "ingest_token",
-    "erase_token",
-    "monitor_token",
-    "export_token",
-    "internal_token",
-)
+_TOKEN_FIELDS = (*TOKEN_NAMES.values(), "internal_token")
 _KEY_FIELDS = ("tombstone_key", "receipt_key")
 
 

@@ -96,6 +96,7 @@ class Supervisor:
             ingest_token=secrets.ingest_token,
             erase_token=secrets.erase_token,
             monitor_token=secrets.monitor_token,
+            export_token=secrets.export_token,
             ca_file=cluster.tls.ca_file if cluster.tls else None,
             processes=[
                 ProcessDescription(process.settings.get_public_role(), process.settings.node.name, pid)
