@@ -8,11 +8,12 @@ def run_remove_node(name: str, /, *, connection: ConnectionOptions = DEFAULT_CON
     """Declare a node's disk destroyed.
 
     Purges stop waiting for the node, its copies are repaired on other nodes, and it can rejoin only with an empty disk.
+    If it still runs, it first moves its objects to the other nodes, and sweeps until it has none.
 
     Parameters
     ----------
     name
-        The node's name, as `expunge status` shows it.
+        The node's name, as `expunge status` shows it, or the NAME@ID of a directory that the node has left.
     json
         Print the result as JSON.
     """
