@@ -242,6 +242,8 @@ class PollSweep(Request[SweepView], frozen=True):
     deleted_directories: tuple[str, ...] = ()
     # False once a removed disk is drained, and for a store of release 0.1, which cannot drain.
     may_hold_objects: bool = False
+    # The store keeps objects of `SweepView.unread_data`.
+    has_unread_data: bool = False
 
 
 # Gateways

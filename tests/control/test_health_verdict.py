@@ -37,6 +37,7 @@ def get_verdict(driver):
         ({"nodes": NODES[:2]}, ("degraded", ["store_down"])),
         ({"missing_copy_count": 1}, ("degraded", ["copies_missing"])),
         ({"lost_keys": ("shard-0/1-segment",)}, ("degraded", ["objects_lost"])),
+        ({"has_unread_data": True}, ("degraded", ["unread_data"])),
         ({"is_disk_full": True, "has_predictor": False}, ("down", ["no_predictors", "disk_full"])),
     ],
 )

@@ -67,6 +67,12 @@ def _list_leader_problems(machine: ControlMachine) -> Iterator[Problem]:
     reports = [member.report for member in machine.membership.members.values() if member.report]
     if lost_keys := sorted({key for report in reports for key in report.lost_keys}):
         yield create_problem("objects_lost", f"{len(lost_keys)} object(s) have no valid copy, such as {lost_keys[0]}.")
+    if names := [report.node.name for report in reports if report.has_unread_data]:
+        yield create_problem(
+            "unread_data",
+            f"Purges wait for records on {', '.join(names)} that the last restore could not read. Merge them with"
+            " `expunge restore --from-disks`, or add --discard-unread.",
+        )
     archive_lag_seconds = machine.archive.get_lag_seconds(machine.now)
     if machine.archive.error or archive_lag_seconds >= MAX_ACKNOWLEDGMENT_DELAY_SECONDS:
         cause = f"fails ({machine.archive.error})" if machine.archive.error else "is slow or is being back-filled"

@@ -7,7 +7,7 @@ import pytest
 
 from expunge.errors import AttemptClosedError, DiskFullError, ForbiddenError, InvalidInputError, UnavailableError
 from expunge.formats import LedgerHead, ObjectReference
-from expunge.protocol import ShardReferences
+from expunge.protocol import ShardReferences, UnreadData
 from expunge.services.store import directory as directory_module
 from expunge.services.store.options import StoreOptions
 from expunge.storage.object_protocol import get_whole_range
@@ -30,6 +30,20 @@ async def test_closed_attempt_may_write_only_what_is_referenced(cluster: StoreCl
         await objects.put(batch.key, b"other", is_durable=False)
     assert await objects.put(batch.key, b"records") == batch
     assert not cluster.list_holders("batches/1-late")
+
+
+async def test_records_that_a_restore_could_not_read_stay_and_block_the_round(cluster: StoreCluster) -> None:
+    keys = ["batches/1-batch", "shard-0/1-segment-0", "shard-0/1-checkpoint-0", "shard-0/11-segment-0"]
+    for key in keys:
+        await cluster.open_objects().put(key, b"records")
+    await wait_until_async(lambda: all(cluster.list_holders(key) == ALL_NODES for key in keys))
+    read_disk_ids = frozenset(cluster.last_polls[name].disk_id for name in ("node-0", "node-1"))
+    cluster.publish_view(last_attempt_id=11, unread_data=UnreadData(10, read_disk_ids, frozenset(keys[:1])))
+    await wait_until_async(lambda: list(map(cluster.list_holders, keys)) == [ALL_NODES, {2}, set(), set()])
+    await wait_until_async(lambda: all(poll.has_unread_data for poll in cluster.last_polls.values()))
+    assert not any(map(cluster.has_confirmed, ALL_NODES))
+    await cluster.sweep(unread_data=None)
+    assert not any(map(cluster.list_holders, keys)) and not cluster.last_polls["node-2"].has_unread_data
 
 
 async def test_sweep_waits_for_a_write_in_flight(cluster: StoreCluster, monkeypatch: pytest.MonkeyPatch) -> None:

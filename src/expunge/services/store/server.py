@@ -176,6 +176,7 @@ class Store:
             deleted_directories=self._list_deleted_directories(),
             may_hold_objects=not self._is_drained(),
             is_disk_full=self._directory.is_full(),
+            has_unread_data=self._sweeper.has_unread_data or bool(self._bucket and self._bucket[1].has_unread_data),
         )
         try:
             return await self._poll_leader(request)

@@ -33,6 +33,7 @@ class Sweeper:
     ) -> None:
         """`disk_id` is None for a bucket, without which no restore succeeds."""
         self._disk_id = disk_id
+        self.has_unread_data = False
         self._directory = directory
         self._references = references
         self._objects = objects
@@ -52,6 +53,7 @@ class Sweeper:
         groups = [group for group in self._directory.sizes if self._clean_states.get(group) != self._get_state(group)]
         garbage_keys = {group: keys for group in groups if (keys := self._find_garbage_keys(group))}
         unread_groups = {group for group, keys in garbage_keys.items() if any(map(self._is_unread, keys))}
+        self.has_unread_data = bool(unread_groups)
         if unread_groups - self._blocked_positions.keys():
             logger.error(
                 "keeping records that a restore could not read, in %s: run `expunge restore --from-disks`",
