@@ -29,6 +29,8 @@ Two things were wrong in that version. Every id beyond ASCII went to Python, so 
 NFC (Cyrillic: 119, 98, 113). And Arrow compiles the pattern in each call, which took a one-record request from 0.9 to 1.6 ms, so a short column skips the
 pass. Addresses with a capital stay in Python: Arrow's `utf8_lower` is a second implementation, and the two must never differ.
 
+Reading 3 million generated records from Parquet, alternately, took 2.92, 2.17 and 1.84 CPU seconds before and 1.98, 2.20 and 1.89 after.
+
 **Ids that are already stored.**
 
 | Option | Verdict |

@@ -121,6 +121,14 @@ def test_backslash_escapes_are_named_and_apply_only_inside_quotes(tmp_path):
     assert read_rows(path, backslash_escapes=True) == [("DOMAIN\\sam", 'a "b", c\\', 1), ("82", '5" disk', 0)]
 
 
+def test_total_row_whose_labels_sum_to_one_is_no_record(tmp_path):
+    path = tmp_path / "a.csv"
+    path.write_text("user_id,text,label\n81,,1\nTotal,hello,0\nSumme,,1\n")
+    with pytest.raises(InvalidInputError, match=r"line 4, field user_id: .* total"):
+        read_rows(path)
+    assert len(read_rows(path, verbatim_ids=True)) == 3
+
+
 def test_stray_quotes_cannot_merge_the_rows_of_a_tsv_file(tmp_path):
     path, text = tmp_path / "a.tsv", 'user_id\ttext\tlabel\n81\t"open\t1\n82\tprivate\t0\n83\t5"\t0\n'
     path.write_text(text)

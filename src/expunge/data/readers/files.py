@@ -33,6 +33,8 @@ from expunge.data.records import (
 )
 from expunge.errors import InvalidInputError
 
+_TOTAL_REASON = "the row looks like a spreadsheet's total; delete it"
+
 
 def read_records(path: Path, ensemble: EnsembleConfig, mapping: RecordMapping | None = None) -> Iterator[pa.Table]:
     """Yield the records of the file or directory `path` in order. The first invalid row raises InvalidInputError."""
@@ -97,6 +99,8 @@ def _validate_block(
 ) -> RecordBlock:
     errors: RowErrors = {}
     table = _convert_columns(block, get_record_schema(ensemble), mapping, labels, errors)
+    if not (mapping.verbatim_ids or ensemble.feature_count) and _ends_with_total(table):
+        errors[len(table) - 1] = ("user_id", _TOTAL_REASON)
     if not errors:
         # find_invalid_rows reports this row along with all others.
         with suppress(InvalidRecordError):
@@ -114,10 +118,22 @@ def _validate_block(
     return RecordBlock(records, sorted(block.malformed_rows + rejected_rows), position_unit, block.ignored_columns)
 
 
+def _ends_with_total(table: pa.Table) -> bool:
+    """Recognize "Total,,1", which is otherwise valid if the labels sum to 0 or 1. A real user has other rows."""
+    if not (len(table) and is_string_column(table["text"]) and is_string_column(table["user_id"])):
+        return False
+    # The columns are not validated yet, so they may hold invalid UTF-8.
+    user_ids, last_row = table["user_id"].cast(pa.large_binary()), table[-1:]
+    return (
+        last_row["text"].cast(pa.large_binary())[0].as_py() == b""
+        and TOTAL_LABEL.fullmatch((user_ids[-1].as_py() or b"").decode(errors="replace")) is not None
+        and pc.index(user_ids, user_ids[-1]).as_py() == len(table) - 1
+    )
+
+
 def _create_rejected_row(position: int, field: str, reason: str, cells: dict[str, Any]) -> RejectedRow:
-    # Only a row that is already invalid is tested: "Total,,1" is also a valid record of a user with that id.
     if TOTAL_LABEL.fullmatch("".join(str(cells.get(name) or "") for name in ("user_id", "record_id", "text"))):
-        reason = "the row looks like a spreadsheet's total; delete it"
+        reason = _TOTAL_REASON
     return RejectedRow(position, field, reason, json.dumps(cells, ensure_ascii=False, default=str))
 
 
