@@ -36,12 +36,14 @@ A script drove release 0.1.0 and then the change (three nodes, etcd, four shards
 ## The end of a wave
 
 `control/recovery.py` list-schedules the remaining jobs on the live slots. The leader cannot know how far a job will roll back, so
-a job is its shard's retrain from nothing, times the ratio measured over the wave's finished jobs. One run each, with 3,000 users,
+a job is its shard's retrain from nothing, times the ratio measured over the wave's finished jobs. Two runs each, with 3,000 users,
 1,024 shards and 12 slots, on a machine that other work loaded:
 
 | Wave | Estimated / actual remaining seconds |
 |---|---|
 | 1,000 requests, `min_slice_seconds = 0.15`, 83 s | 48.0 / 51.2, 43.6 / 41.6, 31.1 / 30.4, 19.1 / 21.2, 9.7 / 11.2 |
+| The same, 97 s | 51.9 / 43.0, 40.6 / 31.7, 35.8 / 27.6, 17.8 / 16.3, 11.5 / 8.6 |
 | One request, unpaced, 8.3 s | 0.5 / 8.2, 7.1 / 7.6, 10.1 / 6.9, 4.3 / 5.6, 2.7 / 4.2, 2.3 / 2.3 |
+| The same, 8.8 s | 0.9 / 8.7, 5.3 / 8.1, 4.2 / 6.6, 4.5 / 4.5, 3.7 / 2.4, 2.8 / 1.0 |
 
 The first figure of the fast wave precedes any finished job. It counts only training, and that wave is nearly all overhead.
