@@ -6,6 +6,7 @@ from pathlib import Path
 
 import yaml
 
+from expunge.control.health import PROBLEM_SEVERITIES
 from tests.support.machines import DEPLOY_DIRECTORY, INSTALLED_COMMAND, UNIT_PATH
 
 ALERTS_PATH = DEPLOY_DIRECTORY / "prometheus" / "alerts.yml"
@@ -28,6 +29,11 @@ def test_every_alert_fires_in_a_case_and_is_documented():
     operations_page = (DEPLOY_DIRECTORY.parent / "docs" / "operations.md").read_text()
     assert [name for name in names if f'alertname="{name}"' not in CASES_PATH.read_text()] == []
     assert [name for name in names if f"`{name}`" not in operations_page] == []
+
+
+def test_every_problem_code_is_documented():
+    operations_page = (DEPLOY_DIRECTORY.parent / "docs" / "operations.md").read_text()
+    assert [code for code in PROBLEM_SEVERITIES if f"`{code}`" not in operations_page] == []
 
 
 def test_unit_passes_systemd_analyze(tmp_path):
