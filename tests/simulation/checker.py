@@ -7,8 +7,9 @@ from typing import NamedTuple
 from msgspec.msgpack import Decoder
 
 from expunge import formats
-from expunge.control import purge
+from expunge.control import invariants, leader_lease, purge
 from expunge.control.state import HEADER_KEY, BatchRecord, ErasureRecord, HeaderRecord, ShardRecord
+from expunge.errors import InvariantError
 from tests.simulation.kernel import CLOCK_RATES, MAX_UNIX_OFFSET_SECONDS, UNIX_START_SECONDS
 from tests.simulation.storage import LiveObjects, decode_tombstones
 
@@ -61,9 +62,10 @@ class Checker:
         # The committed state.
         self.state, self.shards, self.batches, self.statuses, self.versions = {}, {}, {}, {}, {}
         self.version_headers = {}
-        self.version = self.leader_term = 0
+        self.version = self.leader_term = self.commit_number = 0
         self.ledger_head = formats.LedgerHead()
         self.is_rolled_back = False
+        self._commit_time = 0.0
         self._takeover_states = {}
         self._erasure_users = {}
         self._unenforced_ids = []
@@ -85,6 +87,15 @@ class Checker:
 
     def check_invariants(self):
         """Run after every event. A paused predictor counts too, because it could resume now."""
+        term = getattr(self._world.current_process, "term", None)
+        if term is not None and term.lease.is_held(self._world.current_process.read_clock()):
+            self._check_no_takeover_is_possible()
+        if term is not None and term.is_unchecked:
+            term.is_unchecked = False
+            try:
+                invariants.check_invariants(term.leader.machine)
+            except InvariantError as error:
+                raise ViolationError("machine", str(error)) from error
         for predictor in self._cluster.predictors.values():
             lease = predictor.lease
             if lease.applied_version < self._acknowledged_version and predictor.is_alive:
@@ -120,8 +131,14 @@ class Checker:
     def check_version_bound(self, version_bound):
         if version_bound is not None and not self.is_rolled_back:
             self.counters["version check"] += 1
+            self._check_no_takeover_is_possible()
             if version_bound < self.version:
                 raise ViolationError("I7", f"a leader states {version_bound=} after the commit of {self.version=}")
+
+    def _check_no_takeover_is_possible(self):
+        """A standby with the fastest clock could have read the last commit as it landed, whether or not one did."""
+        if self._world.time > self._commit_time + leader_lease.MIN_TAKEOVER_SECONDS / max(CLOCK_RATES):
+            raise ViolationError("I7", f"a leader relies on its lease when a standby may lead: {self._commit_time=}")
 
     def check_pushed_version(self, version, pages):
         if version not in self.versions or self.versions[version].pages != pages:
@@ -141,6 +158,7 @@ class Checker:
         """`changes` is None for a takeover."""
         if self.is_rolled_back:
             raise ViolationError("I9", f"{commit_number=} landed in a metadata store that was rolled back")
+        self.commit_number, self._commit_time = commit_number, self._world.time
         if changes is None:
             for leader in self._cluster.list_leaders() if self._cluster.has_version_checks else ():
                 if leader.term.lease.is_held(leader.read_clock()):
@@ -371,6 +389,8 @@ class Checker:
 
     def check_deleted_objects(self, view, keys):
         """A pin ends with its timeout and with its leader."""
+        if live_keys := set(keys).difference(self.record_view(view).list_garbage(set(keys))):
+            raise ViolationError("sweep", f"{min(live_keys)} is deleted by a view that keeps it")
         for pinned_keys, expiry_time, leader_term in self.pins.values():
             if leader_term == view.leader_term and self._world.time < expiry_time and pinned_keys.intersection(keys):
                 raise ViolationError("sweep", f"the pinned {min(pinned_keys.intersection(keys))} is deleted")

@@ -5,13 +5,15 @@ from tests.simulation.archive import ArchiveServer
 from tests.simulation.checker import Checker
 from tests.simulation.controller import Controller
 from tests.simulation.gateway import Gateway
+from tests.simulation.ledger import LedgerProcess, LedgerState
 from tests.simulation.predictor import Predictor
-from tests.simulation.storage import LedgerServer, MetadataServer, ObjectCatalog
+from tests.simulation.storage import MetadataServer, ObjectCatalog
 from tests.simulation.store import Disk, Store
 from tests.simulation.trainer import Trainer
 
 DEADLINE_SECONDS = 10
 PROCESS_TYPES = {
+    "ledger": LedgerProcess,
     "controller": Controller,
     "store": Store,
     "trainer": Trainer,
@@ -25,6 +27,8 @@ class Cluster:
         self.world = world
         random = world.random
         counts = {"controller": 2, "store": 3, "trainer": random.randint(1, 3), "gateway": 2, "predictor": 2}
+        # Three ledger nodes double the cost of a seed.
+        counts["ledger"] = 3 if random.random() < 0.25 else 1
         self.names = {role: [f"{role}-{index}" for index in range(count)] for role, count in counts.items()}
         self.config = Config(
             EnsembleConfig(shard_count=random.randint(2, 6)),
@@ -42,7 +46,7 @@ class Cluster:
         self.predictors = {}
         self.checker = Checker(self)
         self.metadata = MetadataServer(world, self.checker)
-        self.ledger = LedgerServer(world)
+        self.ledger = LedgerState(self, self.names["ledger"])
         self.archive = ArchiveServer(self)
         for names in self.names.values():
             for name in names:

@@ -7,11 +7,15 @@ from expunge.control.machine import ControlMachine
 from expunge.errors import NotLeaderError, UnavailableError
 from expunge.services.controller.ledger_commands import execute_ledger_command
 from expunge.storage.commit_log import CommitLog, LeadershipLostError, read_position
+from tests.simulation.event_loop import SimulatedLoop
 from tests.simulation.kernel import Future, Process
-from tests.simulation.storage import CALL_TIMEOUT_SECONDS, LedgerClient, MetadataClient
+from tests.simulation.ledger import CheckedLedger
+from tests.simulation.storage import CALL_TIMEOUT_SECONDS, MetadataClient
 
 TAKEOVER_SECONDS = 2
 STANDBY_POLL_SECONDS = 0.5
+# The archive is slower than the ledger, so an acknowledgment often has to wait for it.
+MAX_ARCHIVE_DELAY_SECONDS = 0.1
 NOT_LEADER = NotLeaderError("this controller does not lead")
 
 
@@ -21,6 +25,8 @@ class Controller(Process):
         self.cluster = cluster
         self.term = None
         self.log = None
+        self.loop = SimulatedLoop(self)
+        self.ledger = CheckedLedger(cluster, self.loop)
         # A fault can make a standby depose a leader as early as the rules allow.
         self.is_takeover_forced = False
         self.start_task(self._run_elections)
@@ -35,9 +41,11 @@ class Controller(Process):
         while True:
             store = MetadataClient(self)
             try:
-                log = self.log = CommitLog(store, await self._wait_for_vacancy(store))
-                marked_number = await self.call(self.cluster.ledger.write_mark, 0, CALL_TIMEOUT_SECONDS)
-                if isinstance(marked_number, int) and (await read_position(store)).commit_number >= marked_number:
+                log = CommitLog(store, await read_position(store))
+                await self._wait_for_vacancy(log)
+                self.log = log
+                marked_number, _ = await self.loop.run_coroutine(self.ledger.read_mark())
+                if (await read_position(store)).commit_number >= marked_number:
                     store.changes = None
                     await log.take_over(self.create_id().encode())
                     self.cluster.checker.check_recovered_state(log.position.commit_number, log.state)
@@ -47,18 +55,21 @@ class Controller(Process):
                 pass
             await self.sleep(STANDBY_POLL_SECONDS)
 
-    async def _wait_for_vacancy(self, store):
-        position, silent_poll_count = await read_position(store), 0
+    async def _wait_for_vacancy(self, log):
+        """Follow the log as services/controller/standby.py does, up to the position from which to take over."""
+        position, silent_poll_count = log.position, 0
         while position.leader_id and silent_poll_count < TAKEOVER_SECONDS / STANDBY_POLL_SECONDS:
             await self.sleep(STANDBY_POLL_SECONDS)
-            previous_position, position = position, await read_position(store)
+            previous_position, position = position, await read_position(log.store)
+            log.position = position
             silent_poll_count = silent_poll_count + 1 if position == previous_position else 0
             if self.is_takeover_forced:
                 self.is_takeover_forced = False
                 if self.cluster.has_version_checks:
                     await self.sleep(leader_lease.MIN_TAKEOVER_SECONDS / self.clock_rate)
                 break
-        return position
+            if position != previous_position and self.random.random() < 0.3:
+                await log.read_state()
 
 
 class Term:
@@ -67,7 +78,6 @@ class Term:
     def __init__(self, process, log):
         self._process = process
         self._log = log
-        self._ledger = LedgerClient(process)
         self._max_tick_delay_seconds = process.random.choice([0.02, 0.06, 0.1])
         self._tick_timer = None
         machine = ControlMachine(
@@ -81,6 +91,8 @@ class Term:
         self.leader = Leader(machine, key_fingerprint=b"")
         self.lease = self.leader.lease
         self.end = Future()
+        # Whether the machine may have changed since the checker last saw it.
+        self.is_unchecked = True
         process.start_task(self._send_ticks)
 
     def handle_request(self, request, send_reply):
@@ -96,6 +108,7 @@ class Term:
         if process.term is not self:
             return
         now = process.read_clock()
+        self.is_unchecked |= isinstance(event, events.Tick)
         for command in self.leader.handle_event(event, events.ClockReading(now, process.read_unix_time(), now)):
             match command:
                 case events.SendReply():
@@ -131,9 +144,12 @@ class Term:
             self._handle_event(events.Committed(self._log.position.commit_number))
 
     async def _call_ledger(self, command):
-        self._handle_event(await execute_ledger_command(self._ledger, command))
+        self._handle_event(
+            await self._process.loop.run_coroutine(execute_ledger_command(self._process.ledger, command))
+        )
 
     async def _call_archive(self, command):
+        await self._process.sleep(self._process.random.random() * MAX_ARCHIVE_DELAY_SECONDS)
         event = await self._process.call(self._process.cluster.archive.execute_command, command, CALL_TIMEOUT_SECONDS)
         has_failed = isinstance(event, UnavailableError)
         self._handle_event(events.ArchiveCommandFailed(command, "timed out") if has_failed else event)

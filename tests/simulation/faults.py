@@ -4,6 +4,7 @@ import math
 
 from expunge.storage.commit_log import COMMIT_NUMBER_KEY
 from tests.simulation.kernel import LinkFault
+from tests.simulation.ledger import LedgerDisk
 from tests.simulation.storage import MetadataServer
 from tests.simulation.store import Disk
 
@@ -22,7 +23,7 @@ class FaultInjector:
         self._process = process
         self._world = cluster.world
         self._random = cluster.world.random
-        self._has_wiped_disk = False
+        self._has_wiped_disk = self._has_lost_ledger_disk = False
         self._metadata_backups = []
         faults = [
             self._crash_process,
@@ -34,12 +35,14 @@ class FaultInjector:
             self._force_takeover,
             self._pause_all_controllers,
             self._wipe_disk,
+            self._fail_deletions,
+            self._lose_ledger_disk,
             self._pause_archive,
             self._fail_jobs,
         ]
         # Each seed has its own mix, because one kind of fault can hide the effects of another.
         self._faults = self._random.sample(faults, self._random.randint(1, 5))
-        self._roles = self._random.sample([*cluster.names, "controller", "predictor", "metadata", "ledger"], 3)
+        self._roles = self._random.sample([*cluster.names, "controller", "predictor", "metadata"], 3)
 
     def inject_fault(self):
         self._metadata_backups.append(dict(self._cluster.metadata.values))
@@ -125,6 +128,33 @@ class FaultInjector:
             store.is_alive = False
             self._cluster.disks[store.name] = Disk(store.create_id())
             self._world.schedule_event(seconds, self._process, self._restart_process, store.name)
+
+    def _fail_deletions(self, seconds):
+        self._random.choice(list(self._cluster.disks.values())).recovery_time = self._world.time + seconds
+
+    def _lose_ledger_disk(self, seconds):
+        """While one ledger node is cut off, the machine of another returns with an empty or an old disk."""
+        names = self._cluster.names["ledger"]
+        if len(names) == 3 and not self._has_lost_ledger_disk:
+            self._has_lost_ledger_disk = True
+            lost_name, lagging_name, current_name = self._random.sample(names, 3)
+            self._set_links(self._list_links(lagging_name), PARTITION, seconds)
+            disks = [self._cluster.ledger.disks[lost_name].copy_disk(), LedgerDisk(self._cluster, lost_name)]
+            self._world.schedule_event(
+                seconds, self._process, self._replace_ledger_disk, self._random.choice(disks), current_name
+            )
+
+    def _replace_ledger_disk(self, disk, current_name):
+        """The only node that has the last writes, `current_name`, is cut off at the same time."""
+        ledger, name = self._cluster.ledger, disk.node_name
+        self._world.processes[name].is_alive = False
+        ledger.disks[name], ledger.start_ids[name] = disk, "second"
+        self._restart_process(name)
+        self._set_links(self._list_links(current_name), PARTITION._replace(), self._random.uniform(0.2, 3))
+        self._cluster.checker.counters["lost ledger disk"] += 1
+
+    def _list_links(self, name):
+        return [link for peer in self._world.processes for link in ((name, peer), (peer, name))]
 
     def _fail_jobs(self, _seconds):
         """Neither fault may stop retraining, so both outlast `end_faults`."""

@@ -1,10 +1,14 @@
 """A gateway: ingest, erasure, the feed of erasure states, pins and audits. It tells the checker what clients learn."""
 
+import contextlib
+
 from expunge import formats, protocol
 from expunge.control.state import encode_shard_indexes
-from expunge.errors import ExpungeError
+from expunge.errors import ExpungeError, UnavailableError
 from tests.simulation.controller import LeaderCaller
-from tests.simulation.storage import CALL_TIMEOUT_SECONDS, encode_tombstones
+from tests.simulation.event_loop import SimulatedLoop
+from tests.simulation.ledger import CheckedLedger
+from tests.simulation.storage import encode_tombstones
 from tests.simulation.store import write_objects
 
 MAX_INGEST_ATTEMPTS = 3
@@ -13,6 +17,8 @@ MAX_INGEST_ATTEMPTS = 3
 class Gateway(LeaderCaller):
     def __init__(self, cluster, name):
         super().__init__(cluster, name)
+        self._loop = SimulatedLoop(self)
+        self._ledger = CheckedLedger(cluster, self._loop)
         self._waiting_erasures = []
         self.open_operation_count = 0
         self.start_task(self._follow_changes)
@@ -64,9 +70,15 @@ class Gateway(LeaderCaller):
         expected_statuses = dict(self.checker.statuses)
         statuses = await self.call_leader(protocol.GetErasures(list(expected_statuses)))
         finished_ids = expected_statuses.keys() - {status.id for status in statuses}
-        finished = await self.call(self.cluster.ledger.get_erasures, finished_ids, CALL_TIMEOUT_SECONDS)
-        if not isinstance(finished, ExpungeError):
-            self.checker.check_reported_statuses([*statuses, *finished.values()], expected_statuses)
+        with contextlib.suppress(UnavailableError):
+            finished = await self._loop.run_coroutine(self._ledger.get_erasures(sorted(finished_ids)))
+            finished_statuses = [details.status for details in finished.values()]
+            self.checker.check_reported_statuses([*statuses, *finished_statuses], expected_statuses)
+
+    async def read_watermark(self):
+        """A backup starts with this."""
+        with contextlib.suppress(UnavailableError):
+            await self._loop.run_coroutine(self._ledger.read_mark())
 
     async def export_shard(self, shard_index, export_seconds):
         start_time, leader_term = self.world.time, self.checker.leader_term

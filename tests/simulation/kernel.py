@@ -40,6 +40,8 @@ class World:
         self._events = []
         self._event_numbers = itertools.count()
         self._tasks = []
+        # Called in reverse order at the end of the run.
+        self.cleanups = []
 
     def run_task(self, coroutine):
         self._tasks.append(coroutine)
@@ -53,6 +55,8 @@ class World:
         """
         while self._tasks:
             self._tasks.pop().close()
+        while self.cleanups:
+            self.cleanups.pop()()
 
     def schedule_event(self, delay_seconds, process, callback, *arguments):
         heapq.heappush(
@@ -145,9 +149,14 @@ class Process:
 
     def call(self, handler, request, timeout_seconds):
         """Run `handler(request, send_reply)` in its process. An error, or TIMEOUT, is returned and not raised."""
-        world, server, future = self.world, handler.__self__, Future()
-        world.send_message(
-            self, server, handler, request, lambda reply: world.send_message(server, self, future.resolve, reply)
-        )
-        world.schedule_event(timeout_seconds, self, future.resolve, TIMEOUT)
+        future = Future()
+        self.send_request(handler, request, timeout_seconds, future.resolve)
         return future
+
+    def send_request(self, handler, request, timeout_seconds, handle_reply):
+        """`handle_reply` gets every copy of the reply, and TIMEOUT."""
+        world, server = self.world, handler.__self__
+        world.send_message(
+            self, server, handler, request, lambda reply: world.send_message(server, self, handle_reply, reply)
+        )
+        world.schedule_event(timeout_seconds, self, handle_reply, TIMEOUT)

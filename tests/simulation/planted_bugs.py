@@ -7,18 +7,28 @@ from unittest import mock
 
 from msgspec.structs import replace
 
-from expunge.control import acknowledgment, leader_lease, rollback, scheduler
+from expunge.control import acknowledgment, leader_lease, restore_plan, rollback, scheduler
 from expunge.control.acknowledgment import PredictorRegistry
 from expunge.control.archive_progress import ArchiveProgress
 from expunge.control.erasures import ErasureTracker
 from expunge.control.ingest import IngestTracker
+from expunge.control.leader import Leader
 from expunge.control.leader_lease import LeaderLease
 from expunge.control.lease import Lease
 from expunge.control.purge import PurgeTracker
 from expunge.control.shards import ShardTransitions
+from expunge.services.ledger.node import LedgerNode
+from expunge.services.store.references import GroupReferences, References
+from expunge.services.store.sweeper import Sweeper
+from expunge.storage import ledger
 
 acknowledge_erasures = ErasureTracker.acknowledge_erasures
 classify_archive = rollback.classify_archive
+start_iteration = Leader._start_iteration
+handle_commit = Leader._handle_commit
+write_watermark = Leader._write_watermark
+sweep_objects = Sweeper.sweep
+merge_entries = restore_plan.merge_entries
 finish_check = Lease.finish_check
 renew_lease = LeaderLease.renew_lease
 add_pin = PurgeTracker.add_pin
@@ -64,7 +74,59 @@ def forget_earlier_predictors(registry, *arguments):
         registration.confirmed_version = math.inf
 
 
+def reply_before_commit(leader, clock):
+    start_iteration(leader, clock)
+    leader._release_replies(clock.monotonic_time)
+
+
+def answer_erasure_before_commit(leader, clock):
+    start_iteration(leader, clock)
+    leader.admission.handle_commit(leader._commit_number)
+
+
+def assume_watermark_is_written(leader, now):
+    write_watermark(leader, now)
+    leader.machine.handle_mark(leader.machine.required_mark[0])
+
+
+def renew_lease_from_commit_end(leader, commit_number, clock):
+    handle_commit(leader, commit_number, clock)
+    leader.lease.renew_lease(clock.lease_time)
+
+
+async def answer_before_catching_up(node):
+    node._is_caught_up.set()
+
+
+async def confirm_incomplete_sweep(sweeper):
+    await sweep_objects(sweeper)
+    return sweeper._position
+
+
+async def skip_manifests(references, objects):
+    references.unread_manifests.clear()
+
+
+def merge_only_watermarked_entries(entries, commit_number, base_head):
+    selected_entries = {head: entry for head, entry in entries.items() if head.sequence <= base_head.sequence}
+    return merge_entries(selected_entries, commit_number, base_head)
+
+
 PLANTED_BUGS = {
+    "reply_before_commit": PlantedBug("P1 P3", Leader, "_start_iteration", reply_before_commit),
+    "erasure_answered_before_commit": PlantedBug("P1", Leader, "_start_iteration", answer_erasure_before_commit),
+    "acknowledgment_before_watermark": PlantedBug("I4", Leader, "_write_watermark", assume_watermark_is_written),
+    "leader_lease_from_commit_end": PlantedBug("P3 I7", Leader, "_handle_commit", renew_lease_from_commit_end),
+    "ledger_answers_before_catching_up": PlantedBug("ledger P1", LedgerNode, "_catch_up", answer_before_catching_up),
+    "ledger_quorum_of_one": PlantedBug("ledger I4 P1", ledger, "compute_quorum_size", lambda node_count: 1),
+    "incomplete_sweep_confirmed": PlantedBug("P8", Sweeper, "sweep", confirm_incomplete_sweep),
+    "sweep_ignores_manifests": PlantedBug("sweep", GroupReferences, "read_manifests", skip_manifests),
+    "store_accepts_garbage": PlantedBug("P8", References, "is_known_live", lambda references, key: True),
+    "restore_stops_at_watermark": PlantedBug("I9", restore_plan, "merge_entries", merge_only_watermarked_entries),
+    "restore_reuses_epoch": PlantedBug("I9", restore_plan, "compute_epoch_start", lambda commit_numbers: 0),
+    "batches_never_released": PlantedBug(
+        "machine", IngestTracker, "advance_shard", lambda _, shard: shard.batches.clear()
+    ),
     "lease_timed_from_reply": PlantedBug(
         "P2 I6", Lease, "compute_expiry", lambda lease, sync, finished_at: finished_at + lease.lease_seconds
     ),
@@ -87,7 +149,7 @@ PLANTED_BUGS = {
     "check_admits_below_its_bound": PlantedBug(
         "P3 I7", Lease, "finish_check", lambda lease, check, _, now: finish_check(lease, check, 0, now)
     ),
-    "i3_removed": PlantedBug("I3", ShardTransitions, "is_publishable", lambda *arguments: True),
+    "i3_removed": PlantedBug("I3 machine", ShardTransitions, "is_publishable", lambda *arguments: True),
     "no_drift_margin": PlantedBug("P2 I6", acknowledgment, "MAX_CLOCK_DRIFT", 0),
     "new_leader_ignores_leases": PlantedBug("P2 I6", PredictorRegistry, "__init__", forget_earlier_predictors),
     "no_ledger_mark": PlantedBug(

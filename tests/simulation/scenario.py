@@ -2,28 +2,37 @@
 
 import contextlib
 import itertools
+import math
 from types import SimpleNamespace
 from unittest import mock
 
 from expunge.control import ingest, purge, scheduler, versions
+from expunge.services.ledger import node
+from expunge.services.store import sweeper
 from expunge.storage import commit_log
 from tests.simulation.checker import ViolationError
 from tests.simulation.cluster import Cluster
 from tests.simulation.faults import FaultInjector
 from tests.simulation.gateway import Gateway
 from tests.simulation.kernel import Process, World
+from tests.simulation.ledger import InMemoryDatabase
+from tests.simulation.restore import check_restore
 
 WARM_UP_SECONDS = 2
 FAULT_SECONDS = 12
 MAX_SETTLING_SECONDS = 60
 ROLLBACK_PROBABILITY = 0.1
-# Smaller limits make a short run reach expiry, several voter pages, snapshots and commits in several parts.
+# Smaller limits make a short run reach expiry, several voter pages, compactions and commits in several parts.
 SCALED_CONSTANTS = [
     (ingest, "ATTEMPT_TIMEOUT_SECONDS", 5),
     (purge, "PIN_TIMEOUT_SECONDS", 5),
     (scheduler, "MAX_REWRITE_DELAY_SECONDS", 4),
     (versions, "MIN_PAGE_SIZE", 2),
     (commit_log, "MIN_LOG_BYTES", 4096),
+    (commit_log, "MIN_COMPACTION_STEP_BYTES", 256),
+    (sweeper, "_WORKER_COUNT", 2),
+    (node, "_CATCH_UP_INTERVAL_SECONDS", 0.2),
+    (node, "_CATCH_UP_WARNING_SECONDS", math.inf),
     (commit_log, "MAX_PART_BYTES", 1024),
     (commit_log, "RESOLVE_TIMEOUT_SECONDS", 3),
 ]
@@ -39,6 +48,7 @@ class Workload(Process):
         self._user_count = 3 * self._shard_count
         self._serials = itertools.count()
         self._erasures = []
+        self._backups = []
         self._start_operation(Gateway.ingest_records, [(user, -1) for user in range(self._user_count)], 0)
 
     async def repeat_function(self, function, mean_interval_seconds):
@@ -78,6 +88,13 @@ class Workload(Process):
         ]
         self._start_operation(*self.random.choice(operations))
 
+    def rehearse_restore(self):
+        self._backups.append(dict(self._cluster.checker.state))
+        check_restore(self._cluster, self.random.choice(self._backups))
+
+    def read_watermark(self):
+        self._start_operation(Gateway.read_watermark)
+
     def _choose_user(self):
         return self.random.randrange(self._user_count)
 
@@ -94,6 +111,11 @@ def run_seed(seed):
     clock = SimpleNamespace(monotonic=lambda: world.current_process.read_clock())
     event_loop = SimpleNamespace(sleep=lambda seconds: world.current_process.sleep(seconds))
     replacements = [*SCALED_CONSTANTS, (commit_log, "time", clock), (commit_log, "asyncio", event_loop)]
+    replacements += [
+        (node, "time", clock),
+        (node, "LedgerDatabase", InMemoryDatabase),
+        (sweeper.logger, "disabled", True),
+    ]
     if world.random.random() < 0.4:
         # Cancelling a job is only an optimization (I3).
         replacements.append((scheduler, "should_cancel_job", lambda *arguments: False))
@@ -129,6 +151,8 @@ def _run_scenario(world):
         (workload.ingest_records, random.choice([1, 3])),
         (workload.erase_users, random.choice([0.7, 2, 5])),
         (workload.send_query, 3),
+        (workload.rehearse_restore, 3),
+        (workload.read_watermark, 1),
         (inject_fault, random.choice([1, 2, 4])),
     ]:
         workload.start_task(workload.repeat_function, function, mean_interval_seconds)

@@ -1,9 +1,9 @@
-"""Models of the metadata store, the ledger and the contents of objects. A record is a pair of a user and a serial."""
+"""Models of the metadata store and of the contents of objects. A record is a pair of a user and a serial."""
 
 from dataclasses import dataclass, field
 
 from expunge.errors import ExpungeError, UnavailableError
-from expunge.formats import TOMBSTONE_BYTES, ErasureDetails, LedgerHead, ObjectReference, parse_object_key
+from expunge.formats import TOMBSTONE_BYTES, ObjectReference, parse_object_key
 from expunge.storage.commit_log import COMMIT_NUMBER_KEY
 from tests.simulation.kernel import Future, Process
 
@@ -82,66 +82,6 @@ def decode_tombstones(data):
     return [int.from_bytes(data[start : start + TOMBSTONE_BYTES]) for start in range(0, len(data), TOMBSTONE_BYTES)]
 
 
-class LedgerServer(Process):
-    """What a majority of the ledger nodes holds."""
-
-    def __init__(self, world):
-        super().__init__(world, "ledger")
-        self.entries = {}
-        self.marked_commit_number = 0
-        self.archived_erasures = {}
-        self._erased_users = {LedgerHead(): frozenset()}
-
-    def append_entry(self, entry, send_reply):
-        head = LedgerHead(entry.sequence, b"%d/%d" % (entry.sequence, entry.commit_number))
-        self.entries[head] = entry
-        users = (user for erasure in entry.erasures for user in decode_tombstones(erasure.tombstones))
-        self._erased_users[head] = self._erased_users[self._get_parent(head)].union(users)
-        send_reply(head)
-
-    def write_mark(self, commit_number, send_reply):
-        self.marked_commit_number = max(self.marked_commit_number, commit_number)
-        send_reply(self.marked_commit_number)
-
-    def put_erasures(self, details, send_reply):
-        self.archived_erasures.update((item.status.id, item.status) for item in details)
-        send_reply(None)
-
-    def get_erasures(self, erasure_ids, send_reply):
-        send_reply({key: self.archived_erasures[key] for key in erasure_ids if key in self.archived_erasures})
-
-    def get_erased_users(self, head, sequence):
-        """Return the users of the entries through `sequence`, on the chain that ends with `head`."""
-        while head.sequence > sequence:
-            head = self._get_parent(head)
-        return self._erased_users[head]
-
-    def _get_parent(self, head):
-        return LedgerHead(head.sequence - 1, self.entries[head].parent_digest)
-
-
-class LedgerClient:
-    def __init__(self, process):
-        self._process = process
-        self._server = process.cluster.ledger
-
-    async def append_entry(self, entry):
-        return await self._call_server(self._server.append_entry, entry)
-
-    async def write_mark(self, commit_number, head):
-        await self._call_server(self._server.write_mark, commit_number)
-
-    async def put_erasures(self, erasures):
-        await self._call_server(self._server.put_erasures, erasures)
-
-    async def get_erasures(self, erasure_ids):
-        statuses = await self._call_server(self._server.get_erasures, erasure_ids)
-        return {key: ErasureDetails(status, []) for key, status in statuses.items()}
-
-    async def _call_server(self, handler, request):
-        return _raise_error(await self._process.call(handler, request, CALL_TIMEOUT_SECONDS))
-
-
 @dataclass(slots=True)
 class ObjectContent:
     # The records that the object holds or was trained on. In a segment, each has the first batch that delivered it.
@@ -167,7 +107,7 @@ class ObjectCatalog(dict):
 
 
 class LiveObjects:
-    """The objects that one SweepView keeps."""
+    """The objects that one SweepView keeps, computed for the checker independently of the real store."""
 
     def __init__(self, catalog, view):
         references = [reference for shard in view.shards for reference in (shard.manifest, shard.model)]

@@ -84,13 +84,17 @@ class LedgerDatabase:
         self._last_row_id = 0
         self._scrubbed_row_id = 0
 
-    def open(self) -> None:
+    def _connect(self) -> sqlite3.Connection:
         create_directory(self.path.parent)
         self.path.touch(mode=0o600)
         # Closing any descriptor of the file releases SQLite's locks on it, so this one outlasts the connection.
         self._file = self.path.open("rb", buffering=0)
         self._file_status = os.fstat(self._file.fileno())
-        self._connection = connection = sqlite3.connect(self.path, cached_statements=16)
+        sync_path(self.path.parent)
+        return sqlite3.connect(self.path, cached_statements=16)
+
+    def open(self) -> None:
+        self._connection = connection = self._connect()
         connection.text_factory = lambda data: data.decode(errors="replace")
         if format_version := self._query_value("PRAGMA user_version"):  # SQLite gives a new file version 0.
             LEDGER_DATABASE_FORMAT.check_version(format_version, self.path)
@@ -103,7 +107,6 @@ class LedgerDatabase:
         rows = connection.execute("SELECT * FROM peer_cursors")
         self.peer_cursors = {name: ChangeCursor(session_id, row_id) for name, session_id, row_id in rows}
         self._saved_peer_cursors = dict(self.peer_cursors)
-        sync_path(self.path.parent)
 
     def close(self) -> None:
         self.snapshot = None

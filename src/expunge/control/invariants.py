@@ -1,0 +1,91 @@
+"""What holds for a ControlMachine between any two iterations.
+
+The machine keeps queues and counters so that an iteration need not visit every shard and erasure. These checks derive
+each of them again from the durable records. That takes time in proportion to the backlog, so the simulation and the
+tests run them, and a controller does not.
+"""
+
+from collections import Counter
+
+from expunge.control.machine import ControlMachine
+from expunge.control.state import Erasure, Shard
+from expunge.errors import InvariantError
+from expunge.formats import EPOCH_SHIFT
+
+
+def check_invariants(machine: ControlMachine) -> None:
+    """Raise InvariantError if the state of `machine` is inconsistent."""
+    erasures = list(machine.erasures.unfinished.values())
+    for shard in machine.shards:
+        _check_shard(machine, shard, [erasure for erasure in erasures if shard in erasure.shards])
+    for erasure in erasures:
+        _check_erasure(machine, erasure)
+    _check_counts(machine, erasures)
+    _check_attempts(machine)
+
+
+def _check_shard(machine: ControlMachine, shard: Shard, erasures: list[Erasure]) -> None:
+    record, head = shard.record, machine.header.ledger_head
+    if not record.clean_sequence <= record.trained_sequence <= record.required_sequence <= head.sequence:
+        raise InvariantError(f"the sequences are out of order: {record}, {head.sequence=}")
+    if record.model is not None and record.model.erasure_sequence < record.required_sequence:
+        raise InvariantError(f"I3: a model votes below its required_sequence: {record}")
+    for name, queue, sequence in (
+        ("unenforced", shard.unenforced, record.required_sequence),
+        ("untrained", shard.untrained, record.trained_sequence),
+        ("unclean", shard.unclean, record.clean_sequence),
+    ):
+        if list(queue) != [erasure for erasure in erasures if erasure.sequence > sequence]:
+            raise InvariantError(f"{name} of shard {record.index} is not its erasures after {sequence=}")
+    if bool(shard.untrained) != (record.index in machine.erasures.untrained_shards):
+        raise InvariantError(f"untrained_shards is wrong about shard {record.index}")
+    if shard.batches and shard.untrained_time is None:
+        raise InvariantError(f"P7: shard {record.index} has new records, and no job is due for them")
+
+
+def _check_erasure(machine: ControlMachine, erasure: Erasure) -> None:
+    status, records = erasure.record.status, [shard.record for shard in erasure.shards]
+    counts = (erasure.unenforced_count, erasure.untrained_count, erasure.unclean_count)
+    expected_counts = (
+        len([record for record in records if record.required_sequence < status.sequence]),
+        len([record for record in records if record.trained_sequence < status.sequence]),
+        len([record for record in records if record.clean_sequence < status.sequence]),
+    )
+    if counts != expected_counts:
+        raise InvariantError(f"erasure {status.id} has {counts=}, {expected_counts=}")
+    # A restore replaces the shards with older ones, and an erasure that was retrained before it keeps that state.
+    is_restored = (status.first_clean_version or 0) >> EPOCH_SHIFT < machine.leader_term >> EPOCH_SHIFT
+    if (
+        (status.acknowledged_at is not None and erasure.unenforced_count)
+        or (status.retrained_at is not None and erasure.untrained_count and not is_restored)
+        or (status.purged_at is not None and erasure.unclean_count)
+    ):
+        raise InvariantError(f"erasure {status.id} is {status.get_state()} ahead of its shards: {counts=}")
+    if (status.id in machine.erasures.unenforced) != bool(erasure.unenforced_count):
+        raise InvariantError(f"unenforced is wrong about erasure {status.id}")
+    if (status.id in machine.erasures.purged) != (status.purged_at is not None):
+        raise InvariantError(f"purged is wrong about erasure {status.id}")
+
+
+def _check_counts(machine: ControlMachine, erasures: list[Erasure]) -> None:
+    tracker, states = machine.erasures, Counter([erasure.record.status.get_state() for erasure in erasures])
+    counts = (len(tracker.unacknowledged), len(tracker.unretrained), len(tracker.unpurged))
+    if counts != (states["queued"], states["queued"] + states["acknowledged"], len(erasures) - states["purged"]):
+        raise InvariantError(f"the age trackers have {counts=} for {states=}")
+    if machine.versions.voter_count != len([shard for shard in machine.shards if shard.is_voting]):
+        raise InvariantError(f"{machine.versions.voter_count=} is not the number of shards with a model")
+    if {batch for shard in machine.shards for batch in shard.batches} != set(machine.ingest.batches.values()):
+        raise InvariantError(f"the batches {list(machine.ingest.batches)} are not those that a shard still needs")
+
+
+def _check_attempts(machine: ControlMachine) -> None:
+    pool = machine.trainers
+    attempts = {shard: shard.attempt for shard in machine.shards if shard.attempt is not None}
+    if pool.open_shards != {attempt.job.attempt_id: shard for shard, attempt in attempts.items()}:
+        raise InvariantError(f"the open attempts {list(pool.open_shards)} are not those of the shards")
+    assigned_jobs = {(trainer.id, job.attempt_id) for trainer in pool.trainers.values() for job in trainer.list_jobs()}
+    running_jobs = {(item.trainer_id, item.job.attempt_id) for item in attempts.values() if item.result is None}
+    if assigned_jobs != running_jobs:
+        raise InvariantError(f"the trainers have {assigned_jobs=}, and the shards {running_jobs=}")
+    if machine.last_attempt_id > machine.header.reserved_attempt_id:
+        raise InvariantError(f"a later leader could issue {machine.last_attempt_id=} again")
