@@ -35,7 +35,7 @@ def _drop_last_row(write_batch: Function) -> Function:
 
 
 def _keep_voter(replace_model: Function) -> Function:
-    return lambda versions, shard, model: model and replace_model(versions, shard, model)
+    return lambda transitions, shard, model: model and replace_model(transitions, shard, model)
 
 
 def _keep_checkpoints(delete: Function) -> Function:
@@ -49,7 +49,7 @@ def _skip_write(write: Function) -> Function:
 PLANTED_BUGS = {
     "lost_archive": PlantedBug("P1", "storage.ledger:Ledger.put_erasures", _skip_write, "archived_erasure"),
     "fence_keeps_voter": PlantedBug(
-        "P2", "control.versions:VersionTracker.replace_model", _keep_voter, "frozen_trainers"
+        "P2", "control.shards:ShardTransitions._replace_model", _keep_voter, "frozen_trainers"
     ),
     "early_acknowledgment": PlantedBug(
         "P2", "control.acknowledgment:PredictorRegistry.is_version_enforced", _return_true, "isolated_predictor"

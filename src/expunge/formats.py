@@ -48,7 +48,9 @@ def create_object_key(group: str, attempt_id: int, name: str) -> str:
 
 def is_model_key(key: str) -> bool:
     """A model is referenced by the leader alone, and never by a manifest."""
-    return key.partition("/")[2].partition("-")[2].startswith("model")
+    _group, _, file_name = key.partition("/")
+    _attempt_id, _, name = file_name.partition("-")
+    return name.startswith("model")
 
 
 def parse_object_key(key: str) -> tuple[str, int]:

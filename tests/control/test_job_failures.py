@@ -10,7 +10,7 @@ def run_jobs(driver, should_fail, seconds):
         reports = [
             protocol.FailJob(job.attempt_id, "failed") if should_fail(trainer, job) else driver.create_result(job)
             for trainer in driver.machine.trainers.trainers.values()
-            for job in trainer.jobs.values()
+            for job in trainer.slots.values()
         ]
         driver.run_turn(*reports)
         driver.advance_time(TICK_SECONDS)

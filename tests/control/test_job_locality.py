@@ -6,7 +6,7 @@ import pytest
 
 from expunge import formats, protocol
 from expunge.control.replicas import select_owners
-from expunge.control.trainers import TRAINER_TIMEOUT_SECONDS
+from expunge.control.trainers import TRAINER_TIMEOUT_SECONDS, SlotKind
 from tests.support.control import TICK_SECONDS, ControlDriver
 
 NODE_NAMES = frozenset(f"node-{index}" for index in range(8))
@@ -36,7 +36,7 @@ def test_nearly_all_jobs_of_a_wave_are_local():
     driver.erase(*range(shard_count))
     local_count = 0
     for name in itertools.islice(itertools.cycle(sorted(node_names)), shard_count):
-        if job := driver.machine.trainers.trainers[name].jobs.get(False):
+        if job := driver.machine.trainers.trainers[name].slots.get(SlotKind.TRAINING):
             local_count += name in select_owners(formats.get_shard_group(job.snapshot.shard_index), node_names)
             driver.run_turn(driver.create_result(job))
     assert local_count >= 0.95 * shard_count

@@ -86,7 +86,7 @@ def answer_erasure_before_commit(leader, clock):
 
 def assume_watermark_is_written(leader, now):
     write_watermark(leader, now)
-    leader.machine.handle_mark(leader.machine.required_mark[0])
+    leader.machine.handle_mark(leader.machine.required_mark.commit_number)
 
 
 def renew_lease_from_commit_end(leader, commit_number, clock):

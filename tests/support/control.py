@@ -4,6 +4,7 @@ from array import array
 
 from expunge import formats, protocol
 from expunge.config import ClusterConfig, Config, EnsembleConfig, ErasureConfig, NodeConfig
+from expunge.control.invariants import check_invariants
 from expunge.control.machine import ControlMachine
 from expunge.control.polls import answer_poll
 
@@ -47,11 +48,12 @@ class ControlDriver:
             machine.admit_entry(entry, formats.LedgerHead(entry.sequence, b"%d" % entry.sequence))
         replies = [machine.handle_request(request) for request in requests]
         changes = machine.finish_turn().state
+        check_invariants(machine)
         self.stored = {key: value for key, value in (self.stored | changes).items() if value is not None}
         self.commit_number += 1
         machine.handle_commit(self.commit_number, self.now)
         if self.is_marking:
-            machine.handle_mark(machine.required_mark[0])
+            machine.handle_mark(machine.required_mark.commit_number)
         return replies
 
     def advance_time(self, seconds):
@@ -76,7 +78,7 @@ class ControlDriver:
         return erasure.id
 
     def list_jobs(self):
-        return [job for trainer in self.machine.trainers.trainers.values() for job in trainer.jobs.values()]
+        return [job for trainer in self.machine.trainers.trainers.values() for job in trainer.slots.values()]
 
     def create_result(self, job):
         snapshot, prefix = job.snapshot, f"shard-{job.snapshot.shard_index}/{job.attempt_id}"

@@ -9,6 +9,7 @@ import heapq
 import math
 from collections.abc import Callable, Iterable
 from itertools import islice, takewhile
+from typing import NamedTuple
 
 from expunge.config import Config
 from expunge.control import scheduler
@@ -29,6 +30,16 @@ MAX_LOCAL_CANDIDATES = 256
 FRESH_SLOT_SHARE = 1 / 64
 # A short wave ends before fresh data has earned this much slot time.
 INITIAL_FRESH_CREDIT_SECONDS = -0.25
+
+
+class _Deadline(NamedTuple):
+    time: float
+    erasure_id: str
+
+
+class _DelayedJob(NamedTuple):
+    retry_time: float
+    shard_index: int
 
 
 class Dispatcher:
@@ -59,12 +70,12 @@ class Dispatcher:
         self._fresh_credit_seconds = INITIAL_FRESH_CREDIT_SECONDS
         # The fresh jobs so far have used up their rate limit through this time.
         self._fresh_limit_time = -math.inf
-        # Heaps of (received time, id) of erasures, and of (retry time, index) of shards.
-        self._deadlines: list[tuple[float, str]] = []
-        self._delayed_jobs: list[tuple[float, int]] = []
-        # The ranks of the shards that wait for a slot: sorted, and by shard index.
-        self._erasure_jobs: list[scheduler.JobRank] = []
-        self._erasure_job_ranks: dict[int, scheduler.JobRank] = {}
+        # Two heaps. A deadline stays until it is the first, even if its erasure has been enforced.
+        self._deadlines: list[_Deadline] = []
+        self._delayed_jobs: list[_DelayedJob] = []
+        # The priorities of the shards that wait for a slot: sorted, and by shard index.
+        self._erasure_jobs: list[scheduler.JobPriority] = []
+        self._job_priorities: dict[int, scheduler.JobPriority] = {}
         # Ordered sets, in the order in which the jobs became due.
         self._fresh_jobs: dict[Shard, None] = {}
         self._audit_jobs: dict[Shard, None] = {}
@@ -76,8 +87,10 @@ class Dispatcher:
         self._now, self._unix_time = now, unix_time
         admitted_erasures = self._erasures.take_admitted_erasures()
         for erasure in admitted_erasures:
-            deadline_seconds = scheduler.get_deadline_seconds(self._config, erasure.record.status)
-            heapq.heappush(self._deadlines, (erasure.received_time + deadline_seconds, erasure.record.status.id))
+            if erasure.unenforced_count:
+                status = erasure.record.status
+                deadline_time = erasure.received_time + scheduler.get_deadline_seconds(self._config, status)
+                heapq.heappush(self._deadlines, _Deadline(deadline_time, status.id))
         changed_shards = dict.fromkeys(shard for erasure in admitted_erasures for shard in erasure.shards)
         for shard in changed_shards:
             self._cancel_superseded_job(shard)
@@ -99,15 +112,13 @@ class Dispatcher:
         self._versions.set_countdown(scheduler.create_countdown(self._config, next_due, now) if next_due else None)
 
     def get_next_retry_time(self) -> float:
-        return self._delayed_jobs[0][0] if self._delayed_jobs else math.inf
+        return self._delayed_jobs[0].retry_time if self._delayed_jobs else math.inf
 
     # Fences
 
     def _cancel_superseded_job(self, shard: Shard) -> None:
         if scheduler.should_cancel_job(shard, self._now):
-            if scheduler.get_train_attempt(shard):
-                shard.retry_time = self._now + scheduler.get_restart_delay_seconds(shard)
-            self._trainers.close_attempt(shard)
+            self._transitions.cancel_job(shard, self._now)
 
     def _apply_fences(self, fences: Iterable[scheduler.Fence]) -> None:
         for fence in fences:
@@ -126,7 +137,7 @@ class Dispatcher:
         if not self._erasures.unenforced:
             self._deadlines.clear()
         while self._deadlines:
-            if erasure := self._erasures.unenforced.get(self._deadlines[0][1]):
+            if erasure := self._erasures.unenforced.get(self._deadlines[0].erasure_id):
                 return erasure
             heapq.heappop(self._deadlines)
         return None
@@ -184,7 +195,8 @@ class Dispatcher:
         )
 
     def _update_fresh_credit(self, elapsed_seconds: float) -> None:
-        if not self._erasure_job_ranks or math.isinf(elapsed_seconds):
+        """A token bucket of slot-seconds: waiting ingest jobs fill it at their share, and running ones drain it."""
+        if not self._job_priorities or math.isinf(elapsed_seconds):
             self._fresh_credit_seconds = INITIAL_FRESH_CREDIT_SECONDS
             return
         slot_count = len(self._trainers.trainers) * FRESH_SLOT_SHARE if self._fresh_jobs else 0
@@ -232,21 +244,21 @@ class Dispatcher:
     def _queue_erasure_job(self, shard: Shard) -> None:
         if not shard.untrained or shard.attempt is not None:
             return
-        index, rank = shard.record.index, scheduler.get_erasure_job_rank(shard)
-        if self._erasure_job_ranks.get(index) != rank:
+        index, priority = shard.record.index, scheduler.get_job_priority(shard)
+        if self._job_priorities.get(index) != priority:
             self._remove_erasure_job(index)
-            self._erasure_job_ranks[index] = rank
-            bisect.insort(self._erasure_jobs, rank)
+            self._job_priorities[index] = priority
+            bisect.insort(self._erasure_jobs, priority)
 
     def _remove_erasure_job(self, shard_index: int) -> None:
-        if rank := self._erasure_job_ranks.pop(shard_index, None):
-            del self._erasure_jobs[bisect.bisect_left(self._erasure_jobs, rank)]
+        if priority := self._job_priorities.pop(shard_index, None):
+            del self._erasure_jobs[bisect.bisect_left(self._erasure_jobs, priority)]
 
     # Starting jobs
 
     def _start_jobs(self) -> None:
-        while self._delayed_jobs and self._delayed_jobs[0][0] <= self._now:
-            self._queue_erasure_job(self._shards[heapq.heappop(self._delayed_jobs)[1]])
+        while self._delayed_jobs and self._delayed_jobs[0].retry_time <= self._now:
+            self._queue_erasure_job(self._shards[heapq.heappop(self._delayed_jobs).shard_index])
         if self._rewrite_jobs:
             self._start_queued_jobs("rewrite", self._rewrite_jobs, self._is_rewrite_due, self._count_allowed_rewrites())
         self._start_queued_jobs("rewrite", self._urgent_rewrite_jobs, self._is_rewrite_due)
@@ -262,6 +274,7 @@ class Dispatcher:
         if scheduler.is_fresh_job_urgent(next(iter(self._fresh_jobs)), self._ingest.bulk_end_time):
             self._start_queued_jobs("train", self._fresh_jobs, self._is_fresh_job_due)
             return
+        # At most one second of the unused rate is kept for a burst.
         self._fresh_limit_time = max(self._fresh_limit_time, self._now - 1)
         max_count = int((self._now - self._fresh_limit_time) * scheduler.MAX_FRESH_JOBS_PER_SECOND)
         started_count = self._start_queued_jobs("train", self._fresh_jobs, self._is_fresh_job_due, max_count)
@@ -290,24 +303,25 @@ class Dispatcher:
             if shard.attempt is not None:
                 continue  # The end of that attempt queues the shard again.
             if self._now < shard.retry_time:
-                heapq.heappush(self._delayed_jobs, (shard.retry_time, shard.record.index))
+                heapq.heappush(self._delayed_jobs, _DelayedJob(shard.retry_time, shard.record.index))
             elif scheduler.is_rewrite_overdue(shard, self._now) and self._can_start_rewrite(shard):
                 self._start_job(shard, "rewrite")
             else:
                 if not self._trainers.count_free_slots("train"):
-                    self._trainers.close_attempt(next(reversed(self._trainers.audited_shards)))
+                    # An erasure takes the slot of the audit that started last, which loses the least work.
+                    self._transitions.close_attempt(next(reversed(self._trainers.audited_shards)))
                 self._start_job(shard, "train")
 
     def _select_erasure_job(self) -> Shard:
-        """Among the shards that rank with the first, prefer one whose objects are on a node with a free slot."""
-        node_names, first_rank, owned_shard = self._trainers.list_free_nodes("train"), self._erasure_jobs[0], None
-        for rank in takewhile(lambda rank: rank[:2] == first_rank[:2], self._erasure_jobs[:MAX_LOCAL_CANDIDATES]):
-            shard = self._shards[rank[-1]]
+        """Of the most urgent shards, prefer one whose checkpoints, or else segments, are beside a free slot."""
+        node_names, first, local_shard = self._trainers.list_free_nodes("train"), self._erasure_jobs[0], None
+        for priority in takewhile(first.is_equally_urgent, self._erasure_jobs[:MAX_LOCAL_CANDIDATES]):
+            shard = self._shards[priority.shard_index]
             if shard.last_node_name in node_names and self._trainers.get_preferred_node(shard):
                 return shard
-            if owned_shard is None and self._has_segments_on(shard, node_names):
-                owned_shard = shard
-        return owned_shard or self._shards[first_rank[-1]]
+            if local_shard is None and self._has_segments_on(shard, node_names):
+                local_shard = shard
+        return local_shard or self._shards[first.shard_index]
 
     def _has_segments_on(self, shard: Shard, node_names: set[str]) -> bool:
         return not node_names.isdisjoint(self._trainers.list_segment_nodes(shard))
@@ -331,4 +345,4 @@ class Dispatcher:
         return started_count
 
     def _start_job(self, shard: Shard, kind: JobKind) -> None:
-        self._trainers.open_attempt(shard, self._create_job(shard, kind), self._now)
+        self._transitions.open_attempt(shard, self._create_job(shard, kind), self._now)

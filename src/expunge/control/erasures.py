@@ -112,6 +112,7 @@ class ErasureTracker:
     ) -> None:
         records = [create_erasure_record(erasure, entry.sequence) for erasure in entry.erasures]
         id_counts = [record.status.id_count for record in records]
+        # The count decays exponentially, with a time constant of one second.
         self._recent_id_count *= math.exp(self._last_admission_time - now)
         self._recent_id_count += sum(id_count for id_count in id_counts if id_count <= MAX_LONE_ID_COUNT)
         self._last_admission_time = now
@@ -177,8 +178,10 @@ class ErasureTracker:
         for result in results:
             # A trainer also reports the erasures that finished before a restore.
             if erasure := self.unfinished.get(result.erasure_id):
-                index = self._restored_indexes.pop((result.erasure_id, result.shard_index), len(erasure.results))
-                if index == len(erasure.results):
+                # After a restore has removed the records, the job matches none, so the restore's counts stay.
+                index = self._restored_indexes.pop((result.erasure_id, result.shard_index), None)
+                if index is None:
+                    index = len(erasure.results)
                     erasure.results.append(result)
                 if not erasure.results[index].weights_digest:
                     erasure.results[index] = replace(erasure.results[index], weights_digest=weights_digest)

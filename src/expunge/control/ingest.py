@@ -49,25 +49,25 @@ class IngestTracker:
 
     def add_batch(
         self, batch_number: int, batch_object: BatchObject, request: CommitBatch, filtered_sequence: int, now: float
-    ) -> None:
+    ) -> list[Shard]:
+        """Return the shards that have records in the batch."""
         record = BatchRecord(
             Batch(batch_number, batch_object), filtered_sequence, request.shard_indexes, request.is_bulk
         )
         self._journal.save(f"batch/{batch_number}", record)
-        self._track_batch(record, now)
+        return self._track_batch(record, now)
 
-    def _track_batch(self, record: BatchRecord, now: float) -> None:
+    def _track_batch(self, record: BatchRecord, now: float) -> list[Shard]:
         batch = self.batches[record.batch.number] = UnfoldedBatch(record, now)
         if record.is_bulk:
             upload_seconds = record.batch.object.reference.size / BULK_BYTES_PER_SECOND
             self.bulk_end_time = max(self.bulk_end_time, now + upload_seconds)
-        for shard_index in decode_shard_indexes(record.shard_indexes):
-            shard = self._shards[shard_index]
-            if shard.record.folded_batch_number < record.batch.number:
-                shard.batches.append(batch)
-                batch.unfolded_count += 1
-                if shard.untrained_time is None:
-                    shard.untrained_time = now
+        shards = [self._shards[shard_index] for shard_index in decode_shard_indexes(record.shard_indexes)]
+        shards = [shard for shard in shards if shard.record.folded_batch_number < record.batch.number]
+        for shard in shards:
+            shard.batches.append(batch)
+        batch.unfolded_count = len(shards)
+        return shards
 
     def advance_shard(self, shard: Shard) -> None:
         """Release the batches that `shard.record.folded_batch_number` has reached."""

@@ -56,6 +56,12 @@ class _PendingRequest:
     result: Any = None
 
 
+@dataclass(frozen=True, slots=True)
+class _Retry:
+    due_time: float
+    command: LedgerCommand
+
+
 class Leader:
     def __init__(self, machine: ControlMachine, key_fingerprint: bytes) -> None:
         self.machine = machine
@@ -76,8 +82,7 @@ class Leader:
         # When the watermark write in progress times out, or None between writes.
         self._watermark_deadline: float | None = None
         self._has_new_watermark = False
-        # Failed commands, each with the time of its next attempt.
-        self._retries: deque[tuple[float, LedgerCommand]] = deque()
+        self._retries: deque[_Retry] = deque()
 
     @property
     def needs_iteration(self) -> bool:
@@ -173,9 +178,8 @@ class Leader:
     # Iterations
 
     def _handle_tick(self, clock: ClockReading) -> None:
-        while self._retries and self._retries[0][0] <= clock.monotonic_time:
-            _, command = self._retries.popleft()
-            self._commands.append(command)
+        while self._retries and self._retries[0].due_time <= clock.monotonic_time:
+            self._commands.append(self._retries.popleft().command)
         if self._commit_start is None:
             self._start_iteration(clock)
 
@@ -259,4 +263,4 @@ class Leader:
         if self._watermark_deadline is not None and now > self._watermark_deadline:
             self._commands.append(events.StepDown(f"the ledger is unavailable: {event.message}"))
         else:
-            self._retries.append((now + RETRY_DELAY_SECONDS, event.command))
+            self._retries.append(_Retry(now + RETRY_DELAY_SECONDS, event.command))

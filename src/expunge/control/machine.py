@@ -1,15 +1,14 @@
 """The leader's state machine. It decides every race between erasure, ingest and publication, and performs no I/O.
 
-The driver runs it in turns, one at a time:
-1. `start_turn`, then any number of events (`handle_request`, `admit_entry`, `handle_mark`).
+`leader.py` runs it in turns, one at a time:
+1. `start_turn`, then any number of events (`handle_request`, `admit_entry`).
 2. `finish_turn`, which schedules and returns the changes to commit.
-3. After the commit, `handle_commit`. Only then may the driver send this turn's replies and call `answer_poll`.
-A driver whose commit fails discards the machine.
+3. After the commit, `handle_commit`. If the commit fails, the machine is ahead of the stored state, and is discarded.
 """
 
 import math
 from collections.abc import Mapping
-from typing import Any
+from typing import Any, NamedTuple
 
 from expunge import protocol
 from expunge.config import Config
@@ -34,6 +33,11 @@ from expunge.protocol import JobKind, ShardReferences, SweepView
 TIMEOUT_CHECK_INTERVAL_SECONDS = 0.05
 # One commit reserves this many attempt ids, so that most jobs and ingests start without a commit.
 RESERVED_ATTEMPT_COUNT = 1024
+
+
+class CommitWatermark(NamedTuple):
+    commit_number: int
+    ledger_head: LedgerHead
 
 
 class ControlMachine:
@@ -68,6 +72,7 @@ class ControlMachine:
         self.archive = ArchiveProgress(has_archive, config.erasure.deadline_seconds)
         self.trainers = TrainerPool()
         self.transitions = ShardTransitions(self.journal, self.versions, self.erasures, self.ingest, self.trainers)
+        self.transitions.record_new_records([shard for shard in self.shards if shard.batches], now)
         self.publisher = ModelPublisher(self.journal, self.trainers, self.predictors, self.transitions, leader_term)
         self.dispatcher = Dispatcher(
             config,
@@ -79,8 +84,8 @@ class ControlMachine:
             self.transitions,
             self._create_job,
         )
-        # The driver writes a mark to the ledger while the required number is above the marked one.
-        self.required_mark = (0, self.header.ledger_head)
+        # The leader writes a commit watermark to the ledger while the required number is above the written one.
+        self.required_mark = CommitWatermark(0, self.header.ledger_head)
         self.marked_commit_number = 0
         self._timeout_check_time = -math.inf
 
@@ -126,10 +131,9 @@ class ControlMachine:
                 self.trainers.release_slot_early(*self.trainers.get_attempt(request.attempt_id))
             case protocol.CommitCheckpoints():
                 shard, attempt = self.trainers.get_attempt(request.attempt_id)
-                attempt.progress_time = self.now
-                self.transitions.commit_checkpoints(shard, request.manifest)
+                self.transitions.commit_checkpoints(shard, attempt, request.manifest, self.now)
             case protocol.FinishShardJob():
-                self._finish_job(request)
+                self.transitions.finish_job(request, self.now, self.unix_time)
             case protocol.FinishAudit():
                 shard, attempt = self.trainers.get_attempt(request.attempt_id)
                 self.transitions.record_audit(shard, attempt.job.attempt_id, request.outcome, self.unix_time)
@@ -149,13 +153,13 @@ class ControlMachine:
             case protocol.ReleasePin():
                 self.purge.pins.pop(request.pin_id, None)
             case protocol.RequestAudit():
-                shard = self.get_shard(request.shard_index)
-                shard.audit_ticket = self.last_attempt_id + 1
-                return shard.audit_ticket
+                # Attempt ids only rise, so an audit with this id or a higher one has started after the request.
+                ticket = self.last_attempt_id + 1
+                self.transitions.request_audit(self.get_shard(request.shard_index), ticket)
+                return ticket
             case protocol.PollAudit():
                 # A new leader learns of the request from the poll.
-                shard = self.get_shard(request.shard_index)
-                shard.audit_ticket = max(shard.audit_ticket, request.ticket)
+                self.transitions.request_audit(self.get_shard(request.shard_index), request.ticket)
             case protocol.RemoveNode():
                 self.membership.remove_node(request.name, self.now)
                 self.purge.require_next_round()
@@ -166,27 +170,19 @@ class ControlMachine:
             raise NotFoundError(f"the shard index must be below {len(self.shards)}: {shard_index=}")
         return self.shards[shard_index]
 
-    def _finish_job(self, result: protocol.FinishShardJob) -> None:
-        shard, attempt = self.trainers.get_attempt(result.attempt_id)
-        if attempt.job.kind == "rewrite":
-            self.transitions.commit_rewrite(shard, attempt, result, self.now, self.unix_time)
-        elif attempt.result is None:
-            if not shard.last_node_name or 2 * result.trained_slice_count >= result.slice_count:
-                shard.last_node_name = self.trainers.trainers[attempt.trainer_id].node_name
-            self.trainers.release_slot(attempt)
-            attempt.result, attempt.finish_time = result, self.now
-
     def _commit_batch(self, request: protocol.CommitBatch) -> int:
         attempt = self.ingest.close_attempt(request.attempt_id)
         if request.object is not None:
             self.header.last_batch_number += 1
             self._save_header()
             number = self.header.last_batch_number
-            self.ingest.add_batch(number, request.object, request, attempt.filtered_sequence, self.now)
+            shards = self.ingest.add_batch(number, request.object, request, attempt.filtered_sequence, self.now)
+            self.transitions.record_new_records(shards, self.now)
         return self.header.last_batch_number
 
     def _pin_shard(self, shard: Shard) -> protocol.Pin:
         snapshot = create_snapshot(shard, "train", self.header)
+        # The pinned objects may hold records that were erased after the lowest of these, so their purge must wait.
         sequences = [batch.record.filtered_sequence for batch in shard.batches]
         sequences.append(shard.unclean[0].sequence - 1 if shard.unclean else snapshot.erasure_sequence)
         pin_id = self._create_attempt_id()
@@ -195,9 +191,11 @@ class ControlMachine:
         return protocol.Pin(pin_id, snapshot, self.membership.list_storage_nodes())
 
     def _handle_lost_objects(self, keys: tuple[str, ...]) -> None:
-        for shard in self.shards if keys else ():
+        if not keys:
+            return
+        for shard in self.shards:
             if shard.record.model is not None and shard.record.model.reference.key in keys:
-                shard.is_model_lost = True
+                self.transitions.record_lost_model(shard)
 
     def _advance_protocol_version(self) -> None:
         """Adopt the highest protocol version that every node has reported. A node that is down delays this."""
@@ -211,6 +209,10 @@ class ControlMachine:
     # The end of a turn
 
     def finish_turn(self) -> Changes:
+        """Models are published first, so that a shard is not fenced for an erasure that its new model enforces.
+
+        The version comes after all fences, and the erasures last, because they record the version that enforces them.
+        """
         self.publisher.advance_models(self.now, self.unix_time)
         if self.now >= self._timeout_check_time + TIMEOUT_CHECK_INTERVAL_SECONDS:
             self._handle_timeouts()
@@ -234,11 +236,11 @@ class ControlMachine:
             self.purge.release_view(self.marked_commit_number)
             is_mark_needed = True
         if is_mark_needed:
-            self.required_mark = (commit_number, self.header.ledger_head)
+            self.required_mark = CommitWatermark(commit_number, self.header.ledger_head)
 
     def _handle_timeouts(self) -> None:
         self._timeout_check_time = self.now
-        self.trainers.remove_silent_trainers(self.now)
+        self.transitions.remove_timed_out_trainers(self.now)
         self.transitions.fail_hung_jobs(self.now)
         self.predictors.remove_silent_predictors(self.now)
         self.ingest.close_expired_attempts(self.now)

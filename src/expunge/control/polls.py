@@ -24,14 +24,7 @@ def answer_poll(machine: ControlMachine, request: protocol.Request[Any], is_expi
         case protocol.PollSweep():
             return machine.purge.answer_poll(request, is_expired)
         case protocol.PollErasureChanges():
-            statuses = (
-                machine.erasures.read_feed(request.cursor) if request.leader_term == machine.leader_term else None
-            )
-            if statuses != [] or is_expired:
-                cursor = machine.erasures.get_feed_cursor()
-                return protocol.ErasureChanges(
-                    machine.leader_term, cursor, statuses, machine.membership.list_storage_nodes()
-                )
+            return _answer_gateway(machine, request, is_expired)
         case protocol.PollAudit():
             shard = machine.shards[request.shard_index]
             if shard.is_empty and not shard.is_voting:
@@ -39,6 +32,17 @@ def answer_poll(machine: ControlMachine, request: protocol.Request[Any], is_expi
             if shard.audited_attempt_id >= request.ticket:
                 return shard.audit_outcome
     return None
+
+
+def _answer_gateway(
+    machine: ControlMachine, request: protocol.PollErasureChanges, is_expired: bool
+) -> protocol.ErasureChanges | None:
+    # A cursor is valid only in its own term. None tells the gateway at once that it has missed changes.
+    statuses = machine.erasures.read_feed(request.cursor) if request.leader_term == machine.leader_term else None
+    if statuses is not None and not statuses and not is_expired:
+        return None
+    cursor, nodes = machine.erasures.get_feed_cursor(), machine.membership.list_storage_nodes()
+    return protocol.ErasureChanges(machine.leader_term, cursor, statuses, nodes)
 
 
 def _answer_trainer(

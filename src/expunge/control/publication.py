@@ -21,6 +21,14 @@ MAX_LONE_PREFETCH_SECONDS = 0.1
 # A model is committed with the results of all its erasures. Once an iteration has changed this many keys, the other
 # models wait for the next one, so that a large backlog does not delay the heartbeat.
 MAX_ITERATION_CHANGES = 20_000
+# A predictor keeps its last prefetch number across leaders, so a term must start above the numbers of earlier ones. A
+# term is a commit number, and nearly every announcement is followed by a commit of its own, so this factor is ample. If
+# it were exceeded, predictors would only load some models late.
+PREFETCH_NUMBERS_PER_COMMIT = 1024
+
+
+def _awaits_announcement(attempt: Attempt) -> bool:
+    return attempt.result is not None and not attempt.prefetch_number
 
 
 def _serves_erasure(shard: Shard, attempt: Attempt) -> bool:
@@ -45,8 +53,7 @@ class ModelPublisher:
         self._predictors = predictors
         self._transitions = transitions
         self._announcement_time = -math.inf
-        # A predictor keeps its last number across leaders, so each term starts above those of earlier terms.
-        self.prefetch_number = leader_term << 10
+        self.prefetch_number = leader_term * PREFETCH_NUMBERS_PER_COMMIT
 
     def list_announced_models(self, known_prefetch_number: int) -> list[ObjectReference]:
         return [
@@ -61,7 +68,7 @@ class ModelPublisher:
             self.prefetch_number += 1
             self._announcement_time = now
             for _, attempt in attempts:
-                if attempt.result is not None and not attempt.prefetch_number:
+                if _awaits_announcement(attempt):
                     attempt.prefetch_number = self.prefetch_number
         loaded_number = self._predictors.get_loaded_prefetch_number()
         for shard, attempt in attempts:
@@ -73,7 +80,7 @@ class ModelPublisher:
 
     def _is_announcement_due(self, attempts: list[tuple[Shard, Attempt]], now: float) -> bool:
         """Neither a lone erasure nor the last group of a wave waits for the interval."""
-        finished = [item for item in attempts if item[1].result is not None and not item[1].prefetch_number]
+        finished = [(shard, attempt) for shard, attempt in attempts if _awaits_announcement(attempt)]
         if finished and now >= self._announcement_time + MIN_ANNOUNCEMENT_INTERVAL_SECONDS:
             return True
         shards = [shard for shard, attempt in finished if _serves_erasure(shard, attempt)]

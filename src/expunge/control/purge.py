@@ -31,15 +31,29 @@ class OpenPin:
     expiry_time: float
 
 
+@dataclass(frozen=True, slots=True)
+class PendingPurge:
+    """Erasures that are purged once every disk has swept `required_round`."""
+
+    required_round: int
+    erasures: list[Erasure]
+
+
+@dataclass(frozen=True, slots=True)
+class _StagedView:
+    commit_number: int
+    view: SweepView
+
+
 class PurgeTracker:
     def __init__(self, membership: Membership, leader_term: int) -> None:
         self._membership = membership
         self._leader_term = leader_term
         self._round_time = -math.inf
-        self._unmarked_view: tuple[int, SweepView] | None = None
+        self._staged_view: _StagedView | None = None
         self.round = 0
         self.view: SweepView | None = None
-        self.sweeping: deque[tuple[int, list[Erasure]]] = deque()
+        self.sweeping: deque[PendingPurge] = deque()
         self.pins: dict[int, OpenPin] = {}
 
     def record_sweep(self, member: Member, request: PollSweep) -> None:
@@ -48,7 +62,7 @@ class PurgeTracker:
 
     def require_next_round(self) -> None:
         """With s3, the other stores sweep a removed node's uploads only once they have seen the removal."""
-        self.sweeping = deque((self.round + 1, erasures) for _, erasures in self.sweeping)
+        self.sweeping = deque(PendingPurge(self.round + 1, purge.erasures) for purge in self.sweeping)
 
     def add_pin(self, pin_id: int, snapshot: ShardSnapshot, clean_sequence: int, now: float) -> None:
         if len(self.pins) >= MAX_PINS:
@@ -62,38 +76,41 @@ class PurgeTracker:
         self.pins = {pin_id: pin for pin_id, pin in self.pins.items() if now < pin.expiry_time}
         sequence = min([filtered_sequence, *(pin.clean_sequence for pin in self.pins.values())])
         for clean_sequence in [key for key in erasures.clean if key <= sequence]:
-            self.sweeping.append((self.round + 1, list(erasures.clean.pop(clean_sequence).values())))
+            # The view of the current round may still reference their records, so only the next one counts.
+            self.sweeping.append(PendingPurge(self.round + 1, list(erasures.clean.pop(clean_sequence).values())))
         swept_round = min(member.swept_round for member in self._membership.list_required_sweepers())
         max_purged_count = len(erasures.purged) + MAX_ERASURES_PER_ITERATION
-        while self.sweeping and self.sweeping[0][0] <= swept_round and len(erasures.purged) < max_purged_count:
-            # Until the archive has an erasure, a rollback of every disk would bring its records back unnoticed.
-            if not all(archive.covers_erasure(erasure.record.status) for erasure in self.sweeping[0][1]):
+        while self.sweeping and self.sweeping[0].required_round <= swept_round:
+            if len(erasures.purged) >= max_purged_count:
                 return
-            for erasure in self.sweeping.popleft()[1]:
+            # Until the archive has an erasure, a rollback of every disk would bring its records back unnoticed.
+            if not all(archive.covers_erasure(erasure.record.status) for erasure in self.sweeping[0].erasures):
+                return
+            for erasure in self.sweeping.popleft().erasures:
                 erasures.mark_purged(erasure, unix_time)
 
     def list_blocking_nodes(self) -> list[str]:
-        required_round = self.sweeping[0][0] if self.sweeping else 0
+        required_round = self.sweeping[0].required_round if self.sweeping else 0
         sweepers = self._membership.list_required_sweepers()
         return sorted({member.record.node.name for member in sweepers if member.swept_round < required_round})
 
     def start_round(self, now: float) -> bool:
         """Start a round if one is due. The caller then passes its view to `stage_view`."""
-        is_awaited = bool(self.sweeping) and self.sweeping[-1][0] > self.round
+        is_awaited = bool(self.sweeping) and self.sweeping[-1].required_round > self.round
         interval_seconds = MIN_ROUND_INTERVAL_SECONDS if is_awaited else ROUND_INTERVAL_SECONDS
-        if self._unmarked_view is not None or now < self._round_time + interval_seconds:
+        if self._staged_view is not None or now < self._round_time + interval_seconds:
             return False
         self.round += 1
         self._round_time = now
         return True
 
     def stage_view(self, commit_number: int, view: SweepView) -> None:
-        self._unmarked_view = (commit_number, view)
+        self._staged_view = _StagedView(commit_number, view)
 
     def release_view(self, marked_commit_number: int) -> None:
         """Stores sweep only by a commit that the ledger knows, so a rollback to before a sweep is always detected."""
-        if self._unmarked_view is not None and self._unmarked_view[0] <= marked_commit_number:
-            self.view, self._unmarked_view = self._unmarked_view[1], None
+        if self._staged_view is not None and self._staged_view.commit_number <= marked_commit_number:
+            self.view, self._staged_view = self._staged_view.view, None
 
     def answer_poll(self, request: PollSweep, is_expired: bool) -> SweepView | None:
         member = self._membership.find_sender(request)

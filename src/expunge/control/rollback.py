@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from expunge.config import Config
 from expunge.control.journal import Changes, Journal, load_values
-from expunge.control.shards import load_shards
+from expunge.control.shards import fence_stored_shard, load_shards
 from expunge.control.state import (
     ERASURE_PREFIX,
     HEADER_KEY,
@@ -103,7 +103,7 @@ def create_recovery_commit(
         for shard_index in decode_shard_indexes(record.shard_indexes):
             shard_record = shards[shard_index].record
             if shard_record.required_sequence < record.status.sequence:
-                shard_record.required_sequence, shard_record.model = record.status.sequence, None
+                fence_stored_shard(shard_record, record.status.sequence)
                 journal.save(get_shard_key(shard_index), shard_record)
 
     versions = VersionTracker(journal, stored, shards)

@@ -12,6 +12,7 @@ In order of priority:
 
 import math
 from dataclasses import dataclass
+from typing import NamedTuple
 
 from expunge.config import Config
 from expunge.control.state import Attempt, Erasure, Shard
@@ -49,8 +50,20 @@ MAX_SHARD_BATCHES = 512
 # A batch delays a purge until all its shards have folded it. Rewrite jobs fold it once the fresh jobs are this late.
 PURGE_FOLD_DELAY_SECONDS = 3
 
-# The sort key of an erasure job. Its last element is the shard index.
-JobRank = tuple[int, bool, float, int]
+
+class JobPriority(NamedTuple):
+    """The sort key of a shard that waits for an erasure job. The lowest goes first."""
+
+    # The sequence of the shard's oldest pending erasure, whose deadline is nearest, or 0 for an urgent shard.
+    sequence: int
+    # A dropped shard goes first, because its job returns a voter.
+    is_voting: bool
+    # The least recently trained shard goes first, because its new records have waited longest.
+    last_training_time: float
+    shard_index: int
+
+    def is_equally_urgent(self, other: "JobPriority") -> bool:
+        return self.sequence == other.sequence and self.is_voting == other.is_voting
 
 
 @dataclass(frozen=True, slots=True)
@@ -133,7 +146,7 @@ def is_restart_allowed(shard: Shard, job_sequence: int, now: float) -> bool:
 def get_job_timeout_seconds(shard: Shard) -> float:
     """Return how long a job may run without progress. It doubles, since a first training's duration is not known."""
     timeout_seconds = max(MIN_JOB_TIMEOUT_SECONDS, JOB_TIMEOUT_RETRAIN_COUNT * shard.full_training_seconds)
-    return math.ldexp(timeout_seconds, shard.timeout_count)
+    return timeout_seconds * 2.0**shard.timeout_count
 
 
 def get_restart_delay_seconds(shard: Shard) -> float:
@@ -169,7 +182,8 @@ def select_free_fence(shard: Shard) -> Fence | None:
 
 def compute_minimum_voter_counts(config: Config, nonempty_count: int) -> tuple[int, int]:
     """Return the voters that must remain after an early fence: for a lone erasure, and for any other."""
-    floor_count = max(1, math.ceil(config.erasure.min_voting_share * nonempty_count - 1e-9))
+    # In floating point, 0.07 * 100 exceeds 7, and its ceiling would be 8.
+    floor_count = max(1, math.ceil(round(config.erasure.min_voting_share * nonempty_count, 9)))
     return floor_count, floor_count + math.ceil(max(0, nonempty_count - floor_count) * LONE_RESERVE_SHARE)
 
 
@@ -191,16 +205,14 @@ def is_ready(shard: Shard, now: float) -> bool:
     return shard.attempt is None and now >= shard.retry_time
 
 
-def get_erasure_job_rank(shard: Shard) -> JobRank:
-    """The oldest pending erasure goes first, since its deadline is nearest. Among equals, a dropped shard goes first,
-    and then the least recently trained, whose fresh records have waited longest.
+def get_job_priority(shard: Shard) -> JobPriority:
+    """A dropped shard of a wave is urgent if it also has an individual erasure.
 
-    A wave's shard that also has a lone erasure precedes them all: that user may be older than the wave's accounts,
-    which makes its job the wave's longest.
+    That user may be older than the wave's accounts, which makes the shard's job the longest of the wave.
     """
     is_urgent = shard.is_in_wave and shard.has_lone_erasure and not shard.is_voting
     sequence = 0 if is_urgent else shard.untrained[0].sequence
-    return sequence, shard.is_voting, shard.last_training_time, shard.record.index
+    return JobPriority(sequence, shard.is_voting, shard.last_training_time, shard.record.index)
 
 
 def get_fresh_interval_seconds(shard_count: int) -> float:

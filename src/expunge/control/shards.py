@@ -1,17 +1,28 @@
-"""The transitions of a shard: fences, and the results and failures of its jobs."""
+"""Every change of a shard's state. Other modules read shards, and the trackers keep their own queues in them.
 
-from collections.abc import Mapping
+Invariants, which `invariants.py` checks:
+- `clean_sequence` <= `trained_sequence` <= `required_sequence`, and none of them ever falls.
+- I3: a shard votes only with a model whose `erasure_sequence` is at least `required_sequence`.
+- A shard has at most one open attempt, and only that attempt's result can change its manifest or its model.
+"""
+
+from collections.abc import Iterable, Mapping
 
 from expunge.config import Config
 from expunge.control.erasures import ErasureTracker
 from expunge.control.ingest import IngestTracker
 from expunge.control.journal import Journal, load_values
-from expunge.control.scheduler import get_job_timeout_seconds, is_restart_allowed
+from expunge.control.scheduler import (
+    get_job_timeout_seconds,
+    get_restart_delay_seconds,
+    get_train_attempt,
+    is_restart_allowed,
+)
 from expunge.control.state import SHARD_PREFIX, Attempt, HeaderRecord, Shard, ShardRecord, get_shard_key
 from expunge.control.trainers import TrainerPool
 from expunge.control.versions import VersionTracker
-from expunge.formats import ObjectReference
-from expunge.protocol import AuditOutcome, FinishShardJob, JobKind, ShardSnapshot
+from expunge.formats import ModelReference, ObjectReference
+from expunge.protocol import AuditOutcome, FinishShardJob, Job, JobKind, ShardSnapshot
 
 RETRY_DELAY_SECONDS = 1
 HUNG_TRAINER_PENALTY_SECONDS = 86_400
@@ -44,6 +55,11 @@ def create_snapshot(shard: Shard, kind: JobKind, header: HeaderRecord) -> ShardS
     )
 
 
+def fence_stored_shard(record: ShardRecord, sequence: int) -> None:
+    """Fence a shard outside a leader's term. The caller saves `record`, and starts a version without its model."""
+    record.required_sequence, record.model = max(record.required_sequence, sequence), None
+
+
 class ShardTransitions:
     def __init__(
         self,
@@ -59,9 +75,60 @@ class ShardTransitions:
         self._ingest = ingest
         self._trainers = trainers
 
+    # Work that becomes due
+
+    def record_new_records(self, shards: Iterable[Shard], now: float) -> None:
+        for shard in shards:
+            if shard.untrained_time is None:
+                shard.untrained_time = now
+
+    def record_lost_model(self, shard: Shard) -> None:
+        """The shard keeps voting on the predictors that have loaded the model, until a train job replaces it."""
+        shard.is_model_lost = True
+
+    def request_audit(self, shard: Shard, ticket: int) -> None:
+        shard.audit_ticket = max(shard.audit_ticket, ticket)
+
+    # Attempts
+
+    def open_attempt(self, shard: Shard, job: Job, now: float) -> None:
+        shard.attempt = Attempt(job, self._trainers.assign_job(shard, job, now).id, now)
+
+    def close_attempt(self, shard: Shard) -> None:
+        """From now on the attempt's reports are refused, and its unreferenced objects are garbage."""
+        if shard.attempt is not None:
+            self._trainers.release_attempt(shard, shard.attempt)
+            shard.attempt = None
+
+    def cancel_job(self, shard: Shard, now: float) -> None:
+        """Close the attempt, so that a new train job can apply the erasures that have arrived since it started."""
+        if get_train_attempt(shard):
+            shard.retry_time = now + get_restart_delay_seconds(shard)
+        self.close_attempt(shard)
+
+    def finish_job(self, result: FinishShardJob, now: float, unix_time: float) -> None:
+        """Commit a rewrite. A train job's result waits in its attempt until `publication.py` publishes it."""
+        shard, attempt = self._trainers.get_attempt(result.attempt_id)
+        if attempt.job.kind == "rewrite":
+            self._commit_rewrite(shard, attempt, result, now, unix_time)
+        elif attempt.result is None:
+            if not shard.last_node_name or result.trained_slice_count >= result.slice_count / 2:
+                shard.last_node_name = self._trainers.trainers[attempt.trainer_id].node_name
+            self._trainers.release_slot(attempt)
+            attempt.result, attempt.finish_time = result, now
+
+    def remove_timed_out_trainers(self, now: float) -> None:
+        for trainer in self._trainers.list_timed_out_trainers(now):
+            for job in trainer.list_jobs():
+                self.close_attempt(self._trainers.open_shards[job.attempt_id])
+            self._trainers.remove_trainer(trainer)
+
+    # Durable changes
+
     def fence_shard(self, shard: Shard, sequence: int, unix_time: float) -> None:
+        """Drop the shard from the vote until it has a model without the erasures through `sequence`."""
         shard.record.required_sequence = max(shard.record.required_sequence, sequence)
-        self._versions.replace_model(shard, None)
+        self._replace_model(shard, None)
         self._erasures.advance_shard(shard, unix_time)
         self._save_shard(shard)
 
@@ -74,7 +141,7 @@ class ShardTransitions:
     ) -> None:
         sequence = attempt.job.snapshot.erasure_sequence
         if not self.is_publishable(shard, sequence):
-            self._trainers.close_attempt(shard)
+            self.close_attempt(shard)
             return
         record = shard.record
         # An erasure that arrived during the prefetch could have restarted the job, and so may fence its model.
@@ -90,7 +157,7 @@ class ShardTransitions:
             record.has_failed_audit = record.needs_repair_audit = False  # An empty shard is never audited.
         record.last_trained_slice_count = result.trained_slice_count
         record.audited_at = record.audited_at or unix_time
-        self._versions.replace_model(shard, result.model)
+        self._replace_model(shard, result.model)
         self._erasures.add_results(result.results, result.model.weights_digest if result.model else b"")
         self._commit_manifest(shard, attempt, result, now, unix_time)
         shard.untrained_time = shard.batches[0].commit_time if shard.batches else None
@@ -99,7 +166,7 @@ class ShardTransitions:
         shard.is_model_lost = False
         shard.timeout_count = 0
 
-    def commit_rewrite(
+    def _commit_rewrite(
         self, shard: Shard, attempt: Attempt, result: FinishShardJob, now: float, unix_time: float
     ) -> None:
         if attempt.job.snapshot.batches:
@@ -121,10 +188,11 @@ class ShardTransitions:
         shard.error = None
         self._ingest.advance_shard(shard)
         self._erasures.advance_shard(shard, unix_time)
-        self._trainers.close_attempt(shard)
+        self.close_attempt(shard)
         self._save_shard(shard)
 
-    def commit_checkpoints(self, shard: Shard, manifest: ObjectReference) -> None:
+    def commit_checkpoints(self, shard: Shard, attempt: Attempt, manifest: ObjectReference, now: float) -> None:
+        attempt.progress_time = now
         shard.record.manifest = manifest
         self._save_shard(shard)
 
@@ -138,7 +206,7 @@ class ShardTransitions:
         # Only the first repair is audited at once: a model that is not deterministic would be retrained for ever.
         shard.record.needs_repair_audit = has_failed and not shard.record.has_failed_audit
         shard.record.has_failed_audit = shard.record.needs_full_retrain = has_failed
-        self._trainers.close_attempt(shard)
+        self.close_attempt(shard)
         self._save_shard(shard)
 
     def record_failure(self, shard: Shard, attempt: Attempt, message: str, now: float) -> None:
@@ -152,7 +220,7 @@ class ShardTransitions:
                 shard.audit_retry_time = now + RETRY_DELAY_SECONDS
         self._trainers.penalize_trainer(attempt.trainer_id, now)
         shard.last_node_name = ""
-        self._trainers.close_attempt(shard)
+        self.close_attempt(shard)
 
     def fail_hung_jobs(self, now: float) -> None:
         """P7: a trainer whose job thread hangs keeps polling, so its silence cannot end the attempt."""
@@ -166,6 +234,11 @@ class ShardTransitions:
                 self.record_failure(shard, attempt, message, now)
                 self._trainers.penalize_trainer(attempt.trainer_id, now, HUNG_TRAINER_PENALTY_SECONDS)
                 shard.timeout_count += 1
+
+    def _replace_model(self, shard: Shard, model: ModelReference | None) -> None:
+        if model != shard.record.model:
+            self._versions.record_replacement(shard.record.index, shard.record.model, model)
+            shard.record.model = model
 
     def _save_shard(self, shard: Shard) -> None:
         self._journal.save(get_shard_key(shard.record.index), shard.record)

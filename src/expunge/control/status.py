@@ -10,7 +10,7 @@ from expunge.control.archive_progress import MAX_ACKNOWLEDGMENT_DELAY_SECONDS
 from expunge.control.health import CONTACT_TIMEOUT_SECONDS, add_verdict, create_problem
 from expunge.control.machine import ControlMachine
 from expunge.control.recovery import estimate_recovery_seconds, estimate_recovery_work
-from expunge.control.scheduler import get_erasure_job_rank, get_max_retrain_seconds, get_train_attempt
+from expunge.control.scheduler import get_job_priority, get_max_retrain_seconds, get_train_attempt
 from expunge.control.state import Shard
 from expunge.control.wave import WaveCounters
 
@@ -106,7 +106,7 @@ def _create_wave_progress(wave: WaveCounters) -> WaveProgress | None:
 
 def _compute_queue_positions(machine: ControlMachine) -> dict[Shard, int]:
     shards = [shard for shard in machine.erasures.untrained_shards.values() if not get_train_attempt(shard)]
-    return {shard: position for position, shard in enumerate(sorted(shards, key=get_erasure_job_rank), 1)}
+    return {shard: position for position, shard in enumerate(sorted(shards, key=get_job_priority), 1)}
 
 
 def _get_drop_reason(shard: Shard) -> str | None:

@@ -1,5 +1,6 @@
-"""The live trainers and their attempts. Each trainer has one training slot and one slot for rewrite jobs."""
+"""The live trainers, and which of their slots hold which job."""
 
+import enum
 import math
 from dataclasses import dataclass, field
 
@@ -14,20 +15,36 @@ TRAINER_TIMEOUT_SECONDS = 3
 FAILURE_PENALTY_SECONDS = 10
 
 
+class SlotKind(enum.IntEnum):
+    """A trainer has one slot of each kind, so that a purge never waits for a long retrain."""
+
+    # Train and audit jobs, which need a core.
+    TRAINING = enum.auto()
+    # Rewrite jobs, which mostly wait for the disks.
+    REWRITE = enum.auto()
+
+
+JOB_SLOT_KINDS: dict[JobKind, SlotKind] = {
+    "train": SlotKind.TRAINING,
+    "audit": SlotKind.TRAINING,
+    "rewrite": SlotKind.REWRITE,
+}
+
+
 @dataclass(slots=True)
 class Trainer:
     id: str
     node_name: str
     contact_time: float
-    # By whether the job is a rewrite.
-    jobs: dict[bool, Job] = field(default_factory=dict)
+    # A free slot has no key.
+    slots: dict[SlotKind, Job] = field(default_factory=dict)
     penalty_end_time: float = -math.inf
     was_last_job_fresh: bool = False
     # By attempt id, the jobs that have left their slot and are not yet reported.
     ending_jobs: dict[int, Job] = field(default_factory=dict)
 
     def list_jobs(self) -> list[Job]:
-        return [*self.ending_jobs.values(), *self.jobs.values()]
+        return [*self.ending_jobs.values(), *self.slots.values()]
 
 
 class TrainerPool:
@@ -39,8 +56,7 @@ class TrainerPool:
         # Ordered sets: the shards whose audit holds a slot, and those whose attempt has closed.
         self.audited_shards: dict[Shard, None] = {}
         self._closed_shards: dict[Shard, None] = {}
-        # By whether the slot is for rewrite jobs.
-        self._busy_slot_counts = {False: 0, True: 0}
+        self._busy_slot_counts = dict.fromkeys(SlotKind, 0)
 
     def record_poll(self, request: PollJobs, now: float) -> None:
         if request.trainer_id not in self.trainers:
@@ -49,10 +65,11 @@ class TrainerPool:
         self.trainers[request.trainer_id].contact_time = now
 
     def count_free_slots(self, kind: JobKind) -> int:
-        return len(self.trainers) - self._busy_slot_counts[kind == "rewrite"]
+        return len(self.trainers) - self._busy_slot_counts[JOB_SLOT_KINDS[kind]]
 
     def list_free_trainers(self, kind: JobKind) -> list[Trainer]:
-        return [trainer for trainer in self.trainers.values() if (kind == "rewrite") not in trainer.jobs]
+        slot_kind = JOB_SLOT_KINDS[kind]
+        return [trainer for trainer in self.trainers.values() if slot_kind not in trainer.slots]
 
     def list_free_nodes(self, kind: JobKind) -> set[str]:
         return {trainer.node_name for trainer in self.list_free_trainers(kind)}
@@ -65,25 +82,29 @@ class TrainerPool:
         """Return the node that has both the shard's last checkpoints and its segments, or an empty string."""
         return shard.last_node_name if shard.last_node_name in self.list_segment_nodes(shard) else ""
 
-    def open_attempt(self, shard: Shard, job: Job, now: float) -> None:
+    def assign_job(self, shard: Shard, job: Job, now: float) -> Trainer:
         """Assign `job` to a free trainer, preferably on a node that holds the shard's checkpoints or segments."""
+        # Of a node's free trainers, the dictionary keeps the last: the one with the fewest jobs that are still writing.
         candidates = sorted(self._list_candidates(job, now), key=lambda trainer: -len(trainer.ending_jobs))
         free_trainers = {trainer.node_name: trainer for trainer in candidates}
         node_name = self.get_preferred_node(shard)
         if node_name not in free_trainers:
             node_name = rank_nodes(get_shard_group(shard.record.index), list(free_trainers))[0]
         trainer = free_trainers[node_name]
-        trainer.jobs[job.kind == "rewrite"] = job
-        self._busy_slot_counts[job.kind == "rewrite"] += 1
+        trainer.slots[JOB_SLOT_KINDS[job.kind]] = job
+        self._busy_slot_counts[JOB_SLOT_KINDS[job.kind]] += 1
         if job.kind == "train":
             trainer.was_last_job_fresh = not shard.untrained
         elif job.kind == "audit":
             self.audited_shards[shard] = None
-        shard.attempt = Attempt(job, trainer.id, now)
         self.open_shards[job.attempt_id] = shard
+        return trainer
 
     def _list_candidates(self, job: Job, now: float) -> list[Trainer]:
-        """Among penalized trainers the choice is a hash: in a rotation, two failing jobs could each keep one."""
+        """Return the free trainers without a penalty or, if all have one, one that a hash of the attempt id selects.
+
+        With a round-robin in place of the hash, each of two retried jobs could always get the trainer that fails it.
+        """
         trainers = self.list_free_trainers(job.kind)
         candidates = [trainer for trainer in trainers if now >= trainer.penalty_end_time]
         return candidates or [self.trainers[rank_nodes(str(job.attempt_id), [trainer.id for trainer in trainers])[0]]]
@@ -101,36 +122,36 @@ class TrainerPool:
     def release_slot_early(self, shard: Shard, attempt: Attempt) -> None:
         """Free the slot of a job that is still running, so that its final writes overlap the next job's first reads."""
         trainer, job = self.trainers.get(attempt.trainer_id), attempt.job
-        if trainer and trainer.jobs.get(False) is job and len(trainer.ending_jobs) < MAX_ENDING_JOBS:
+        if trainer and trainer.slots.get(SlotKind.TRAINING) is job and len(trainer.ending_jobs) < MAX_ENDING_JOBS:
             self.release_slot(attempt)
             self.audited_shards.pop(shard, None)
             trainer.ending_jobs[job.attempt_id] = job
 
     def release_slot(self, attempt: Attempt) -> None:
-        trainer = self.trainers.get(attempt.trainer_id)
-        if trainer:
-            trainer.ending_jobs.pop(attempt.job.attempt_id, None)
-        if trainer and trainer.jobs.get(attempt.job.kind == "rewrite") is attempt.job:
-            del trainer.jobs[attempt.job.kind == "rewrite"]
-            self._busy_slot_counts[attempt.job.kind == "rewrite"] -= 1
+        """Take the job from its trainer. The attempt stays open, as it does while its model awaits publication."""
+        if (trainer := self.trainers.get(attempt.trainer_id)) is None:
+            return
+        trainer.ending_jobs.pop(attempt.job.attempt_id, None)
+        slot_kind = JOB_SLOT_KINDS[attempt.job.kind]
+        if trainer.slots.get(slot_kind) is attempt.job:
+            del trainer.slots[slot_kind]
+            self._busy_slot_counts[slot_kind] -= 1
 
-    def close_attempt(self, shard: Shard) -> None:
-        if shard.attempt is not None:
-            self.release_slot(shard.attempt)
-            del self.open_shards[shard.attempt.job.attempt_id]
-            shard.attempt = None
-            self.audited_shards.pop(shard, None)
-            self._closed_shards[shard] = None
+    def release_attempt(self, shard: Shard, attempt: Attempt) -> None:
+        self.release_slot(attempt)
+        del self.open_shards[attempt.job.attempt_id]
+        self.audited_shards.pop(shard, None)
+        self._closed_shards[shard] = None
 
     def take_closed_shards(self) -> dict[Shard, None]:
         """Return the shards whose attempt has closed since the last call."""
         shards, self._closed_shards = self._closed_shards, {}
         return shards
 
-    def remove_silent_trainers(self, now: float) -> None:
-        for trainer in list(self.trainers.values()):
-            if now - trainer.contact_time > TRAINER_TIMEOUT_SECONDS:
-                for job in trainer.list_jobs():
-                    self.close_attempt(self.open_shards[job.attempt_id])
-                del self.trainers[trainer.id]
-                self._node_names = frozenset(other.node_name for other in self.trainers.values())
+    def list_timed_out_trainers(self, now: float) -> list[Trainer]:
+        return [trainer for trainer in self.trainers.values() if now - trainer.contact_time > TRAINER_TIMEOUT_SECONDS]
+
+    def remove_trainer(self, trainer: Trainer) -> None:
+        """The caller has closed the attempts of the trainer's jobs."""
+        del self.trainers[trainer.id]
+        self._node_names = frozenset(other.node_name for other in self.trainers.values())

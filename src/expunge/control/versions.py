@@ -1,5 +1,6 @@
 """Ensemble versions: the voter pages that predictors read, and the history of voters."""
 
+import math
 from collections.abc import Mapping
 
 import msgspec
@@ -19,6 +20,7 @@ from expunge.formats import (
     get_voter_page_key,
 )
 
+# A version writes only the pages that it changes, and all of them must fit into one etcd transaction.
 MAX_PAGE_COUNT = 64
 MIN_PAGE_SIZE = 16
 # The history moves to the ledger in parts of this many versions.
@@ -42,21 +44,26 @@ class VersionTracker:
         self._countdown: Countdown | None = None
         self._journal = journal
         self._shards = shards
-        self._page_size = max(MIN_PAGE_SIZE, -(-len(shards) // MAX_PAGE_COUNT))
+        self._page_size = max(MIN_PAGE_SIZE, math.ceil(len(shards) / MAX_PAGE_COUNT))
         self._steps = {step.version: step.replaced for step in load_values(stored, "step/", VersionStep)}
         self._replaced: dict[int, VoterRecord | None] = {}
-        self._pages = {index: self._create_page(index) for index in range(-(-len(shards) // self._page_size))}
+        page_count = math.ceil(len(shards) / self._page_size)
+        self._pages = {index: self._create_page(index) for index in range(page_count)}
         self.voter_count = sum(shard.is_voting for shard in shards)
         if VERSION_RECORD_KEY in stored:
             self.header = msgspec.msgpack.decode(stored[VERSION_RECORD_KEY], type=VersionHeader)
         else:
             self.start_version(1, set(self._pages))
 
-    def replace_model(self, shard: Shard, model: ModelReference | None) -> None:
-        if model != shard.record.model:
-            self._replaced.setdefault(shard.record.index, _create_voter_record(shard.record.model))
-            self.voter_count += (model is not None) - shard.is_voting
-            shard.record.model = model
+    def record_replacement(
+        self, shard_index: int, old_model: ModelReference | None, new_model: ModelReference | None
+    ) -> None:
+        # After several replacements in one iteration, the first old model is the one that the last version had.
+        self._replaced.setdefault(shard_index, _create_voter_record(old_model))
+        if old_model is not None:
+            self.voter_count -= 1
+        if new_model is not None:
+            self.voter_count += 1
 
     def set_countdown(self, countdown: Countdown | None) -> None:
         """Commit `countdown` with the header, unless the committed one is for the same deadline and is recent."""
