@@ -15,7 +15,7 @@ from expunge.config import PORTS_PER_NODE, ClusterConfig, NodeConfig
 from expunge.data.keys import compute_key_fingerprint
 from expunge.errors import InvalidInputError, UnavailableError
 from expunge.storage.bucket import Bucket
-from tests.support.commands import get_json_output
+from tests.support.commands import get_json_output, run_expunge
 from tests.support.garage import format_s3_config
 
 SECRETS = generate_secrets()
@@ -80,6 +80,12 @@ def test_copy_is_refused_until_a_restore_gives_it_a_new_prefix(deployment, tmp_p
     name = dataclasses.replace(copy, is_restoring=True).list_processes()[0].bucket_prefix.name
     assert copy.bucket_prefix.name == name != deployment.bucket_prefix.name
     assert resolve_local_deployment(tmp_path / "data").bucket_prefix == deployment.bucket_prefix
+
+
+def test_copy_cannot_be_restored_without_a_backup(deployment, tmp_path):
+    shutil.copytree(tmp_path / "data", tmp_path / "copy")
+    result = run_expunge("restore", "--from-disks", "--data-directory", tmp_path / "copy")
+    assert result.returncode == 1 and f"adopt-prefix {deployment.bucket_prefix.name}" in result.stderr
 
 
 async def test_adoption_stops_the_previous_owner(deployment, mock_s3, tmp_path):

@@ -80,7 +80,7 @@ class BucketBinder:
             if not is_restoring:
                 raise InvalidInputError(
                     f"{self._data_directory} references the objects under the bucket prefix {name}, which belongs to"
-                    f" the cluster at {', '.join(other_owner.locations)}. For a copy, run `expunge restore`, which uses"
+                    f" the cluster at {', '.join(other_owner.locations)}. For a copy, `expunge restore --backup` uses"
                     f" a new prefix. If that cluster has moved here, run `expunge adopt-prefix {name}`"
                 )
             name = owned_name

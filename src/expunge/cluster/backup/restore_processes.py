@@ -28,6 +28,9 @@ def restore_deployment(
     deployment: Deployment, backup: Backup | None, options: RestoreOptions, report_progress: ReportProgress
 ) -> RestoreResult:
     """Restore the cluster of `deployment`. For `expunge up`, the caller holds the lock of the data directory."""
+    if backup is None and deployment.config.cluster.s3:
+        # A copied directory must be refused here: its new prefix would be empty, and so would the restored cluster.
+        deployment.create_bucket_binder().bind_prefix(is_restoring=False)
     deployment = dataclasses.replace(deployment, is_restoring=True)
     if backup:
         deployment = deployment.inherit_specification(backup.ledger.identity.specification)
