@@ -82,7 +82,7 @@ class Target:
             max_seconds=self.seconds,
             seed=self.seed,
             connection_count=connection_count,
-            timeout_seconds=min(3, self.seconds),
+            timeout_seconds=self.seconds,
         )
         with LoadGenerator([self.url], self.token, create_predict_bodies(self.texts), options) as load:
             beside = run_beside()

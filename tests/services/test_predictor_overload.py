@@ -14,7 +14,7 @@ from expunge.errors import InvalidInputError
 from expunge.models.base import count_inputs, unpack_texts
 from expunge.models.validation import create_probe_input
 from expunge.services.predictor import predict_route
-from expunge.services.predictor.connections import PARSE_STEP_BYTES, HttpLimits, HttpServer
+from expunge.services.predictor.connections import STEP_REQUEST_COUNT, HttpLimits, HttpServer
 from tests.support.fake_serving import create_config, encode_request, read_response, start_predictor
 from tests.support.model_plugins import ByteModel
 from tests.support.waiting import wait_until_async
@@ -80,8 +80,8 @@ async def test_pipelined_requests_are_parsed_round_robin_over_many_iterations():
         connection.data_received(encode_request(body) * count)
     assert [transport.pause_reading.call_count for transport in transports] == [1, 1, 0]
     await wait_until_async(lambda: len(bodies) == 801)
-    assert bodies.index(b"single") <= 2 * (PARSE_STEP_BYTES // len(encode_request(b"first")) + 1)
-    assert 190 < bodies[:400].count(b"second") < 210
+    assert bodies.index(b"single") == 2
+    assert abs(bodies[:400].count(b"second") - 200) <= STEP_REQUEST_COUNT
     assert [transport.resume_reading.call_count for transport in transports] == [1, 1, 0]
 
 

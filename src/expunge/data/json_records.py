@@ -1,6 +1,7 @@
 """Decodes the JSON body of `POST /v1/records`."""
 
 import re
+from itertools import accumulate, pairwise
 from operator import attrgetter
 from typing import Literal
 
@@ -53,11 +54,32 @@ def _translate_decode_error(error: Exception) -> InvalidInputError:
 
 def decode_json_records(body: bytes, ensemble: EnsembleConfig) -> pa.Table:
     """Return the validated records of a `POST /v1/records` body."""
+    return _validate_request(_decode_request(body, ensemble), ensemble)
+
+
+def decode_json_bodies(bodies: list[bytes], ensemble: EnsembleConfig) -> list[pa.Table]:
+    """Like `decode_json_records` for each body, with one validation: its fixed cost is far above a record's.
+
+    An error does not say which body is invalid.
+    """
+    requests = [_decode_request(body, ensemble) for body in bodies]
+    if len({bool(request.verbatim_ids) for request in requests}) > 1:
+        raise InvalidInputError("the bodies differ in verbatim_ids")
+    records = [record for request in requests for record in request.records]
+    table = _validate_request(RecordsBody(records, requests[0].verbatim_ids), ensemble)
+    bounds = accumulate((len(request.records) for request in requests), initial=0)
+    return [table.slice(start, end - start) for start, end in pairwise(bounds)]
+
+
+def _decode_request(body: bytes, ensemble: EnsembleConfig) -> RecordsBody:
     check_value_count(body, MAX_INGEST_RECORDS * (len(JsonRecord.__struct_fields__) + ensemble.feature_count))
     try:
-        request = decode_replacing_surrogates(_JSON_DECODER.decode, body)
+        return decode_replacing_surrogates(_JSON_DECODER.decode, body)
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
         raise _translate_decode_error(error) from None
+
+
+def _validate_request(request: RecordsBody, ensemble: EnsembleConfig) -> pa.Table:
     records, checks = request.records, RecordChecks(bool(request.verbatim_ids), refuses_future_dates=True)
     if len(records) > MAX_INGEST_RECORDS:
         raise InvalidInputError(f"a request may have at most {MAX_INGEST_RECORDS} records, not {len(records)}")

@@ -5,7 +5,8 @@ import time
 from collections import deque
 from collections.abc import Callable
 
-MAX_ITERATION_SECONDS = 0.0005
+# Answering the requests that these steps parse takes about five times as long again.
+MAX_ITERATION_SECONDS = 0.0002
 
 
 class StepQueue:

@@ -9,7 +9,7 @@ import pyarrow as pa
 from expunge.api import IngestResult
 from expunge.data.arrow_records import decode_arrow_records
 from expunge.data.batches import EncodedBatch, encode_batch
-from expunge.data.json_records import decode_json_records
+from expunge.data.json_records import decode_json_bodies, decode_json_records
 from expunge.errors import AttemptClosedError, ExpungeError, UnavailableError
 from expunge.formats import BATCH_GROUP, BatchObject, create_object_key
 from expunge.protocol import CommitBatch, IngestAttempt, OpenIngest
@@ -28,17 +28,30 @@ class Ingestor:
     def __init__(self, context: GatewayContext) -> None:
         self._context = context
         self.queue = GroupQueue(self._ingest_tables, GROUP_BYTES, MAX_QUEUED_BYTES)
+        self.decoding_queue = GroupQueue(self._decode_bodies, MIN_THREAD_BYTES, MAX_QUEUED_BYTES)
         self._decoding_lock = asyncio.Lock()
 
     async def ingest_json(self, body: bytes) -> IngestResult:
         if len(body) < MIN_THREAD_BYTES:
-            # One body in each iteration, so that thousands of small ingests cannot delay an erasure.
-            async with self._decoding_lock:
-                await asyncio.sleep(0)
-                table = decode_json_records(body, self._context.ensemble)
+            table = await self._decode_small_body(body)
         else:
             table = await asyncio.to_thread(decode_json_records, body, self._context.ensemble)
         return await self.queue.submit_item(table, len(body) + REQUEST_OVERHEAD_BYTES)
+
+    async def _decode_small_body(self, body: bytes) -> pa.Table:
+        if (table := await self.decoding_queue.submit_item(body, len(body))) is not None:
+            return table
+        # One body in each iteration, so that thousands of small ingests cannot delay an erasure.
+        async with self._decoding_lock:
+            await asyncio.sleep(0)
+            return decode_json_records(body, self._context.ensemble)
+
+    async def _decode_bodies(self, bodies: list[bytes]) -> list[pa.Table | None]:
+        """Return None for every body if any is invalid, so that each gets its own result or error."""
+        try:
+            return list(decode_json_bodies(bodies, self._context.ensemble))
+        except Exception:  # A foreign exception must fail only its own request, not the queue's task.
+            return [None] * len(bodies)
 
     async def ingest_arrow(self, body: bytes) -> IngestResult:
         table = await asyncio.to_thread(decode_arrow_records, body, self._context.ensemble)

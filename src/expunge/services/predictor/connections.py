@@ -30,8 +30,8 @@ MAX_REFUSED_CONNECTION_COUNT = 64
 SMALL_BODY_BYTES = 64 * 1024
 # One byte of a chunked body may need five bytes of framing.
 MAX_FRAMING_RATIO = 8
-# One step parses this much, which is a few requests, and then the rest of a body of known length.
-PARSE_STEP_BYTES = MAX_CACHED_HEAD_BYTES
+STEP_REQUEST_COUNT = 16
+HEAD_END = b"\r\n\r\n"
 
 # A large body is not copied into `bytes`.
 Body = bytes | bytearray
@@ -138,19 +138,15 @@ class HttpConnection(asyncio.Protocol):
             # A TLS transport delivers what it has already decrypted, even while it is paused.
             self._unparsed = memoryview(b"".join((self._unparsed, data)))
             return
-        if not self._is_between_requests or self._last_index is not None or len(data) > SMALL_BODY_BYTES:
-            self._start_parsing(data)
-            return
-        head, separator, body = data.partition(b"\r\n\r\n")
-        handler, body_size = self._head_cache.get(head, (None, -1))
-        if handler is not None and len(body) == body_size and separator:
-            self._dispatch_request(handler, body)
-            return
-        request_count = self._request_count
-        self._start_parsing(data)
-        is_one_request = self._request_count == request_count + 1 and self._is_between_requests and not self._unparsed
-        if is_one_request and self._last_index is None and len(head) <= MAX_CACHED_HEAD_BYTES:
-            self._cache_head(head, len(body))
+        is_small = len(data) <= SMALL_BODY_BYTES
+        if is_small and self._is_between_requests and self._last_index is None:
+            head, separator, body = data.partition(HEAD_END)
+            handler, body_size = self._head_cache.get(head, (None, -1))
+            if handler is not None and len(body) == body_size and separator:
+                self._dispatch_request(handler, body)
+                return
+        self._unparsed = memoryview(data)
+        self._run_parse_step(1 if is_small else 0)
 
     def eof_received(self) -> bool:
         """Keep the connection open for the outstanding responses. TLS transports cannot be half closed."""
@@ -273,26 +269,40 @@ class HttpConnection(asyncio.Protocol):
         else:
             self._dispatch_request(self._route, body)
 
-    def _start_parsing(self, data: bytes) -> None:
-        self._unparsed = memoryview(data)
-        if len(data) > SMALL_BODY_BYTES:
-            self._update_reading()
-        else:
-            self._run_parse_step()
-
-    def _run_parse_step(self) -> None:
+    def _run_parse_step(self, request_count: int = STEP_REQUEST_COUNT) -> None:
         # A response that is sent during the step must not queue another.
         self._is_step_queued = True
-        self._parse_prefix(PARSE_STEP_BYTES if self._last_index is None else len(self._unparsed))
-        if self._content_length:
-            self._parse_prefix(self._content_length - len(self._body))
+        for _ in range(request_count):
+            if self._unparsed:
+                self._parse_request()
         self._is_step_queued = False
         self._update_reading()
 
-    def _parse_prefix(self, size: int) -> None:
-        data: bytes | memoryview = self._unparsed[:size]
+    def _parse_request(self) -> None:
+        """Parse one head, or else MAX_CACHED_HEAD_BYTES, and then the rest of a body of known length."""
+        if self._last_index is not None:
+            self._take_prefix(len(self._unparsed))
+            return
+        head, separator, _ = bytes(self._unparsed[:MAX_CACHED_HEAD_BYTES]).partition(HEAD_END)
+        head_size, is_whole_head = len(head) + len(separator), bool(separator) and self._is_between_requests
+        handler, body_size = self._head_cache.get(head, (None, -1))
+        if is_whole_head and handler is not None and len(self._unparsed) >= head_size + body_size:
+            self._dispatch_request(handler, bytes(self._take_prefix(head_size + body_size)[head_size:]))
+            return
+        request_count = self._request_count
+        self._parse_prefix(head_size)
+        if body_size := self._content_length:
+            self._parse_prefix(body_size - len(self._body))
+        if is_whole_head and self._request_count == request_count + 1 and self._last_index is None:
+            self._cache_head(head, body_size)
+
+    def _take_prefix(self, size: int) -> memoryview:
         # An empty slice would keep the whole read in memory.
-        self._unparsed = self._unparsed[size:] or memoryview(b"")
+        prefix, self._unparsed = self._unparsed[:size], self._unparsed[size:] or memoryview(b"")
+        return prefix
+
+    def _parse_prefix(self, size: int) -> None:
+        data: bytes | memoryview = self._take_prefix(size)
         while data and self._last_index is None:
             self._received_size += len(data)
             try:
