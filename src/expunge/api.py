@@ -135,6 +135,13 @@ class WaveProgress(Struct, frozen=True):
     retrained_id_count: int
 
 
+class QuorumStatus(Struct, frozen=True):
+    members: list[str]
+    # The change in progress, such as "add node-3", and what it waits for.
+    change: str | None = None
+    wait_reason: str | None = None
+
+
 class ClusterStatus(Struct, frozen=True):
     version: int
     is_settled: bool
@@ -167,6 +174,8 @@ class ClusterStatus(Struct, frozen=True):
     wave: WaveProgress | None = None
     # Until every erasure is retrained and every dropped shard votes again. None if no trainer is up to do that.
     estimated_recovery_seconds: float | None = None
+    # None only from a leader of release 0.1.0.
+    quorum: QuorumStatus | None = None
 
 
 class ActivitySample(Struct, frozen=True):

@@ -12,6 +12,9 @@ from expunge.errors import InvalidInputError
 DEFAULT_BASE_PORT = 8700
 PORTS_PER_NODE = 50
 QUORUM_NODE_COUNT = 3
+MIN_QUORUM_SIZE = 3
+MAX_QUORUM_SIZE = 5
+FIRST_QUORUM_GENERATION = 1
 
 Aggregation = Literal["mean_logit", "mean_probability", "majority_vote", "confidence_weighted"]
 IdType = Literal["auto", "string", "integer", "uuid"]
@@ -20,6 +23,7 @@ Role = Literal["gateway", "controller", "trainer", "predictor", "store", "etcd"]
 ProcessRole = Literal[Role, "ledger"]
 # In port order, from the node's `base_port`.
 Service = Literal["gateway", "predictor", "controller", "store", "etcd", "etcd_peer", "supervisor", "ledger"]
+QuorumAction = Literal["add", "remove"]
 PositiveSeconds = Annotated[float, Meta(gt=0, le=1e9)]
 NonNegativeSeconds = Annotated[float, Meta(ge=0, le=1e9)]
 Share = Annotated[float, Meta(ge=0, le=1)]
@@ -111,6 +115,30 @@ class NodeConfig(Section, frozen=True):
 
     def get_port(self, service: Service) -> int:
         return self.base_port + get_args(Service).index(service)
+
+
+class QuorumChange(Struct, frozen=True):
+    action: QuorumAction
+    node: NodeConfig
+
+
+class Quorum(Struct, frozen=True):
+    """The nodes that run the controllers, the ledger and managed etcd. `control/quorum.py` changes the record."""
+
+    # Orders the records of one cluster. 0 is the proposal of a node with an empty disk, which its peers may overrule.
+    generation: int
+    # The nodes that count towards a majority.
+    members: tuple[NodeConfig, ...]
+    change: QuorumChange | None = None
+
+    def is_founded(self) -> bool:
+        return self.generation >= FIRST_QUORUM_GENERATION
+
+    def list_nodes(self) -> tuple[NodeConfig, ...]:
+        """Return the nodes that run the quorum's processes: the members, and one that is joining or leaving."""
+        if self.change is None or self.change.node in self.members:
+            return self.members
+        return (*self.members, self.change.node)
 
 
 class TlsConfig(Section, frozen=True):

@@ -73,6 +73,12 @@ class NotLeaderError(UnavailableError):
     code = "not_leader"
 
 
+class QuorumChangedError(UnavailableError):
+    """The caller counts its majority among outdated members. Read the current quorum, and retry."""
+
+    code = "quorum_changed"
+
+
 class NoCleanModelError(UnavailableError):
     """No shard votes."""
 

@@ -44,6 +44,7 @@ LEDGER_DATABASE_FORMAT = Format(1)
 TOMBSTONE_RUN_FORMAT = Format(1)
 CLUSTER_FILE_FORMAT = Format(1)
 START_COUNTERS_FORMAT = Format(1)
+QUORUM_FILE_FORMAT = Format(1)
 
 # The summary of a backup, and the archive files beside it.
 BACKUP_FORMAT = Format(1)

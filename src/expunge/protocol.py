@@ -2,7 +2,7 @@
 
 from typing import Generic, Literal, TypeVar
 
-from expunge.config import NodeConfig
+from expunge.config import NodeConfig, Quorum, QuorumAction
 from expunge.formats import (
     Batch,
     BatchObject,
@@ -342,6 +342,19 @@ class PollAudit(Request[AuditOutcome | None], frozen=True):
 
 
 class RemoveNode(Request[None], frozen=True):
+    name: str
+
+
+class QuorumProgress(Message, frozen=True):
+    quorum: Quorum
+    # What `quorum.change` waited for at the leader's last attempt to advance it.
+    wait_reason: str | None = None
+
+
+class ChangeQuorum(Request[QuorumProgress], frozen=True):
+    """Start the change if it is necessary and no other is in progress. It is complete once the reply has no change."""
+
+    action: QuorumAction
     name: str
 
 

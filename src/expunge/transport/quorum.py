@@ -1,7 +1,8 @@
 """Calls to several peers, of which only some must answer."""
 
 import asyncio
-from collections.abc import Callable, Coroutine, Sequence
+from collections.abc import Callable, Coroutine, Iterable, Sequence
+from contextlib import suppress
 from typing import Any, TypeVar
 
 from expunge.errors import ExpungeError, UnavailableError
@@ -60,6 +61,20 @@ async def gather_quorum(
         for task in running:
             task.add_done_callback(_discard_peer_error)
             detach_task(task)
+    return results
+
+
+async def gather_replies(
+    call: Callable[[Peer], Coroutine[Any, Any, Result]], peers: Iterable[Peer]
+) -> dict[Peer, Result]:
+    """Call all `peers` at once, and return the result of each that raises no ExpungeError."""
+    results: dict[Peer, Result] = {}
+
+    async def call_peer(peer: Peer) -> None:
+        with suppress(ExpungeError):
+            results[peer] = await call(peer)
+
+    await asyncio.gather(*map(call_peer, peers))
     return results
 
 
