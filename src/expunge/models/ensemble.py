@@ -8,25 +8,28 @@ import numpy as np
 from expunge.config import Aggregation, TrainingSpecification
 from expunge.errors import NoCleanModelError
 from expunge.models.base import Array, Inputs, Model, MultiVoterModel, Weights
-from expunge.models.fused_ensemble import ConfidenceWeightedEnsemble, MeanLogitEnsemble
+from expunge.models.fused_ensemble import FusedEnsemble, Fusion
 from expunge.models.kernels.aggregation import RULES, aggregate_logits
 from expunge.models.logistic import LogisticModel
+from expunge.models.logistic_fusions import ConfidenceWeightedFusion, MeanLogitFusion
 from expunge.models.registry import load_model
 
 
-class Ensemble(Protocol):
+class Scorer(Protocol):
     """An immutable set of voters."""
 
     voter_count: int
-
-    def replace_voters(self, changes: Mapping[int, Weights | None]) -> "Ensemble":
-        """Return a new ensemble in which each shard in `changes` has these weights, or does not vote if None."""
 
     def compute_scores(self, inputs: Inputs) -> Array:
         """Return float64 scores from 0 to 1, or raise NoCleanModelError if there is no voter.
 
         A score depends only on its own input and the current voters, not on the batch or on earlier voters.
         """
+
+
+class Ensemble(Scorer, Protocol):
+    def replace_voters(self, changes: Mapping[int, Weights | None]) -> "Ensemble":
+        """Return a new ensemble in which each shard in `changes` has these weights, or does not vote if None."""
 
 
 class VoterEnsemble:
@@ -57,12 +60,19 @@ class VoterEnsemble:
         return aggregate_logits(np.ascontiguousarray(logits, np.float64), RULES.index(self._aggregation))
 
 
+def create_fusion(specification: TrainingSpecification, model: Model) -> Fusion | None:
+    """Return None if the voters of `model` cannot be summed under the aggregation of `specification`."""
+    aggregation = specification.ensemble.get_aggregation()
+    if type(model) is LogisticModel and aggregation == "mean_logit":
+        return MeanLogitFusion(model)
+    if type(model) is LogisticModel and aggregation == "confidence_weighted":
+        return ConfidenceWeightedFusion(model)
+    return None
+
+
 def create_ensemble(specification: TrainingSpecification) -> Ensemble:
     """Return an ensemble without voters."""
     model = load_model(specification)
-    aggregation = specification.ensemble.get_aggregation()
-    if type(model) is LogisticModel and aggregation == "mean_logit":
-        return MeanLogitEnsemble(model)
-    if type(model) is LogisticModel and aggregation == "confidence_weighted":
-        return ConfidenceWeightedEnsemble(model)
-    return VoterEnsemble(model, aggregation, {})
+    if fusion := create_fusion(specification, model):
+        return FusedEnsemble(fusion)
+    return VoterEnsemble(model, specification.ensemble.get_aggregation(), {})

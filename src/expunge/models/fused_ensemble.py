@@ -1,102 +1,71 @@
-"""Ensembles of linear models that are merged into one vector, so that a prediction's cost ignores the voter count.
+"""Ensembles whose voters are summed, so that the cost of a prediction does not depend on the voter count.
 
-I8: all sums are integers, so dropping a voter leaves exactly the sums of the other voters. With 4,096 = 2^12 voters,
-sums of weights (at most 20 bits each) and of confidences (16 bits) fit int32, and sums of their products need 48 bits.
+I8: the sums are integers, so they are the same in any order and grouping, on any machine, and subtracting a voter
+leaves exactly the sums of the other voters.
 """
 
-import copy
-from abc import ABC, abstractmethod
-from collections.abc import Mapping
-from typing import Self
+from collections.abc import Callable, Mapping
+from typing import Protocol, Self
 
-import numpy as np
-
-from expunge.errors import InvalidInputError, NoCleanModelError
+from expunge.errors import NoCleanModelError
 from expunge.models.base import Array, Inputs, Weights
-from expunge.models.kernels import fixed_point
-from expunge.models.logistic import CONFIDENCE_SCALE, LogisticModel
 
-# The total confidence at which a merged weight is half of the voters' weighted mean.
-CONFIDENCE_PRIOR = 0.1
-_BIAS_SCALE = 2.0**-32
-# A merged weight has this many units for each unit of a voter's weight.
-_MERGED_UNITS = 2.0**12
+# Contiguous int32 or int64 arrays by name, each wide enough for the terms of 4,096 voters.
+Accumulators = dict[str, Array]
+ScoreFunction = Callable[[Inputs], Array]
 
 
-class FusedEnsemble(ABC):
-    """Keeps each voter's arrays, without a copy, in order to subtract them when the voter is replaced."""
+class Fusion(Protocol):
+    """How voters are summed and the sums are scored. It holds no state, and several threads may call it at once."""
 
-    def __init__(self, model: LogisticModel, sums: list[Array]) -> None:
-        self.voter_count = 0
-        self._model = model
-        self._voters: dict[int, Weights] = {}
-        self._sums = sums
-        self._bias_sum = 0
-        self._weights, self._scale, self._bias = sums[0], 0.0, 0.0
+    def create_accumulators(self) -> Accumulators:
+        """Return the accumulators of no voters, which are all zero."""
 
-    def replace_voters(self, changes: Mapping[int, Weights | None]) -> Self:
-        result = copy.copy(self)
-        result._voters = self._voters.copy()
-        result._sums = [array.copy() for array in self._sums]
-        for shard_index, weights in changes.items():
-            if shard_index in result._voters:
-                result._add_voter(result._voters.pop(shard_index), -1)
-            if weights is not None:
-                result._add_voter(weights, 1)
-                result._voters[shard_index] = weights
-        result.voter_count = len(result._voters)
-        if result.voter_count:
-            result._weights, result._scale = result._merge_weights()
-            result._bias = result._bias_sum * _BIAS_SCALE / result.voter_count
-        return result
+    def add_terms(self, accumulators: Accumulators, weights: Weights, sign: int) -> None:
+        """Add `sign` (1 or -1) times one voter's terms in place.
+
+        The terms depend on `weights` alone, and are the same on every CPU and in every release, because model
+        references store their checksum.
+        """
+
+    def merge_accumulators(self, accumulators: Accumulators, voter_count: int) -> ScoreFunction:
+        """Return the scoring function for `voter_count` >= 1. It may keep `accumulators`, but must not change them."""
+
+
+class SummedEnsemble:
+    """Scores with the sums of its voters, without their weights. `accumulators` must not change afterwards."""
+
+    def __init__(self, fusion: Fusion, accumulators: Accumulators, voter_count: int) -> None:
+        self.fusion = fusion
+        self.accumulators = accumulators
+        self.voter_count = voter_count
+        self._score_function = fusion.merge_accumulators(accumulators, voter_count) if voter_count else None
 
     def compute_scores(self, inputs: Inputs) -> Array:
-        if not self.voter_count:
+        if self._score_function is None:
             raise NoCleanModelError("no shard votes")
-        return self._model.evaluate_inputs(self._weights, self._scale, self._bias, True, inputs)
-
-    def _add_voter(self, weights: Weights, sign: int) -> None:
-        if weights["weights"].shape != self._sums[0].shape:
-            raise InvalidInputError(f"weights have the shape {weights['weights'].shape}, not {self._sums[0].shape}")
-        self._bias_sum += sign * round(float(weights["bias"][0]) / _BIAS_SCALE)
-        self._add_weights(weights, sign)
-
-    @abstractmethod
-    def _add_weights(self, weights: Weights, sign: int) -> None:
-        """Add `sign` times a voter's terms to the sums."""
-
-    @abstractmethod
-    def _merge_weights(self) -> tuple[Array, float]:
-        """Return the merged weights as integers, and the value of one unit."""
+        return self._score_function(inputs)
 
 
-class MeanLogitEnsemble(FusedEnsemble):
-    def __init__(self, model: LogisticModel) -> None:
-        super().__init__(model, [np.zeros(model.weight_count, np.int32)])
+class FusedEnsemble(SummedEnsemble):
+    """Keeps each voter's arrays, without a copy, in order to subtract them when the voter is replaced."""
 
-    def _add_weights(self, weights: Weights, sign: int) -> None:
-        (np.add if sign > 0 else np.subtract)(self._sums[0], weights["weights"], out=self._sums[0])
+    def __init__(
+        self, fusion: Fusion, accumulators: Accumulators | None = None, voters: Mapping[int, Weights] | None = None
+    ) -> None:
+        self._voters = voters or {}
+        super().__init__(fusion, accumulators or fusion.create_accumulators(), len(self._voters))
 
-    def _merge_weights(self) -> tuple[Array, float]:
-        return self._sums[0], self._model.weight_scale / self.voter_count
+    def replace_voters(self, changes: Mapping[int, Weights | None]) -> Self:
+        voters, accumulators = dict(self._voters), copy_accumulators(self.accumulators)
+        for shard_index, weights in changes.items():
+            if shard_index in voters:
+                self.fusion.add_terms(accumulators, voters.pop(shard_index), -1)
+            if weights is not None:
+                self.fusion.add_terms(accumulators, weights, 1)
+                voters[shard_index] = weights
+        return type(self)(self.fusion, accumulators, voters)
 
 
-class ConfidenceWeightedEnsemble(FusedEnsemble):
-    """Each weight is `sum(confidence * weight) / (prior + sum(confidence))`.
-
-    A voter that never saw a feature has no confidence in it, and so does not dilute the voters that did. A large weight
-    has a high confidence, and so outweighs the small weights that hash collisions give the feature in other voters.
-    """
-
-    def __init__(self, model: LogisticModel) -> None:
-        super().__init__(model, [np.zeros(model.weight_count, np.int64), np.zeros(model.weight_count, np.int32)])
-
-    def _add_weights(self, weights: Weights, sign: int) -> None:
-        fixed_point.add_weighted(self._sums[0], self._sums[1], weights["weights"], weights["confidences"], sign)
-
-    def _merge_weights(self) -> tuple[Array, float]:
-        merged_weights: Array = np.empty(self._model.weight_count, np.int32)
-        fixed_point.divide_sums(
-            self._sums[0], self._sums[1], CONFIDENCE_PRIOR / CONFIDENCE_SCALE, _MERGED_UNITS, merged_weights
-        )
-        return merged_weights, self._model.weight_scale / _MERGED_UNITS
+def copy_accumulators(accumulators: Accumulators) -> Accumulators:
+    return {name: array.copy() for name, array in accumulators.items()}

@@ -47,3 +47,17 @@ def add_weighted(numerators: Array, denominators: Array, weights: Array, confide
 def divide_sums(numerators: Array, denominators: Array, prior: float, multiplier: float, output: Array) -> None:
     for index in range(len(output)):
         output[index] = np.rint(multiplier * numerators[index] / (prior + denominators[index]))
+
+
+@compile_kernel(*[(declare_input(dtype), declare_input(np.int32)) for dtype in (np.int32, np.int64)])
+def compute_dot_product_limbs(values: Array, multipliers: Array) -> tuple[int, int, int]:
+    """The exact dot product is `low + middle * 2^32 + high * 2^64`, for up to 2^30 non-negative `multipliers`."""
+    low = middle = high = 0
+    for index in range(len(values)):
+        multiplier = multipliers[index] & 0x7FFFFFFF
+        low_product = (values[index] & 0xFFFFFFFF) * multiplier
+        high_product = (values[index] >> 32) * multiplier
+        low += low_product & 0xFFFFFFFF
+        middle += (low_product >> 32) + (high_product & 0xFFFFFFFF)
+        high += high_product >> 32
+    return low, middle, high

@@ -1,0 +1,36 @@
+"""Linear checksums of accumulators: the checksum of a sum is the sum of its voters' checksums.
+
+A checksum is the dot product of all accumulators with fixed pseudorandom multipliers, modulo a prime. A wrong sum has
+the right checksum with a probability of at most 2^-30. Model references store checksums, so the definition is fixed.
+"""
+
+import functools
+
+import numpy as np
+from blake3 import blake3
+
+from expunge.models.base import Array, Weights
+from expunge.models.fused_ensemble import Accumulators, Fusion
+from expunge.models.kernels.fixed_point import compute_dot_product_limbs
+
+CHECKSUM_MODULUS = 2**61 - 1
+
+
+def compute_checksum(accumulators: Accumulators) -> int:
+    checksum = 0
+    for name, array in accumulators.items():
+        low, middle, high = compute_dot_product_limbs(array.ravel(), _create_multipliers(name, array.size))
+        checksum += low + (middle << 32) + (high << 64)
+    return checksum % CHECKSUM_MODULUS
+
+
+def compute_voter_checksum(fusion: Fusion, weights: Weights) -> int:
+    accumulators = fusion.create_accumulators()
+    fusion.add_terms(accumulators, weights, 1)
+    return compute_checksum(accumulators)
+
+
+@functools.cache
+def _create_multipliers(accumulator_name: str, count: int) -> Array:
+    """Return odd values below 2^31. None is zero, so every element affects the checksum."""
+    return np.frombuffer(blake3(accumulator_name.encode()).digest(4 * count), "<i4") & 0x7FFFFFFF | 1
