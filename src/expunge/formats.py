@@ -132,6 +132,8 @@ class ModelReference(Message, frozen=True):
     erasure_sequence: int
     batch_number: int
     record_count: int
+    # See `models/checksums.py`. None if the ensemble is not fused, or release 0.1.0 trained or committed the model.
+    checksum: int | None = None
 
 
 # The ledger

@@ -9,8 +9,10 @@ import functools
 import numpy as np
 from blake3 import blake3
 
-from expunge.models.base import Array, Weights
-from expunge.models.fused_ensemble import Accumulators, Fusion
+from expunge.config import TrainingSpecification
+from expunge.models.base import Array, Model, Weights
+from expunge.models.ensemble import create_fusion
+from expunge.models.fused_ensemble import Accumulators
 from expunge.models.kernels.fixed_point import compute_dot_product_limbs
 
 CHECKSUM_MODULUS = 2**61 - 1
@@ -24,7 +26,10 @@ def compute_checksum(accumulators: Accumulators) -> int:
     return checksum % CHECKSUM_MODULUS
 
 
-def compute_voter_checksum(fusion: Fusion, weights: Weights) -> int:
+def compute_voter_checksum(specification: TrainingSpecification, model: Model, weights: Weights) -> int | None:
+    """Return the checksum of one voter's terms, or None if the ensemble is not fused."""
+    if (fusion := create_fusion(specification, model)) is None:
+        return None
     accumulators = fusion.create_accumulators()
     fusion.add_terms(accumulators, weights, 1)
     return compute_checksum(accumulators)
@@ -33,4 +38,5 @@ def compute_voter_checksum(fusion: Fusion, weights: Weights) -> int:
 @functools.cache
 def _create_multipliers(accumulator_name: str, count: int) -> Array:
     """Return odd values below 2^31. None is zero, so every element affects the checksum."""
-    return np.frombuffer(blake3(accumulator_name.encode()).digest(4 * count), "<i4") & 0x7FFFFFFF | 1
+    random_values = np.frombuffer(blake3(accumulator_name.encode()).digest(4 * count), "<i4")
+    return np.asarray(random_values & 0x7FFFFFFF | 1)

@@ -15,7 +15,7 @@ from expunge.models.logistic_fusions import ConfidenceWeightedFusion, MeanLogitF
 from expunge.models.registry import load_model
 
 
-class Scorer(Protocol):
+class ServedEnsemble(Protocol):
     """An immutable set of voters."""
 
     voter_count: int
@@ -27,7 +27,7 @@ class Scorer(Protocol):
         """
 
 
-class Ensemble(Scorer, Protocol):
+class Ensemble(ServedEnsemble, Protocol):
     def replace_voters(self, changes: Mapping[int, Weights | None]) -> "Ensemble":
         """Return a new ensemble in which each shard in `changes` has these weights, or does not vote if None."""
 

@@ -9,6 +9,7 @@ import msgspec
 from expunge.errors import ExpungeError, InvalidInputError
 from expunge.formats import CheckpointEntry, ModelReference, ShardManifest
 from expunge.models.base import State
+from expunge.models.checksums import compute_voter_checksum
 from expunge.models.registry import describe_environment
 from expunge.models.validation import find_weights_error
 from expunge.models.weights import compute_weights_digest, encode_weights
@@ -59,7 +60,7 @@ def _train_shard(context: JobContext, manifest: ShardManifest, update: SliceUpda
     context.announce_end()
     record_counts = update.list_record_counts()
 
-    model_write, weights_digest = None, b""
+    model_write, weights_digest, checksum = None, b"", None
     if record_counts:
         weights = model.export_weights(state)
         if error := find_weights_error(model, weights, context.specification.ensemble.feature_count):
@@ -68,6 +69,7 @@ def _train_shard(context: JobContext, manifest: ShardManifest, update: SliceUpda
             raise InvalidInputError(f"the model was not published: {error}")
         model_write = context.start_put("model", encode_weights(weights, describe_environment(model)))
         weights_digest = compute_weights_digest(weights)
+        checksum = compute_voter_checksum(context.specification, model, weights)
     results = context.tombstones.create_results(
         snapshot.shard_index, manifest.erasure_sequence, snapshot.erasure_sequence, update.matches, weights_digest
     )
@@ -75,7 +77,12 @@ def _train_shard(context: JobContext, manifest: ShardManifest, update: SliceUpda
     model_reference = None
     if model_write is not None:
         model_reference = ModelReference(
-            model_write.result(), weights_digest, snapshot.erasure_sequence, snapshot.batch_number, report.record_count
+            model_write.result(),
+            weights_digest,
+            snapshot.erasure_sequence,
+            snapshot.batch_number,
+            report.record_count,
+            checksum,
         )
     return msgspec.structs.replace(
         report,

@@ -9,7 +9,7 @@ from concurrent.futures import Executor
 from typing import Any
 
 from expunge.errors import ExpungeError
-from expunge.models.ensemble import Ensemble
+from expunge.models.ensemble import ServedEnsemble
 from expunge.models.validation import create_probe_input
 from expunge.services.predictor.inputs import pack_inputs
 
@@ -44,10 +44,10 @@ class Scorer:
         self._probe_input = create_probe_input(feature_count)
         self._calibrated_voter_count = 0
 
-    def is_calibrated(self, ensemble: Ensemble) -> bool:
+    def is_calibrated(self, ensemble: ServedEnsemble) -> bool:
         return 1 / MAX_VOTER_COUNT_RATIO <= self._calibrated_voter_count / ensemble.voter_count <= MAX_VOTER_COUNT_RATIO
 
-    async def calibrate_costs(self, ensemble: Ensemble) -> None:
+    async def calibrate_costs(self, ensemble: ServedEnsemble) -> None:
         """Measure one call. Until batches show otherwise, each further input is assumed to cost as much."""
         seconds = math.inf
         for _ in range(PROBE_COUNT):
@@ -62,7 +62,7 @@ class Scorer:
             self._byte_seconds = self._input_seconds / TYPICAL_INPUT_BYTES
         self._calibrated_voter_count = ensemble.voter_count
 
-    def _time_probe(self, ensemble: Ensemble) -> float:
+    def _time_probe(self, ensemble: ServedEnsemble) -> float:
         start_time = time.perf_counter()
         with contextlib.suppress(Exception):  # `compute_scores` reports a model that raises.
             ensemble.compute_scores(self._probe_input)
@@ -76,7 +76,7 @@ class Scorer:
         return self.call_seconds + self.estimate_seconds(input_count - 1, body_bytes) <= MAX_INLINE_SECONDS
 
     async def run_batch(
-        self, ensemble: Ensemble, inputs: list[Any], body_bytes: float, executor: Executor
+        self, ensemble: ServedEnsemble, inputs: list[Any], body_bytes: float, executor: Executor
     ) -> list[float] | ExpungeError:
         """Like `compute_scores`, on `executor` if the batch is slow."""
         if self.can_run_inline(len(inputs), body_bytes):
@@ -85,7 +85,9 @@ class Scorer:
             executor, self.compute_scores, ensemble, inputs, body_bytes
         )
 
-    def compute_scores(self, ensemble: Ensemble, inputs: list[Any], body_bytes: float) -> list[float] | ExpungeError:
+    def compute_scores(
+        self, ensemble: ServedEnsemble, inputs: list[Any], body_bytes: float
+    ) -> list[float] | ExpungeError:
         """Return the scores of the validated `inputs`, or the error with which to answer their requests."""
         start_time = time.perf_counter()
         try:
