@@ -277,7 +277,7 @@ def test_lost_node_needs_a_flag_and_lost_etcd_majority_is_replaced(start_cluster
 
 
 def test_lost_ledger_is_refused_unless_the_one_in_the_backup_is_accepted(start_cluster, tmp_path):
-    cluster = start_with_backup(start_cluster, tmp_path / "first-backup")
+    cluster = start_with_backup(start_cluster, tmp_path / "first-backup", NO_ARCHIVE_CONFIG)
     with cluster.create_client() as client:
         erasure = client.erase(["u0"], wait="purged")
     run_backup(cluster, tmp_path / "backup")

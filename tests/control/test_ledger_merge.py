@@ -42,7 +42,7 @@ def test_gap_is_reported_until_a_merge_has_accepted_it():
     assert find_missing_sequence(entries, [LedgerHead(), last]) is None
     assert find_missing_sequence(entries, [LedgerHead(4, b"another history")]) == 4
     del entries[second]
-    assert find_missing_sequence(entries, []) == 2
+    assert find_missing_sequence(entries, []) == find_missing_sequence(entries, entries.keys()) == 2
     with pytest.raises(InvariantError):
         merge_entries(entries, MERGE_COMMIT_NUMBER, last)
     merged = merge_entries(entries, MERGE_COMMIT_NUMBER)

@@ -79,13 +79,14 @@ def find_missing_sequence(
     """
     connected_heads = _find_descendants(entries, LedgerHead())
     connected_ids = _collect_erasure_ids(entries[head] for head in connected_heads)
-    named_heads = set(required_heads)
+    named_heads: set[LedgerHead] = set()
     for head in entries.keys() - connected_heads:
         if not _collect_erasure_ids([entries[head]]) <= connected_ids:
             while head in entries and head not in named_heads:
                 named_heads.add(head)
                 head = _get_parent(entries[head])
             named_heads.add(head)
+    named_heads.update(required_heads)
     return min((head.sequence for head in named_heads - entries.keys() - {LedgerHead()}), default=None)
 
 
