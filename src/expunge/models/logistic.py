@@ -8,6 +8,7 @@ from msgspec import Meta
 from expunge.config import EnsembleConfig, Section, TrainingSpecification
 from expunge.models.base import Array, Inputs, State, Texts, Weights, check_inputs, clamp_features, parse_options
 from expunge.models.character_table import CHARACTER_TABLE
+from expunge.models.incremental import train_all_rows
 from expunge.models.kernels import fixed_point, linear
 from expunge.models.kernels.text import INDEX_COUNT
 
@@ -39,6 +40,7 @@ class LogisticModel:
     """
 
     version = "2"
+    sparse_array_names: tuple[str, ...] = ("parameters",)
 
     def __init__(self, specification: TrainingSpecification) -> None:
         self.feature_count = specification.ensemble.feature_count
@@ -55,12 +57,19 @@ class LogisticModel:
         return {"parameters": np.zeros((self.weight_count, 2), np.float32), "bias": np.zeros(2)}
 
     def train_slice(self, state: State, inputs: Inputs, labels: Array) -> None:
+        train_all_rows(self, state, inputs, labels)
+
+    def train_ranges(self, state: State, inputs: Inputs, labels: Array, ranges: Array, changed_rows: Array) -> None:
         check_inputs(inputs, self.feature_count, labels)
         parameters, bias = state["parameters"], state["bias"]
         if isinstance(inputs, Texts):
-            linear.train_texts(parameters, bias, *inputs, CHARACTER_TABLE, labels, self.learning_rate)
+            linear.train_texts(
+                parameters, bias, *inputs, CHARACTER_TABLE, labels, self.learning_rate, ranges, changed_rows
+            )
         else:
-            linear.train_vectors(parameters, bias, clamp_features(inputs), labels, self.learning_rate)
+            for start, end in ranges.tolist():
+                vectors = clamp_features(inputs[start:end])
+                linear.train_vectors(parameters, bias, vectors, labels[start:end], self.learning_rate, changed_rows)
 
     def export_weights(self, state: State) -> Weights:
         weights = {"weights": np.empty(self.weight_count, self.weight_type), "bias": state["bias"][:1].copy()}

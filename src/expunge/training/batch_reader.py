@@ -1,8 +1,9 @@
 """Reads one shard's records from the batches that are not yet folded into its segments."""
 
+import math
 import threading
 from collections import OrderedDict
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
 import numpy as np
 import pyarrow as pa
@@ -10,7 +11,7 @@ import pyarrow as pa
 from expunge.config import EnsembleConfig
 from expunge.data.batches import decode_shard_range, find_shard_range, get_batch_schema
 from expunge.data.segments import get_segment_schema
-from expunge.formats import Batch, ByteRange
+from expunge.formats import Batch, ByteRange, ObjectReference
 from expunge.training.objects import ObjectAccess, read_ranges
 
 _MAX_CACHED_BYTES = 64 * 1024**2
@@ -50,12 +51,40 @@ def read_batch_records(
     batches: Sequence[Batch], shard_index: int, objects: ObjectAccess, cache: BatchIndexCache, ensemble: EnsembleConfig
 ) -> pa.Table:
     """Return the shard's records of `batches` in the segment schema, by ascending batch number."""
+    (table,) = iterate_batch_records(batches, shard_index, objects, cache, ensemble, math.inf)
+    return table
+
+
+def iterate_batch_records(
+    batches: Sequence[Batch],
+    shard_index: int,
+    objects: ObjectAccess,
+    cache: BatchIndexCache,
+    ensemble: EnsembleConfig,
+    max_bytes: float,
+) -> Iterator[pa.Table]:
+    """Yield the same records as one or more tables. A table exceeds `max_bytes` by less than one batch."""
     batches = sorted(batches, key=lambda batch: batch.number)
-    batch_numbers, ranges = [], []
+    batch_numbers: list[int] = []
+    ranges: list[tuple[ObjectReference, ByteRange]] = []
+    byte_count = 0
     for batch, index in zip(batches, cache.read_indexes(batches, objects), strict=True):
         if shard_range := find_shard_range(index, shard_index):
+            if byte_count >= max_bytes:
+                yield _read_table(batch_numbers, ranges, objects, ensemble)
+                batch_numbers, ranges, byte_count = [], [], 0
             batch_numbers.append(batch.number)
             ranges.append((batch.object.reference, shard_range))
+            byte_count += shard_range.size
+    yield _read_table(batch_numbers, ranges, objects, ensemble)
+
+
+def _read_table(
+    batch_numbers: list[int],
+    ranges: list[tuple[ObjectReference, ByteRange]],
+    objects: ObjectAccess,
+    ensemble: EnsembleConfig,
+) -> pa.Table:
     parts = [decode_shard_range(data, ensemble) for data in read_ranges(objects, ranges)]
     table = pa.Table.from_batches(parts, get_batch_schema(ensemble)).combine_chunks()
     row_batch_numbers = np.repeat(np.array(batch_numbers, np.int64), [part.num_rows for part in parts])

@@ -9,6 +9,7 @@ from numba import boolean, float64
 
 from expunge.models.base import Array
 from expunge.models.kernels.arithmetic import compute_feature_value, compute_sigmoid, estimate_inverse_root
+from expunge.models.kernels.changed_rows import RANGE_ARGUMENTS, mark_row
 from expunge.models.kernels.compiler import compile_kernel, declare_input, declare_output, inline_kernel
 from expunge.models.kernels.intrinsics import prefetch_address
 from expunge.models.kernels.text import BIGRAM_SCALE, TEXT_ARGUMENTS, create_workspace, featurize_block
@@ -35,7 +36,43 @@ def _update_bias(bias: Array, error: float) -> None:
     bias[0] -= BIAS_LEARNING_RATE * error * estimate_inverse_root(np.float32(bias[1] + ACCUMULATOR_OFFSET))
 
 
-@compile_kernel((*_STATE, *TEXT_ARGUMENTS, declare_input(np.int8), float64), allocates=True)
+@inline_kernel
+def _train_text(
+    parameters: Array,
+    bias: Array,
+    indexes: Array,
+    start: int,
+    end: int,
+    label: int,
+    learning_rate: np.float32,
+    changed_rows: Array,
+) -> None:
+    """Train on the features `indexes[start:end]`. Unigrams and bigrams are summed separately, in float32, in order."""
+    address = np.int64(parameters.ctypes.data)
+    value = compute_feature_value(end - start)
+    unigram_sum = bigram_sum = np.float32(0)
+    position = start
+    while position < end:
+        unigram_sum += parameters[indexes[np.uint64(position)], 0]
+        bigram_sum += parameters[indexes[np.uint64(position + 1)], 0]
+        prefetch_address(address + 8 * np.int64(indexes[np.uint64(position + _PREFETCH_DISTANCE)]))
+        prefetch_address(address + 8 * np.int64(indexes[np.uint64(position + _PREFETCH_DISTANCE + 1)]))
+        position += 2
+    error = compute_sigmoid(bias[0] + value * (unigram_sum + np.float32(BIGRAM_SCALE) * bigram_sum)) - label
+    _update_bias(bias, error)
+    gradient = np.float32(error * value)
+    bigram_gradient = np.float32(BIGRAM_SCALE) * gradient
+    position = start
+    while position < end:
+        unigram, bigram = indexes[np.uint64(position)], indexes[np.uint64(position + 1)]
+        mark_row(changed_rows, unigram)
+        mark_row(changed_rows, bigram)
+        _update_weight(parameters, unigram, gradient, learning_rate)
+        _update_weight(parameters, bigram, bigram_gradient, learning_rate)
+        position += 2
+
+
+@compile_kernel((*_STATE, *TEXT_ARGUMENTS, declare_input(np.int8), float64, *RANGE_ARGUMENTS), allocates=True)
 def train_texts(
     parameters: Array,
     bias: Array,
@@ -44,43 +81,30 @@ def train_texts(
     character_table: Array,
     labels: Array,
     learning_rate: float,
+    ranges: Array,
+    changed_rows: Array,
 ) -> None:
-    """Featurize and train in one pass. Unigrams and bigrams are summed separately, in float32 and in text order."""
-    workspace = create_workspace(offsets)
+    """Featurize the texts in `ranges` and train on them in one pass."""
+    workspace = create_workspace(offsets[ranges[0, 0] : ranges[-1, 1] + 1])
     indexes, bounds = workspace[:2]
-    address = np.int64(parameters.ctypes.data)
-    first_row = 0
-    while first_row < len(labels):
-        text_count = featurize_block(data, offsets, character_table, first_row, workspace)
-        for row in range(text_count):
-            start, end = bounds[row], bounds[row + 1]
-            value = compute_feature_value(end - start)
-            unigram_sum = bigram_sum = np.float32(0)
-            position = start
-            while position < end:
-                unigram_sum += parameters[indexes[np.uint64(position)], 0]
-                bigram_sum += parameters[indexes[np.uint64(position + 1)], 0]
-                prefetch_address(address + 8 * np.int64(indexes[np.uint64(position + _PREFETCH_DISTANCE)]))
-                prefetch_address(address + 8 * np.int64(indexes[np.uint64(position + _PREFETCH_DISTANCE + 1)]))
-                position += 2
-            error = (
-                compute_sigmoid(bias[0] + value * (unigram_sum + np.float32(BIGRAM_SCALE) * bigram_sum))
-                - labels[first_row + row]
-            )
-            _update_bias(bias, error)
-            gradient = np.float32(error * value)
-            bigram_gradient = np.float32(BIGRAM_SCALE) * gradient
-            position = start
-            while position < end:
-                _update_weight(parameters, indexes[np.uint64(position)], gradient, np.float32(learning_rate))
-                _update_weight(parameters, indexes[np.uint64(position + 1)], bigram_gradient, np.float32(learning_rate))
-                position += 2
-        first_row += text_count
+    for range_index in range(len(ranges)):
+        first_row, end_row = ranges[range_index, 0], ranges[range_index, 1]
+        range_offsets = offsets[: end_row + 1]
+        while first_row < end_row:
+            text_count = featurize_block(data, range_offsets, character_table, first_row, workspace)
+            for row in range(text_count):
+                start, end, label = bounds[row], bounds[row + 1], labels[first_row + row]
+                _train_text(parameters, bias, indexes, start, end, label, np.float32(learning_rate), changed_rows)
+            first_row += text_count
 
 
-@compile_kernel((*_STATE, declare_input(np.float32, 2), declare_input(np.int8), float64))
-def train_vectors(parameters: Array, bias: Array, vectors: Array, labels: Array, learning_rate: float) -> None:
+@compile_kernel((*_STATE, declare_input(np.float32, 2), declare_input(np.int8), float64, declare_output(np.uint64)))
+def train_vectors(
+    parameters: Array, bias: Array, vectors: Array, labels: Array, learning_rate: float, changed_rows: Array
+) -> None:
     """Train on float32[row_count, weight_count]. Products are summed in float64 and in column order."""
+    for column in range(len(parameters)):
+        mark_row(changed_rows, column)
     for row in range(len(labels)):
         logit = bias[0]
         for column in range(len(parameters)):
