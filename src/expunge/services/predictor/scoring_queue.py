@@ -23,7 +23,8 @@ from expunge.services.predictor.versions import VersionLoader
 
 # The inputs of a full batch cost this many calls, so at most 1/17 of the model's time goes to the calls' fixed cost.
 BATCH_CALL_COUNT = 16
-MIN_BATCH_SECONDS = 0.01
+# The model is idle while a batch passes between the threads, which takes milliseconds on a busy machine.
+MIN_BATCH_SECONDS = 0.03
 # This bounds the responses that one iteration writes.
 MAX_BATCH_REQUEST_COUNT = 1024
 # The same for a chunk of a long request, while short requests are arriving. Otherwise a chunk is a full batch.
@@ -31,8 +32,9 @@ CHUNK_CALL_COUNT = 2
 MIN_CHUNK_SECONDS = 0.0005
 SHORT_TRAFFIC_SECONDS = 1
 # The short queue absorbs a burst of this much work. Once it has not been empty for as long, the load exceeds the
-# capacity, and a queue of more than STANDING_BATCH_COUNT batches would only add latency.
+# capacity, and a longer queue than STANDING_SECONDS or STANDING_BATCH_COUNT batches would only add latency.
 BURST_SECONDS = 0.5
+STANDING_SECONDS = 0.15
 STANDING_BATCH_COUNT = 4
 # Beyond MIN_LONG_REQUEST_COUNT, a long request is refused if its share of the time would not finish it within this.
 MAX_LONG_REQUEST_SECONDS = 2
@@ -136,8 +138,8 @@ class ScoringQueue:
         if self._short_busy_since is None:
             self._short_busy_since = now
             self._tasks.create_task(self._serve_short_requests())
-        burst_seconds = BURST_SECONDS if now < self._short_busy_since + BURST_SECONDS else 0
-        if self._short_queue_seconds >= max(burst_seconds, STANDING_BATCH_COUNT * self._get_batch_seconds()):
+        max_seconds = BURST_SECONDS if now < self._short_busy_since + BURST_SECONDS else STANDING_SECONDS
+        if self._short_queue_seconds >= max(max_seconds, STANDING_BATCH_COUNT * self._get_batch_seconds()):
             request.refuse_requests(OVERLOAD_ERROR)
         else:
             self._short_requests.append((request, seconds))

@@ -1,0 +1,64 @@
+# Fairness and overload
+
+## Problem
+
+Nothing bounded one event-loop iteration. A 64 MiB body was decoded in one call, a read of pipelined requests was parsed whole,
+and the third slow batch ran on the loop. Other clients waited, leases lapsed, and no request ever got 429.
+
+## Design
+
+- **Steps on the loop, not threads, for parsing and decoding.** httptools and msgspec hold the GIL. A long JSON list is split at
+  its commas and decoded 256 KiB at a time. Open Inference Protocol bodies are still decoded whole.
+- **Two scoring queues.** Long requests run in chunks that yield to batches of short ones.
+- **The cost of a call is measured; the rates for inputs and bytes are learned.** Learning all three was rejected on paper:
+  batches of one size cannot separate them, and an underestimated fixed cost keeps batches small for ever.
+- **429 by estimated queue time:** 0.5 s for a burst, then 0.15 s.
+
+## Built-in model
+
+`benchmarks/overload.py --seconds 3 --nodes 1 --models built-in`, on an idle 32-core machine, alternately. The other clients
+send 1,000 requests a second.
+
+| | First release | a6f8515 |
+|---|---|---|
+| Others' p99 beside 1,024 x 64 KiB, ms | 504, 353, 451 | 15.6, 3.9, 4.1 |
+| Others' p99 beside 64 x 1,000 pipelined, ms | 2,195, 1,138, 1,220 | 8.0, 2.3, 2.2 |
+| Saturated, requests a second | 39k, 44k, 41k | 48k, 46k, 41k |
+| Erasure beside 2,000 ingesting clients, p50, ms | 4,935, 5,109, 2,390 | 32, 33, 33 |
+| Pipelined requests a second | 34k, 53k, 51k | 23k, 32k, 31k |
+| One-record ingests a second | 371, 487, 588 | 236, 210, 225 |
+
+In the first of the new runs, the virtual CPUs waited 2.6 s for their host. The last two rows were regressions. One run after
+their fixes, on a shared machine at load 33:
+
+- The head cache for pipelined requests: 57k a second, with the others' p99 at 5.4 ms.
+- One validation for a group of small ingests: 3,158 a second. The erasure beside them then took 191 ms.
+
+A wrong guess: a p99 of 57 to 65 ms beside pipelining looked like contention for the GIL. A trace showed garbage collection. A
+recursive closure left a cycle for each parsed head.
+
+This model's predictor is limited by HTTP, where a 429 costs as much as an answer. It therefore never sheds; TCP holds the
+excess back. Acknowledgments took 97 to 135 ms at saturation, against 97 to 120 ms before.
+
+## A plug-in that holds the GIL
+
+The same benchmark's plug-in scenarios, 4 s each, with both versions side by side on a shared machine. Its speed varied by a
+factor of two.
+
+| Batch; standing queue | Load | Capacity, new / old | Answered at 3x, share of capacity | Acknowledgment at 3x, p50, ms, new / old |
+|---|---|---|---|---|
+| 10 ms; 40 ms | 22-31 | 2,294 / 3,018, 1,680 / 2,310, 2,294 / 3,707 | 57%, 105%, 85% | 56-58 / 303-821 |
+| 10 ms; 150 ms | 33-62 | 2,341 / 3,436, 1,666 / 1,930, 1,838 / 1,678 | 43%, 57%, 68% | 66-82 / 907-1,825 |
+| 30 ms; 150 ms (chosen) | 49-57 | 1,862-2,423 / 1,890-2,064 | 83%, 88%, 60%, 49%, 34% | 94-184 / 603-1,484 |
+
+The last row used 2 s runs and 256 connections for the capacity, not 64, so it does not isolate the batch size. It omits two old
+runs that gave 166 and 346. With 10 ms batches at half capacity, `evaluate` caused no failure, and the others' p99 was 11 to 32 ms,
+against 2.7 to 4 s with up to half failing. In two of those six runs, 2% and 5% got 429 at half capacity while retrains shared the CPUs.
+
+**Missed:** 90% of capacity with unchanged acknowledgments, which take 24 to 58 ms at half capacity. Reading and refusing the excess
+shares the GIL with this model, and a confirmation waits for the running batch. It was not measured on an idle machine.
+
+## Gateway and store
+
+- The gateway uses the predictor's batched accepts, and backups have their own pins.
+- A predictor whose store does not answer for a second reads a private copy of the model from another node.
