@@ -12,7 +12,7 @@ import numpy as np
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 
-from benchmarks.harness.checks import check_predictions
+from benchmarks.harness.checks import check_no_failures, check_predictions
 from benchmarks.harness.clusters import Endpoints, read_attached_endpoints
 from benchmarks.harness.gateway import GatewayClient
 from benchmarks.harness.load import summarize_requests
@@ -41,16 +41,21 @@ def main() -> int:
     parser = create_parser(__doc__, OPTION_NAMES)
     parser.add_argument("--seconds", type=float, default=10, help="duration of the load")
     parser.add_argument("--records", type=Path, help="write the record of each request to this .npy file")
+    parser.add_argument(
+        "--baseline-urls",
+        nargs="+",
+        help="send the same requests to these servers instead, such as nginx's empty reply",
+    )
     arguments = parser.parse_args()
     profile = create_profile(arguments)
     endpoints = read_attached_endpoints() or parser.error("set EXPUNGE_GATEWAY_URLS and EXPUNGE_TOKEN")
     messages = SyntheticData(profile.scale, profile.seed).generate_held_out(profile.message_count)["text"].to_pylist()
-    predictor_urls = asyncio.run(list_predictor_urls(endpoints))
+    predictor_urls = arguments.baseline_urls or asyncio.run(list_predictor_urls(endpoints))
     with create_prediction_load(profile, predictor_urls, endpoints.token, messages, arguments.seconds) as load:
         records = load.wait()
     if arguments.records:
         np.save(arguments.records, records)
-    violations = check_predictions(records)
+    violations = check_no_failures(records) if arguments.baseline_urls else check_predictions(records)
     print_result({"predictions": summarize_requests(records), "violations": violations}, arguments.json)
     return 1 if violations else 0
 

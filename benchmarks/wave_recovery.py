@@ -24,7 +24,8 @@ from benchmarks.harness.dataset import Dataset
 from benchmarks.harness.gateway import GatewayClient
 from benchmarks.harness.output import print_progress, print_result
 from benchmarks.harness.profiles import Profile, create_parser, create_profile
-from benchmarks.harness.report import create_timeline, summarize_wave
+from benchmarks.harness.report import create_timeline, select_main_figures, summarize_wave
+from benchmarks.harness.resources import count_object_bytes
 from benchmarks.harness.wave import WaveHistory, WaveRun
 
 # Above this count, the independent training reads the cluster's export instead of holding all records in memory.
@@ -81,6 +82,7 @@ def main() -> int:
     print_progress("starting the cluster and importing")
     with open_loaded_cluster(profile, dataset.iterate_initial_records()) as (endpoints, imported):
         print_progress(f"imported and trained {imported.record_count:,} records in {imported.trained_seconds} s")
+        object_bytes = count_object_bytes(endpoints.temporary_cluster) if endpoints.temporary_cluster else None
         waves = {
             shape: uvloop.run(measure_wave(profile, dataset, endpoints, shape, imported.record_count))
             for shape in profile.shapes
@@ -91,8 +93,9 @@ def main() -> int:
     violations = [f"{shape}: {violation}" for shape, wave in waves.items() for violation in wave.pop("violations")]
     result = {
         "profile": dataclasses.asdict(profile),
-        "import": dataclasses.asdict(imported),
+        "import": dataclasses.asdict(imported) | {"object_bytes": object_bytes},
         "waves": waves,
+        "main_figures": {shape: select_main_figures(wave) for shape, wave in waves.items()},
         "violations": violations,
         "wave_recovery_seconds": max(wave["recovery_seconds"] for wave in waves.values()),
     }

@@ -25,6 +25,8 @@ IMPORT_REQUESTS_PER_GATEWAY = 2
 class Endpoints:
     gateway_urls: list[str]
     token: str = dataclasses.field(repr=False)
+    # None for an attached cluster.
+    temporary_cluster: TemporaryCluster | None = None
 
     def create_client(self) -> Client:
         return Client(self.gateway_urls, token=self.token)
@@ -63,7 +65,7 @@ def start_cluster(cluster: TemporaryCluster, cpus: list[int], cluster_cpu_count:
     cluster.start()
     os.sched_setaffinity(0, cpus[cluster_cpu_count:] or cpus)
     description = cluster.read_description()
-    return Endpoints(description.gateway_urls, description.token)
+    return Endpoints(description.gateway_urls, description.token, cluster)
 
 
 def copy_logs(data_directory: Path, output_directory: Path) -> None:

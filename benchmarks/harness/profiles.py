@@ -50,6 +50,14 @@ class Profile:
     lone_rate: float = define_option(2, "lone erasures a second")
     ingest_rate: float = define_option(500, "live records a second")
     quiet_seconds: float = define_option(3, "measured time before each wave")
+    wave_period_seconds: float = define_option(
+        0, "above 0, delay each wave until the Unix time is a multiple of this, so that another tool can time a fault"
+    )
+    killed_node: str = define_option(
+        "none",
+        "kill this node of a temporary cluster a second into each wave, until it is retrained; needs --hedge-seconds",
+        choices=["none", "follower", "leader"],
+    )
     timeout_seconds: float = define_option(1200, "limit of the import's training, and of each wave through its purge")
 
     rate: float = define_option(40_000, "predictions a second")
@@ -94,6 +102,7 @@ PROFILES = {
         min_recall_ratio=0.5,
     ),
     "small": Profile(),
+    "many-shards": Profile(shards=1024, slots_per_node=4),
     "medium": _MEDIUM,
     "full": _FULL,
     "slow": dataclasses.replace(

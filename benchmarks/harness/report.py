@@ -46,6 +46,7 @@ def summarize_wave(history: WaveHistory) -> dict[str, Any]:
     during_wave = predictions[(scheduled_at >= started_at) & (scheduled_at <= recovered_at)]
     status = history.settled_status
     summary = {
+        "start_unix_time": round(min(times["queued"] for times in cluster_times) / 1e9, 3),
         "recovery_seconds": round((recovered_at - started_at) / 1e9, 3),
         "recovery_seconds_on_cluster_clock": round(cluster_recovery_ns / 1e9, 3),
         "last_send_seconds": round((max(trace.sent_at for trace in history.wave) - started_at) / 1e9, 3),
@@ -67,7 +68,31 @@ def summarize_wave(history: WaveHistory) -> dict[str, Any]:
     }
     if history.single_requests is not None:
         summary["single_requests"] = summarize_requests(history.single_requests)
+    if history.cpu_sampler is not None:
+        summary["cores"] = {
+            "quiet": history.cpu_sampler.compute_core_counts(int(scheduled_at[0]), started_at),
+            "during_wave": history.cpu_sampler.compute_core_counts(started_at, recovered_at),
+            "during_purge": history.cpu_sampler.compute_core_counts(recovered_at, reached_at["purged"]),
+        }
     return summary
+
+
+def select_main_figures(summary: dict[str, Any]) -> dict[str, float | None]:
+    """Return the figures of `summarize_wave` that have a target. One without samples is None."""
+    quiet_erasures = summary["lone_erasures_quiet"]
+    return {
+        "recovery_s": summary["recovery_seconds"],
+        "after_last_send_s": round(summary["recovery_seconds"] - summary["last_send_seconds"], 3),
+        "purge_s": summary["purge_seconds"],
+        "lowest_voters": summary["lowest_voter_count"],
+        "quiet_p99_ms": summary["predictions"]["quiet"].get("p99_ms"),
+        "wave_p99_ms": summary["predictions"]["during_wave"].get("p99_ms"),
+        "commit_ms": summary["median_commit_ms"],
+        "quiet_acknowledged_ms": quiet_erasures["acknowledged"].get("p50_ms"),
+        "wave_acknowledged_ms": summary["lone_erasures_during_wave"]["acknowledged"].get("p50_ms"),
+        "quiet_purged_ms": quiet_erasures["purged"].get("p50_ms"),
+        "ingest_to_vote_p99_ms": summary["ingest_to_vote"].get("p99_ms"),
+    }
 
 
 def create_timeline(history: WaveHistory) -> dict[str, list[Any]]:

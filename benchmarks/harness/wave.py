@@ -5,6 +5,7 @@ While the load runs, this process only sends requests and stores replies. All an
 
 import asyncio
 import random
+import signal
 import time
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
@@ -17,6 +18,7 @@ from benchmarks.harness.dataset import Dataset
 from benchmarks.harness.gateway import ErasureTrace, GatewayClient, encode_erasure
 from benchmarks.harness.load import LoadGenerator, LoadOptions, create_predict_bodies
 from benchmarks.harness.profiles import Profile
+from benchmarks.harness.resources import CpuSampler
 from benchmarks.harness.verification import map_concurrently
 from expunge.api import ClusterStatus, IngestResult
 from expunge.formats import ErasureState
@@ -26,6 +28,10 @@ STATUS_INTERVAL_SECONDS = 0.25
 INGEST_REQUESTS_PER_SECOND = 5
 SETTLED_LOAD_SECONDS = 0.5
 FOLLOWED_SINGLE_REQUESTS = 64
+CPU_SAMPLES_PER_SECOND = 10
+KILL_DELAY_SECONDS = 1
+# Shorter than the start of a process, which the supervisor restarts after each kill.
+KILL_INTERVAL_SECONDS = 0.05
 
 
 @dataclass
@@ -47,6 +53,8 @@ class WaveHistory:
     settled_status: ClusterStatus = field(init=False)
     # The CPU time of this process for each second of the run.
     harness_cpu_share: float = 0
+    # None for an attached cluster.
+    cpu_sampler: CpuSampler | None = None
 
 
 def create_prediction_load(
@@ -106,6 +114,9 @@ class WaveRun:
             async with asyncio.timeout(profile.timeout_seconds), asyncio.TaskGroup() as sampling:
                 # Sampling outlasts the requests, because their last records reach the vote after them.
                 sampling.create_task(repeat_at_rate(self._sample_status, 1 / STATUS_INTERVAL_SECONDS, stop_sampling))
+                if cluster := self._gateway.endpoints.temporary_cluster:
+                    history.cpu_sampler = CpuSampler(cluster)
+                    sampling.create_task(repeat_at_rate(self._sample_cpu_time, CPU_SAMPLES_PER_SECOND, stop_sampling))
                 async with asyncio.TaskGroup() as tasks:
                     for action, rate in (
                         (self._erase_lone_user, profile.lone_rate),
@@ -113,6 +124,10 @@ class WaveRun:
                     ):
                         tasks.create_task(repeat_at_rate(action, rate, stop_requests))
                     await asyncio.sleep(WARM_UP_SECONDS + profile.quiet_seconds)
+                    if profile.wave_period_seconds:
+                        await asyncio.sleep(-time.time() % profile.wave_period_seconds)
+                    if profile.killed_node != "none":
+                        tasks.create_task(self._kill_node(await self._gateway.get_status()))
                     history.wave = await send_wave()
                     stop_requests.set()
                 stop_sampling.set()
@@ -162,6 +177,28 @@ class WaveRun:
             return traces
 
         return send_requests
+
+    async def _kill_node(self, status: ClusterStatus) -> None:
+        """Keep the node down from KILL_DELAY_SECONDS into the wave until the wave is retrained."""
+        cluster = self._gateway.endpoints.temporary_cluster
+        if cluster is None:
+            raise ValueError("--killed-node needs a temporary cluster; with an attached one, use --wave-period-seconds")
+        follower_name = max(node.name for node in status.nodes if node.name != status.leader_node)
+        node_name = status.leader_node if self._profile.killed_node == "leader" else follower_name
+
+        async def kill_processes() -> None:
+            cluster.signal_processes(signal.SIGKILL, node_name)
+
+        await asyncio.sleep(KILL_DELAY_SECONDS)
+        stop = asyncio.Event()
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(repeat_at_rate(kill_processes, 1 / KILL_INTERVAL_SECONDS, stop))
+            while (await self._gateway.get_status()).wave is not None:
+                await asyncio.sleep(STATUS_INTERVAL_SECONDS)
+            stop.set()
+
+    async def _sample_cpu_time(self) -> None:
+        self._history.cpu_sampler.take_sample(time.monotonic_ns())
 
     async def _sample_status(self) -> ClusterStatus:
         status = await self._gateway.get_status()

@@ -41,11 +41,14 @@ def test_every_wave_shape_recovers_without_a_violation(tmp_path: Path) -> None:
     exit_status, result = run_benchmark("wave_recovery.py", "--timeline", str(tmp_path / "timeline.json"))
     assert (exit_status, result["violations"]) == (0, [])
     assert result["import"]["record_count"] == 30_000
+    assert result["import"]["object_bytes"] > 0
     timelines = json.loads((tmp_path / "timeline.json").read_text())
     assert list(result["waves"]) == list(timelines) == ["new", "adjacent", "uniform"]
     for shape, wave in result["waves"].items():
         assert 0 < wave["last_acknowledgment_seconds"] <= wave["recovery_seconds"] <= result["wave_recovery_seconds"]
         assert wave["matched_records"] > 0
+        assert result["main_figures"][shape]["quiet_acknowledged_ms"] > 0
+        assert "predictor" in wave["cores"]["quiet"]
         assert wave["predictions"]["quiet"]["count"] > 0
         assert timelines[shape]["retrained_requests"][-1] == PROFILES["tiny"].bulk_requests
 
