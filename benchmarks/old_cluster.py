@@ -49,6 +49,7 @@ FINISHED_RECORD_DAYS = 365
 TIMEOUT_SECONDS = 1800
 # A job of the `full` profile.
 JOB_SLICE_COUNT, JOB_RECORD_COUNT = 36, 290_000
+WAVE_SIZE = 50_000
 
 
 class History:
@@ -148,8 +149,10 @@ async def read_last_ledger_node(settings: ProcessSettings) -> None:
         await pool.close()
 
 
-async def measure_job_lookups(settings: ProcessSettings, head: formats.LedgerHead, seed: int) -> list[float]:
-    """Return the milliseconds in which each of five jobs looks its records up in all tombstones."""
+async def measure_job_lookups(
+    settings: ProcessSettings, head: formats.LedgerHead, seed: int, clean_sequence: int
+) -> list[float]:
+    """Return the milliseconds in which each of five jobs matches the tombstones after `clean_sequence`."""
     pool = RpcPool(settings.secrets.internal_token, None)
     ledger, key = Ledger(pool, settings.config.cluster.nodes), bytes.fromhex(settings.secrets.tombstone_key)
     index = await TombstoneFollower(ledger, key, settings.node_directory).load_index(head)
@@ -159,7 +162,7 @@ async def measure_job_lookups(settings: ProcessSettings, head: formats.LedgerHea
     for slices in np.random.default_rng(seed).integers(2**64, size=shape, dtype=np.uint64):
         start_time = time.monotonic()
         for user_hashes in slices:
-            index.match_records(user_hashes, None, head.sequence)
+            index.match_records(user_hashes, None, head.sequence, clean_sequence)
         durations.append(round(1000 * (time.monotonic() - start_time), 1))
     return durations
 
@@ -191,7 +194,8 @@ def run_benchmark(cluster: TemporaryCluster, arguments: argparse.Namespace) -> d
     print_progress("restarting")
     restarts = [measure_restart(cluster, f"u{index}") for index in range(arguments.restarts)]
     result |= {name: [restart[name] for restart in restarts] for name in restarts[0]}
-    result["job_lookup_ms"] = asyncio.run(measure_job_lookups(settings, history.head, arguments.seed))
+    for name, sequence in (("wave_lookup_ms", max(0, history.head.sequence - WAVE_SIZE)), ("full_lookup_ms", 0)):
+        result[name] = asyncio.run(measure_job_lookups(settings, history.head, arguments.seed, sequence))
     print_progress("rebuilding a ledger")
     ledger_directory = cluster.data_directory / settings.config.cluster.nodes[-1].name / "ledger"
     shutil.rmtree(ledger_directory)

@@ -111,3 +111,17 @@ def test_job_applies_a_tombstone_whose_entry_lists_the_shard_of_another_layout(t
     assert entry.erasures[0].shard_indexes != bytes(2)
     shard.tombstones.add_entries([entry])
     assert shard.train().model.weights_digest == compute_expected_digest(records[1:])
+
+
+@pytest.mark.parametrize("is_rewritten", [False, True])
+def test_job_still_applies_an_older_run_to_late_batches_and_unrewritten_segments(is_rewritten: bool) -> None:
+    records, shard = [create_record(user_id, 1) for user_id in "abcd"], InMemoryShard()
+    shard.ingest(records[1:])
+    # An entry this large stays a run of its own.
+    shard.erase(first=["a", "b", *map(str, range(2000))])
+    shard.train()
+    if is_rewritten:
+        shard.rewrite()
+        shard.ingest(records[:1], filtered_sequence=0)
+    shard.erase(second=["c"])
+    assert shard.train().model.weights_digest == compute_expected_digest(records[3:])

@@ -24,26 +24,26 @@ _POSITIONS = types.Array(types.int32, 1, "C", readonly=True)
 
 
 @numba.njit(cache=True, inline="always")  # type: ignore[untyped-decorator]
-def _locate_filter_bits(first_word: int, word_count: int) -> tuple[int, int]:
-    """Return the index of the key's filter word, from its high 32 bits, and a mask there, from its low 30 bits."""
-    mask = uint64(0)
-    for bit_number in range(_FILTER_BITS_PER_KEY):
-        mask |= uint64(1) << ((first_word >> uint64(6 * bit_number)) & uint64(63))
-    return ((first_word >> uint64(32)) * uint64(word_count)) >> uint64(32), mask
+def _get_word_index(first_word: int, word_count: int) -> int:
+    """Return the index of the key's filter word, from its high 32 bits."""
+    word_index: int = ((first_word >> uint64(32)) * uint64(word_count)) >> uint64(32)
+    return word_index
 
 
 @numba.njit(cache=True, inline="always")  # type: ignore[untyped-decorator]
-def _passes_filter(bloom_filter: np.ndarray, first_word: int) -> bool:
-    word_index, mask = _locate_filter_bits(first_word, len(bloom_filter))
-    return bool(bloom_filter[word_index] & mask == mask)
+def _compute_mask(first_word: int) -> int:
+    """Return the key's bits in its filter word, from its low 30 bits."""
+    mask: int = uint64(0)
+    for bit_number in range(_FILTER_BITS_PER_KEY):
+        mask |= uint64(1) << ((first_word >> uint64(6 * bit_number)) & uint64(63))
+    return mask
 
 
 @numba.njit(types.uint64[::1](_WORDS), cache=True, nogil=True)  # type: ignore[untyped-decorator]
 def _create_filter(first_words: np.ndarray) -> np.ndarray:
     bloom_filter = np.zeros(len(first_words) // _KEYS_PER_FILTER_WORD + 1, np.uint64)
     for first_word in first_words:
-        word_index, mask = _locate_filter_bits(first_word, len(bloom_filter))
-        bloom_filter[word_index] |= mask
+        bloom_filter[_get_word_index(first_word, len(bloom_filter))] |= _compute_mask(first_word)
     return bloom_filter
 
 
@@ -61,11 +61,15 @@ def _lower_positions(
     offset: int,
     results: np.ndarray,
 ) -> None:
-    # This loop has no branch, so its cache misses overlap.
+    # A loop this short keeps the most cache misses in flight, so the words are tested in a second one.
+    filter_words = np.empty(len(queries), np.uint64)
+    for row in range(uint64(len(queries))):
+        filter_words[row] = bloom_filter[_get_word_index(queries[row, 0], len(bloom_filter))]
     candidate_rows, candidate_count = np.empty(len(queries) + 1, np.int32), uint64(0)
     for row in range(uint64(len(queries))):
         candidate_rows[candidate_count] = row
-        candidate_count += uint64(_passes_filter(bloom_filter, queries[row, 0]))
+        mask = _compute_mask(queries[row, 0])
+        candidate_count += uint64(filter_words[row] & mask == mask)
     for candidate in candidate_rows[:candidate_count]:
         index = np.searchsorted(first_words, queries[candidate, 0])
         while index < len(first_words) and first_words[index] == queries[candidate, 0]:
@@ -86,7 +90,8 @@ def _has_any_first_word(
     end_position: int,
 ) -> bool:
     for query in queries:
-        if _passes_filter(bloom_filter, query):
+        mask = _compute_mask(query)
+        if bloom_filter[_get_word_index(query, len(bloom_filter))] & mask == mask:
             index = np.searchsorted(first_words, query)
             while index < len(first_words) and first_words[index] == query:
                 if start_position <= positions[index] < end_position:

@@ -132,17 +132,23 @@ class TombstoneIndex:
         return list(dict.fromkeys(erasure_ids))
 
     def match_records(
-        self, user_hashes: np.ndarray, record_ids: pa.Array | pa.ChunkedArray | None, sequence: int
+        self,
+        user_hashes: np.ndarray,
+        record_ids: pa.Array | pa.ChunkedArray | None,
+        sequence: int,
+        clean_sequence: int = 0,
     ) -> Matches:
         """Match records against the tombstones through `sequence`.
 
-        `record_ids` may be None if `has_record_tombstones` is false.
+        `record_ids` may be None if `has_record_tombstones` is false. The caller knows that no tombstone through
+        `clean_sequence` matches, so the runs that end by then are skipped.
         """
-        user_positions = self._find_first_positions(user_hashes, sequence)
+        ranges = self._list_ranges(clean_sequence, sequence)
+        user_positions = _find_first_positions(user_hashes, ranges)
         record_positions = np.full_like(user_positions, NOT_FOUND)
-        if record_ids is not None and len(candidates := self._find_record_owners(user_hashes, sequence)):
+        if record_ids is not None and len(candidates := _find_record_owners(user_hashes, ranges)):
             hashes = _compute_record_id_hashes(user_hashes[candidates], record_ids.take(candidates), self.key)
-            record_positions[candidates] = self._find_first_positions(hashes, sequence)
+            record_positions[candidates] = _find_first_positions(hashes, ranges)
         rows = np.flatnonzero(np.minimum(user_positions, record_positions) != NOT_FOUND)
         return Matches(rows, np.column_stack([user_positions[rows], record_positions[rows]]))
 
@@ -179,8 +185,9 @@ class TombstoneIndex:
             return ()
         words, match_counts = np.concatenate(word_arrays), self._count_matches(matches, after_sequence, sequence)
         names_record, targets = get_targets(words)
-        positions = self._find_first_positions(targets, sequence).tolist()
-        user_positions = self._find_first_positions(words[:, :2], sequence).tolist()
+        ranges = self._list_ranges(0, sequence)
+        positions = _find_first_positions(targets, ranges).tolist()
+        user_positions = _find_first_positions(words[:, :2], ranges).tolist()
         is_record = names_record.tolist()
         indexes_by_erasure: dict[str, list[int]] = {}
         for index, erasure_id in enumerate(erasure_ids):
@@ -219,21 +226,6 @@ class TombstoneIndex:
         pairs, counts = np.unique(earliest_sequences[:, None] << 32 | positions, return_counts=True)
         return {(pair % 2**32, pair >> 32): count for pair, count in zip(pairs.tolist(), counts.tolist(), strict=True)}
 
-    def _find_first_positions(self, hashes: np.ndarray, sequence: int) -> np.ndarray:
-        """Return the position of the first tombstone through `sequence` that erases each of `hashes`, or NOT_FOUND."""
-        positions = np.full(len(hashes), NOT_FOUND, np.int32)
-        for run, offset, _, end in self._list_ranges(0, sequence):
-            run.targets.lower_positions(hashes, end, offset, positions)
-        return positions
-
-    def _find_record_owners(self, user_hashes: np.ndarray, sequence: int) -> np.ndarray:
-        """Return the rows of the users with an erased record. Only their record ids need to be hashed."""
-        positions = np.full(len(user_hashes), NOT_FOUND, np.int32)
-        for run, offset, _, end in self._list_ranges(0, sequence):
-            if run.header.has_record_tombstones:
-                run.record_owners.lower_positions(user_hashes, end, offset, positions)
-        return np.flatnonzero(positions != NOT_FOUND)
-
     def _list_ranges(self, after_sequence: int, sequence: int) -> list[_RunRange]:
         """Return the non-empty ranges of the tombstones in (`after_sequence`, `sequence`]."""
         if sequence > self.sequence:
@@ -245,3 +237,20 @@ class TombstoneIndex:
                 ranges.append(_RunRange(run, offset, start, end))
             offset += run.header.tombstone_count
         return ranges
+
+
+def _find_first_positions(hashes: np.ndarray, ranges: list[_RunRange]) -> np.ndarray:
+    """Return the position of the first tombstone that erases each of `hashes`, or NOT_FOUND."""
+    positions = np.full(len(hashes), NOT_FOUND, np.int32)
+    for run, offset, _, end in ranges:
+        run.targets.lower_positions(hashes, end, offset, positions)
+    return positions
+
+
+def _find_record_owners(user_hashes: np.ndarray, ranges: list[_RunRange]) -> np.ndarray:
+    """Return the rows of the users with an erased record. Only their record ids need to be hashed."""
+    positions = np.full(len(user_hashes), NOT_FOUND, np.int32)
+    for run, offset, _, end in ranges:
+        if run.header.has_record_tombstones:
+            run.record_owners.lower_positions(user_hashes, end, offset, positions)
+    return np.flatnonzero(positions != NOT_FOUND)

@@ -46,8 +46,12 @@ class ShardReader:
         tombstones: TombstoneIndex,
         ensemble: EnsembleConfig,
         batch_indexes: BatchIndexCache,
+        *,
+        skips_applied_tombstones: bool = False,
     ) -> None:
+        """A train job sets `skips_applied_tombstones` for speed. Whatever copies or exports records matches all."""
         self._snapshot = snapshot
+        self._applied_sequence = manifest.erasure_sequence if skips_applied_tombstones else 0
         self._objects = objects
         self._tombstones = tombstones
         self._ensemble = ensemble
@@ -102,7 +106,7 @@ class ShardReader:
         if index in self._batch_rows or len(segments) > 1:
             return self._merge_records(index, segments, columns, matching_columns)
         table = decode_segment(segments[0], list(dict.fromkeys([*columns, *matching_columns])))
-        matches = self._match_records(table)
+        matches = self._match_records(table, self._snapshot.erasure_sequence, self._find_clean_sequence(index))
         return SliceRecords(remove_rows(table.select(columns), matches.rows), matches, False, len(matches.rows) > 0)
 
     def read_segments(self, index: int) -> list[Data]:
@@ -136,7 +140,7 @@ class ShardReader:
             table = table.take(order)
         else:
             order = np.arange(table.num_rows)
-        matches = self._match_records(table)
+        matches = self._match_records(table, self._snapshot.erasure_sequence, self._find_clean_sequence(index))
         remaining_order = order[matches.create_remaining_mask(len(order))]
         supplement = None
         if segments and len(columns) < len(all_columns):
@@ -150,10 +154,24 @@ class ShardReader:
             supplement=supplement,
         )
 
-    def _match_records(self, table: pa.Table) -> Matches:
+    def _find_clean_sequence(self, index: int) -> int:
+        """Return a sequence through which no tombstone matches a stored or a new record of the slice.
+
+        It spares a wave's jobs the old tombstones, whose lookup grows with the cluster's age.
+        """
+        entry, sequence = self._entries.get(index), self._applied_sequence
+        if sequence == 0 or entry is None or entry.has_erased_records:
+            return 0
+        if index in self._batch_rows:
+            new_records = self._batch_table.select(["user_hash", "record_id"]).take(self._batch_rows[index])
+            if len(self._match_records(new_records, sequence, clean_sequence=0).rows):
+                return 0
+        return sequence
+
+    def _match_records(self, table: pa.Table, sequence: int, clean_sequence: int) -> Matches:
         record_ids = table["record_id"] if "record_id" in table.column_names else None
         user_hashes = get_hashes(table["user_hash"])
-        return self._tombstones.match_records(user_hashes, record_ids, self._snapshot.erasure_sequence)
+        return self._tombstones.match_records(user_hashes, record_ids, sequence, clean_sequence)
 
 
 def read_shard_records(

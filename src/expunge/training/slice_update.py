@@ -64,7 +64,13 @@ class SliceUpdate:
         self._manifest = manifest
         self._is_rewrite = context.job.kind == "rewrite"
         self._reader = ShardReader(
-            snapshot, manifest, context.objects, context.tombstones, ensemble, context.batch_indexes
+            snapshot,
+            manifest,
+            context.objects,
+            context.tombstones,
+            ensemble,
+            context.batch_indexes,
+            skips_applied_tombstones=not self._is_rewrite,
         )
         self._training_columns = [get_input_field(ensemble), "label"]
         self._slices: dict[int, SliceEntry | _NewSlice] = {entry.index: entry for entry in manifest.slices}
