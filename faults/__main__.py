@@ -17,18 +17,20 @@ from benchmarks.harness.clusters import check_cluster_is_empty
 from expunge import Client
 from expunge.cluster.credentials import read_secrets
 from expunge.cluster.deployment import load_cluster_config
-from faults.campaign import Campaign, CampaignOptions
+from faults.backends import Backend
+from faults.campaign import ALL_KINDS, Campaign, CampaignOptions
 from faults.checks import check_history
 from faults.disk_search import DiskSearcher
 from faults.history import Fault, History, read_history
-from faults.injection import FAULT_KINDS
 from faults.namespaces import enter_private_namespaces
 from faults.scenarios import SCENARIOS
 from faults.workload import RECOVERY_TIMEOUT_SECONDS, Workload
 
 HISTORY_FILE_NAME = "history.msgpack"
 _MAX_PRINTED_VIOLATIONS = 8
-_DEFAULT_KINDS = tuple(kind for kind in FAULT_KINDS if kind != "restore_cluster")
+_DEADLINE_SECONDS = 240
+# `outlast_deadline` takes longer than the deadline, so a run that can draw it has this one.
+_SHORT_DEADLINE_SECONDS = 40
 
 app = App(name="faults", help="Inject faults into Expunge under load, and check what its clients saw.")
 
@@ -38,6 +40,8 @@ def run_campaign(
     *,
     seed: int = 0,
     fault_count: int = 20,
+    operator_fault_count: int = 0,
+    backend: Backend = "managed_etcd",
     max_overlap: int = 3,
     extra_seconds: float = 0,
     node_count: int = 3,
@@ -46,8 +50,7 @@ def run_campaign(
     shard_count: int = 8,
     placement: Literal["hash", "id_block"] = "hash",
     aggregation: Literal["mean_logit", "mean_probability", "confidence_weighted"] = "mean_logit",
-    kinds: Annotated[tuple[str, ...], Parameter(consume_multiple=True)] = _DEFAULT_KINDS,
-    restores: bool = False,
+    kinds: Annotated[tuple[str, ...], Parameter(consume_multiple=True)] = tuple(ALL_KINDS),
     scenario: str | None = None,
     planted_bug: str | None = None,
     output_directory: Path | None = None,
@@ -59,7 +62,11 @@ def run_campaign(
     seed
         Selects the records, the requests and the faults. The timing of real processes still varies.
     fault_count
-        The number of faults to inject.
+        The number of ordinary faults to inject.
+    operator_fault_count
+        The number of operator faults to mix with them.
+    backend
+        With existing_etcd, the harness runs etcd. With s3, it runs Garage, which must be on PATH.
     max_overlap
         The most faults at once, from 1 to 3.
     extra_seconds
@@ -78,8 +85,6 @@ def run_campaign(
         majority_vote is excluded, because one canary does not change its score.
     kinds
         The kinds of faults to draw from.
-    restores
-        Also draw restore_cluster, which takes about 20 s.
     scenario
         A name from scenarios.py. It scripts the first erasure, and may raise the lease and the node count.
     planted_bug
@@ -93,14 +98,17 @@ def run_campaign(
         if selected_scenario.needs_namespaces and not has_namespaces:
             sys.exit(f"{scenario} needs root, loop devices, ip and nft")
         node_count = max(node_count, selected_scenario.min_node_count)
-    kinds += ("restore_cluster",) * restores
+    has_short_deadline = operator_fault_count and "outlast_deadline" in kinds
     if node_count == 1:
-        kinds = tuple(kind for kind in kinds if not (FAULT_KINDS[kind].needs_peers or FAULT_KINDS[kind].is_disk_fault))
-    if skipped_kinds := [kind for kind in kinds if FAULT_KINDS[kind].needs_namespaces and not has_namespaces]:
+        kinds = tuple(kind for kind in kinds if not (ALL_KINDS[kind].needs_peers or ALL_KINDS[kind].is_disk_fault))
+    if skipped_kinds := [kind for kind in kinds if ALL_KINDS[kind].needs_namespaces and not has_namespaces]:
         logging.warning("skipping %s, which need root, loop devices, ip and nft", skipped_kinds)
     options = CampaignOptions(
         seed=seed,
         fault_count=fault_count,
+        operator_fault_count=operator_fault_count,
+        backend=backend,
+        deadline_seconds=_SHORT_DEADLINE_SECONDS if has_short_deadline else _DEADLINE_SECONDS,
         max_overlap=min(max_overlap, node_count),
         extra_seconds=extra_seconds,
         node_count=node_count,
@@ -125,7 +133,8 @@ def run_campaign(
         asyncio.run(run_faults())
     finally:
         history.write_file(run_directory / HISTORY_FILE_NAME)
-        shutil.rmtree(run_directory / "snapshots", ignore_errors=True)
+        for name in ("snapshots", "backups", "bucket", "etcd"):
+            shutil.rmtree(run_directory / name, ignore_errors=True)
     report_history(history)
 
 

@@ -11,10 +11,13 @@ from pathlib import Path
 
 import numpy as np
 
-from faults.cluster import Cluster, Node
+from expunge.storage.ledger_protocol import MAX_PAGE_ITEMS
+from faults.backends import Backend
+from faults.cluster import Cluster, Node, read_prefix_name
 from faults.disk_search import DiskSearcher
-from faults.history import OUTAGE_KINDS, Fault, History
+from faults.history import BUCKET_NAME, Fault, History
 from faults.injection import FAULT_KINDS, FaultMissedError, Target
+from faults.operator_actions import OPERATOR_KINDS
 from faults.records import ID_BLOCK_SIZE
 from faults.replication import list_durable_keys, wait_until_replicated
 from faults.scenarios import DEFAULT_LEASE_SECONDS, Scenario
@@ -22,6 +25,9 @@ from faults.workload import RecoveryError, Workload
 
 logger = logging.getLogger(__name__)
 
+ALL_KINDS = FAULT_KINDS | OPERATOR_KINDS
+# A backup then reads the ledger in several pages, between which it changes.
+_EXTRA_ERASURE_COUNT = MAX_PAGE_ITEMS
 _SEARCH_INTERVAL_SECONDS = 2
 _WARM_UP_SECONDS = 4
 _CONFIG_TEMPLATE = """
@@ -32,7 +38,7 @@ id_block_size = {id_block_size}
 aggregation = "{options.aggregation}"
 undated_slice_count = 1
 [erasure]
-deadline_seconds = 240
+deadline_seconds = {options.deadline_seconds}
 [serving]
 lease_seconds = {lease_seconds}
 processes_per_node = {options.predictor_count}
@@ -46,6 +52,9 @@ min_slice_seconds = {options.min_slice_seconds}
 class CampaignOptions:
     seed: int
     fault_count: int
+    operator_fault_count: int
+    backend: Backend
+    deadline_seconds: float
     max_overlap: int
     extra_seconds: float
     node_count: int
@@ -71,7 +80,7 @@ class Campaign:
             slot_count=slot_count, lease_seconds=lease_seconds, id_block_size=ID_BLOCK_SIZE, options=options
         )
         self._cluster = Cluster(
-            run_directory, config_text, options.node_count, options.has_namespaces, options.planted_bug
+            run_directory, config_text, options.node_count, options.backend, options.has_namespaces, options.planted_bug
         )
         self._cluster.start_nodes(self._cluster.nodes)
         self._workload = Workload(self._cluster.config, self._cluster.secrets.token, options.seed, history)
@@ -86,7 +95,12 @@ class Campaign:
         self._searchers = {
             node: DiskSearcher(node.name, node.disk_directory, background_indexes) for node in self._cluster.nodes
         }
-        self._injected_count = 0
+        if bucket := self._cluster.bucket:
+            self._bucket_searcher = DiskSearcher(BUCKET_NAME, bucket.mirror_directory, background_indexes)
+        # Every prefix to which a node was ever bound. That of a rehearsal is not among them.
+        self._prefix_names: set[str] = set()
+        self._ordinary_count = self._operator_count = 0
+        self._undealt_operator_kinds: list[str] = []
         self._unrepaired_keys: set[Path] = set()
 
     async def run(self) -> None:
@@ -96,6 +110,8 @@ class Campaign:
                 searches = asyncio.create_task(self._search_disks_repeatedly())
                 try:
                     await self._wait_until_ready()
+                    if self._options.operator_fault_count:
+                        await self._workload.lengthen_ledger(_EXTRA_ERASURE_COUNT)
                     await asyncio.sleep(_WARM_UP_SECONDS)
                     await self._inject_rounds()
                     await self._wait_until_repaired()
@@ -105,37 +121,56 @@ class Campaign:
                         await searches
             for node in self._cluster.nodes:
                 await self._search_disk(node, node.disk_directory)
+            await self._search_bucket()
         finally:
             await self._cluster.close()
 
     async def _inject_rounds(self) -> None:
         round_index = 0
-        while (remaining_count := self._options.fault_count - self._injected_count) > 0:
-            kinds = self._draw_kinds(min(remaining_count, self._options.max_overlap, self._random.choice([1, 2, 2, 3])))
+        while kinds := self._draw_round():
             nodes = self._draw_nodes(len(kinds))
-            disk_nodes = [node for kind, node in zip(kinds, nodes, strict=True) if FAULT_KINDS[kind].is_disk_fault]
-            if disk_nodes:
+            disk_nodes = [node for kind, node in zip(kinds, nodes, strict=True) if ALL_KINDS[kind].is_disk_fault]
+            if disk_nodes or kinds[0] in OPERATOR_KINDS:
                 await self._wait_until_repaired()
+            if disk_nodes and not self._cluster.bucket:  # With a bucket, the nodes' objects are caches.
                 self._unrepaired_keys = list_durable_keys(self._cluster.nodes)
-            for node in disk_nodes:
-                node.disk_change_count += 1
-            async with asyncio.TaskGroup() as tasks:
-                for position, (kind, node) in enumerate(zip(kinds, nodes, strict=True)):
-                    target = Target(self._cluster, node, random.Random(self._random.random()), self._history)
-                    tasks.create_task(self._inject_fault(round_index, position, kind, target))
-            await self._wait_until_ready()
-            if disk_nodes or round_index % 4 == 3:
-                await self._workload.wait_for("the purge of a new erasure", self._workload.purge_user())
-            for node in disk_nodes:
-                node.disk_change_count += 1
+            with self._cluster.suspend_searches(disk_nodes):
+                async with asyncio.TaskGroup() as tasks:
+                    for position, (kind, node) in enumerate(zip(kinds, nodes, strict=True)):
+                        generator = random.Random(self._random.random())
+                        target = Target(self._cluster, node, generator, self._history, self._workload)
+                        fault = self._inject_fault(round_index, position, kind, target)
+                        tasks.create_task(self._workload.wait_for(kind, fault) if kind in OPERATOR_KINDS else fault)
+                await self._wait_until_ready()
+                if disk_nodes or round_index % 4 == 3:
+                    await self._workload.wait_for("the purge of a new erasure", self._workload.purge_user())
             round_index += 1
 
+    def _draw_round(self) -> list[str]:
+        """Return the kinds of the next round, or none at the end. Operator faults are spread over the whole run."""
+        ordinary_count = self._options.fault_count - self._ordinary_count
+        operator_count = self._options.operator_fault_count - self._operator_count
+        round_size = min(self._options.max_overlap, self._random.choice([1, 2, 2, 3]))
+        if not operator_count or self._random.uniform(0, operator_count + ordinary_count / 3) > operator_count:
+            return self._draw_kinds(min(ordinary_count, round_size))
+        kind = self._deal_operator_kind()
+        other_kinds = [] if ALL_KINDS[kind].is_exclusive else self._draw_kinds(min(ordinary_count, round_size - 1))
+        return [kind, *(other_kind for other_kind in other_kinds if not ALL_KINDS[other_kind].is_exclusive)]
+
+    def _deal_operator_kind(self) -> str:
+        """Draw without replacement, so that a short run has every kind."""
+        if not self._undealt_operator_kinds:
+            names = [name for name in self._options.kinds if name in OPERATOR_KINDS]
+            counts = [OPERATOR_KINDS[name].weight for name in names]
+            self._undealt_operator_kinds = self._random.sample(names, sum(counts), counts=counts)
+        return self._undealt_operator_kinds.pop()
+
     def _draw_kinds(self, count: int) -> list[str]:
-        names = self._options.kinds
-        kinds = self._random.choices(names, [FAULT_KINDS[name].weight for name in names], k=count)
+        names = [name for name in self._options.kinds if name in FAULT_KINDS]
+        kinds = self._random.choices(names, [FAULT_KINDS[name].weight for name in names], k=count) if count else []
         disk_kinds = [kind for kind in kinds if FAULT_KINDS[kind].is_disk_fault]
-        if outage_kinds := [kind for kind in kinds if kind in OUTAGE_KINDS]:
-            return outage_kinds[:1]
+        if exclusive_kinds := [kind for kind in kinds if FAULT_KINDS[kind].is_exclusive]:
+            return exclusive_kinds[:1]
         if "fill_disk" in disk_kinds:  # It may fill every disk, and a power loss unmounts one.
             kinds = [kind for kind in kinds if kind != "cut_node_power"]
         return [kind for kind in kinds if kind not in disk_kinds] + disk_kinds[:1]
@@ -150,17 +185,17 @@ class Campaign:
     async def _inject_fault(self, round_index: int, position: int, kind: str, target: Target) -> None:
         lease_seconds = self._cluster.config.serving.lease_seconds
         await asyncio.sleep(target.generator.uniform(0, 1.5 * lease_seconds) if position else 0)
-        hold_seconds = target.generator.uniform(*FAULT_KINDS[kind].lease_counts) * lease_seconds
+        hold_seconds = target.generator.uniform(*ALL_KINDS[kind].lease_counts) * lease_seconds
         hold_seconds += self._options.extra_seconds
         label = target.node.name + " (leader)" * (target.node.name == self._workload.clients.leader_node)
         started_at, unix_time = time.monotonic(), time.time()
         with contextlib.suppress(FaultMissedError):
-            async with FAULT_KINDS[kind].inject(target) as detail:
-                self._injected_count += 1
-                detail = detail if "crash_point" in kind else f"{label} {detail}".strip()
-                logger.info(
-                    "fault %d at %.3f: %s %s, for %.1f s", self._injected_count, started_at, kind, detail, hold_seconds
-                )
+            async with ALL_KINDS[kind].inject(target) as detail:
+                self._ordinary_count += kind in FAULT_KINDS
+                self._operator_count += kind in OPERATOR_KINDS
+                detail = detail if "crash_point" in kind or kind in OPERATOR_KINDS else f"{label} {detail}".strip()
+                number = self._ordinary_count + self._operator_count
+                logger.info("fault %d at %.3f: %s %s, for %.1f s", number, started_at, kind, detail, hold_seconds)
                 await asyncio.sleep(hold_seconds)
             times = {"started_at": started_at, "ended_at": time.monotonic(), "unix_time": unix_time}
             self._history.add_event(Fault(kind=kind, detail=detail, round_index=round_index, **times))
@@ -182,6 +217,15 @@ class Campaign:
             await asyncio.sleep(_SEARCH_INTERVAL_SECONDS)
             for node in self._cluster.nodes:
                 await self._search_disk(node, node.objects_directory)
+            await self._search_bucket()
+
+    async def _search_bucket(self) -> None:
+        if bucket := self._cluster.bucket:
+            for node in self._cluster.nodes:
+                with contextlib.suppress(OSError, ValueError):  # A fault is replacing the disk.
+                    self._prefix_names.add(read_prefix_name(node.disk_directory))
+            search = await asyncio.to_thread(bucket.search_objects, self._bucket_searcher, self._prefix_names)
+            self._history.add_event(search)
 
     async def _search_disk(self, node: Node, directory: Path) -> None:
         """An old copy of a disk holds purged records until its node has swept, so it is searched only afterwards."""

@@ -1,6 +1,7 @@
 """Sends requests as raw HTTP or through the SDK, and records each call in the history."""
 
 import asyncio
+import io
 import time
 from collections.abc import Awaitable, Callable, Sequence
 from typing import Any
@@ -8,11 +9,13 @@ from typing import Any
 import aiohttp
 import msgspec
 import numpy as np
+import pyarrow as pa
 
 from expunge import AsyncClient, api
 from expunge.config import Config
 from expunge.errors import ExpungeError
-from faults.history import Erasure, ErasureCall, History, IngestCall, PredictCall, Record, StatusCall
+from expunge.privacy.bodies import ReceiptRequest
+from faults.history import Erasure, ErasureCall, History, IngestCall, PredictCall, ReceiptCall, Record, StatusCall
 
 # Short, so that a frozen predictor has recent requests to answer when it resumes.
 PREDICT_TIMEOUT_SECONDS = 2.5
@@ -29,13 +32,18 @@ class RecordingClients:
         self.gateway_urls = cluster.list_urls("gateway")
         self.predictor_urls = cluster.list_urls("predictor")
         self.sdk = AsyncClient(self.gateway_urls, token)
-        self.highest_version = 0
+        # Ascending, each once.
+        self.versions = [0]
         self.leader_node = cluster.nodes[0].name
         self._records = records
         self._history = history
         self._session = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(limit=0), headers={"Authorization": f"Bearer {token}"}
         )
+
+    @property
+    def highest_version(self) -> int:
+        return self.versions[-1]
 
     async def close(self) -> None:
         await self.sdk.close()
@@ -54,7 +62,8 @@ class RecordingClients:
         if reply is not None:
             call.version, call.voting_shards = reply.version, reply.voting_shards
             call.scores, call.labels = np.array(reply.scores, np.float64).tobytes(), bytes(reply.labels)
-            self.highest_version = max(self.highest_version, reply.version)
+            if reply.version > self.highest_version:
+                self.versions.append(reply.version)
         return self._history.add_event(call)
 
     async def ingest_records(self, url: str | None, records: Sequence[Record]) -> IngestCall:
@@ -83,15 +92,15 @@ class RecordingClients:
                 fields |= {"status": 500, "error": f"status {fields['status']} came with the state {reply.state}"}
         return self._history.add_event(ErasureCall(**fields, number=erasure.number, info=reply))
 
-    async def wait_for_state(self, select_url: Callable[[], str], number: int, erasure_id: str, state: str) -> None:
-        """Poll the erasure until it has reached `state`."""
+    async def wait_for_state(self, select_url: Callable[[], str], number: int, erasure_id: str, state: str) -> bool:
+        """Poll the erasure until it has reached `state`. Return False if it is unknown."""
         path = f"/v1/erasures/{erasure_id}?wait={state}&timeout_seconds={LONG_POLL_SECONDS}"
         while True:
             fields, reply = await self._call_http(select_url(), path, api.ErasureInfo)
             call = self._history.add_event(ErasureCall(**fields, number=number, info=reply))
             # The checker reports a 404, and no later reply could correct it.
             if call.status == 404 or (reply and getattr(reply, f"{state}_at") is not None):
-                return
+                return call.status != 404
             await asyncio.sleep(RETRY_DELAY_SECONDS)
 
     async def get_status(self, url: str) -> api.ClusterStatus | None:
@@ -101,6 +110,17 @@ class RecordingClients:
             call.version, call.is_settled, self.leader_node = reply.version, reply.is_settled, reply.leader_node
             call.model_digests = [shard.model_digest if shard.state == "voting" else None for shard in reply.shards]
         return reply
+
+    async def get_status_error(self, url: str) -> api.ErrorBody | None:
+        """Return why no leader answers, or None if one does."""
+        fields, reply = await self._call_http(url, "/v1/status?timeout_seconds=1", api.ClusterStatus, timeout_seconds=3)
+        if fields["status"] == 503:
+            return msgspec.json.decode(fields["error"], type=api.ErrorBody)
+        return None if reply else api.ErrorBody(fields["error"], "no_reply")
+
+    async def get_receipt(self, url: str, request: ReceiptRequest) -> None:
+        fields, reply = await self._call_http(url, "/v1/receipts", msgspec.Raw, request)
+        self._history.add_event(ReceiptCall(**fields, request=request, document=bytes(reply or b"")))
 
     async def _call_http(
         self,
@@ -133,6 +153,16 @@ class RecordingClients:
             else:
                 error = content.decode(errors="replace")
         return _create_fields("http", sent_at, status, error) | {"url": url}, reply
+
+
+async def export_rows(client: AsyncClient, shard_count: int) -> list[tuple[str, str, str, int]]:
+    """Return the user id, record id, text and label of every record."""
+    rows = []
+    for shard_index in range(shard_count):
+        await client.export_shard(shard_index, output := io.BytesIO())
+        table = pa.ipc.open_stream(output.getvalue()).read_all().select(["user_id", "record_id", "text", "label"])
+        rows += zip(*table.to_pydict().values(), strict=True)
+    return rows
 
 
 async def _call_sdk(call: Callable[[], Awaitable[Any]]) -> tuple[dict[str, Any], Any]:

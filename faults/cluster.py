@@ -1,8 +1,9 @@
-"""The cluster under test: one `expunge node` for each node, on managed etcd, or on SQLite for a single node."""
+"""The cluster under test: one `expunge node` for each node. A single node has SQLite in place of managed etcd."""
 
 import asyncio
 import contextlib
 import itertools
+import json
 import logging
 import os
 import shutil
@@ -10,27 +11,40 @@ import signal
 import ssl
 import subprocess
 import sys
+from collections.abc import Iterator
 from contextlib import ExitStack
 from pathlib import Path
+from typing import NamedTuple
 
 import aiohttp
 import psutil
 
 from expunge.cluster.credentials import generate_secrets, write_secrets
-from expunge.cluster.ports import reserve_ports
+from expunge.cluster.ports import is_listening, reserve_ports
 from expunge.cluster.process_group import ProcessGroup
-from expunge.config import PORTS_PER_NODE, NodeConfig, load_config
+from expunge.config import PORTS_PER_NODE, NodeConfig, Service, load_config
 from expunge.errors import ExpungeError
 from expunge.protocol import GetErasures
 from expunge.storage.ledger_protocol import ReadItems
 from expunge.transport.rpc import RpcPool
 from faults import namespaces
+from faults.backends import Backend, Bucket, ExistingEtcd
 from faults.hooks import CRASH_DIRECTORY_VARIABLE, PLANTED_BUG_VARIABLE
 
 logger = logging.getLogger(__name__)
 
 _PACKAGE_DIRECTORY = Path(__file__).resolve().parent
 _NAMESPACE_BASE_PORT = 8700
+
+
+class Backup(NamedTuple):
+    directory: Path
+    started_at: float
+
+
+def read_prefix_name(data_directory: Path) -> str:
+    """Return the name of the bucket prefix to which `data_directory` is bound."""
+    return json.loads((data_directory / "bucket.json").read_bytes())["prefix"]["name"]
 
 
 def signal_processes(processes: list[psutil.Process], signal_number: int) -> None:
@@ -119,6 +133,13 @@ class Node:
         path = self.node_directory / "disk_id"
         return path.read_text() if path.exists() else None
 
+    def forget_other_disks(self) -> None:
+        """A restore makes every node a member again, and a disk that it did not read would block every purge."""
+        self.removed_disk_ids.clear()
+        path = self.snapshot_directory / self.name / "disk_id"
+        if path.exists() and path.read_text() != self.read_disk_id():
+            shutil.rmtree(self.snapshot_directory)
+
     def has_refused_disk(self) -> bool:
         path = self.node_directory / "logs" / "store.log"
         return path.exists() and b"was removed from the cluster" in path.read_bytes()
@@ -139,7 +160,13 @@ def _has_live_threads(process: psutil.Process) -> bool:
 
 class Cluster:
     def __init__(
-        self, run_directory: Path, config_text: str, node_count: int, has_namespaces: bool, planted_bug: str | None
+        self,
+        run_directory: Path,
+        config_text: str,
+        node_count: int,
+        backend: Backend,
+        has_namespaces: bool,
+        planted_bug: str | None,
     ) -> None:
         self.run_directory = run_directory
         self.config_path = config_path = run_directory / "expunge.toml"
@@ -147,11 +174,13 @@ class Cluster:
         self.crash_directory.mkdir(parents=True)
         self.secrets = generate_secrets()
         self._resources = ExitStack()
-        self._group = self._resources.enter_context(ProcessGroup())
+        self.process_group = self._resources.enter_context(ProcessGroup())
         write_secrets(run_directory / "secrets.json", self.secrets)
         config_text += '\n[cluster]\nsecrets_file = "secrets.json"\nallow_plaintext = true\n'
-        config_text += 'ledger_archive = "ledger-archive"\n'
-        config_text += f'metadata = "{"sqlite" if node_count == 1 else "etcd"}"\n'
+        if has_namespaces:
+            namespaces.create_network(f"node-{index}" for index in range(node_count))
+        config_text += self._start_backend(backend, namespaces.CLIENT_ADDRESS if has_namespaces else "127.0.0.1")
+        config_text += f'metadata = "{"sqlite" if node_count == 1 and not self.existing_etcd else "etcd"}"\n'
         base_port = _NAMESPACE_BASE_PORT if has_namespaces else reserve_ports(node_count, self._resources)
         for index in range(node_count):
             host = namespaces.get_node_address(index) if has_namespaces else "127.0.0.1"
@@ -171,14 +200,55 @@ class Cluster:
             for node in self.config.cluster.nodes
         ]
         self.unready_services: list[str] = []
+        self.backups: list[Backup] = []
+        # When most copies of the ledger were last lost. It has no record of an earlier backup.
+        self.ledger_lost_at = 0.0
         if has_namespaces:
-            namespaces.create_network(node.name for node in self.nodes)
             for node in self.nodes:
                 namespaces.create_disk(node.name, node.disk_directory)
 
+    def _start_backend(self, backend: Backend, host: str) -> str:
+        """Start the services outside the nodes, and return their keys of [cluster]."""
+        self.bucket = self.existing_etcd = None
+        if backend == "s3":
+            self.bucket = Bucket(self.run_directory / "bucket", host, self._resources)
+            return self.bucket.format_keys()
+        keys = 'ledger_archive = "ledger-archive"\n'
+        if backend == "existing_etcd":
+            self.existing_etcd = ExistingEtcd(self.run_directory / "etcd", host, self.process_group, self._resources)
+            keys += self.existing_etcd.format_keys()
+        return keys
+
+    def list_quorum_nodes(self) -> list[Node]:
+        return [node for node in self.nodes if node.config in self.config.cluster.get_quorum_nodes()]
+
+    def list_processes(self, role: str | None = None) -> list[psutil.Process]:
+        return [process for node in self.nodes for process in node.list_processes(role)]
+
+    def list_metadata_directories(self) -> list[Path]:
+        if self.existing_etcd:
+            return [self.existing_etcd.directory]
+        if self.config.cluster.metadata == "sqlite":
+            return [self.nodes[0].disk_directory / "metadata"]
+        return [node.node_directory / "etcd" for node in self.list_quorum_nodes()]
+
+    @contextlib.contextmanager
+    def suspend_searches(self, nodes: list[Node]) -> Iterator[None]:
+        """Discard the searches of the disks of `nodes` that overlap the block."""
+        for node in nodes:
+            node.disk_change_count += 1
+        yield
+        for node in nodes:
+            node.disk_change_count += 1
+
+    async def wait_until_listening(self, service: Service) -> None:
+        for node in self.nodes:
+            while not await is_listening(node.config, service):
+                await asyncio.sleep(0.1)
+
     def start_nodes(self, nodes: list[Node], *flags: str) -> None:
         for node in nodes:
-            node.start(self._group, *flags)
+            node.start(self.process_group, *flags)
 
     async def close(self) -> None:
         with self._resources:
@@ -197,7 +267,7 @@ class Cluster:
                         f"{node.name}/{service}": self._probe_service(session, pool, node, service)
                         for node in self.nodes
                         for service in ("gateway", "predictor", "etcd", "ledger")
-                        if service in ("gateway", "predictor") or node.config in self.config.cluster.get_quorum_nodes()
+                        if service in ("gateway", "predictor") or node in self.list_quorum_nodes()
                     }
                     results = await asyncio.gather(*probes.values())
                     self.unready_services = unrefused_disks + [

@@ -14,11 +14,14 @@ from msgspec import Struct
 
 from expunge.api import ErasureInfo
 from expunge.config import Config
+from expunge.privacy.bodies import ReceiptRequest
 
 # The record with this index is never ingested. Every prediction starts with its text, whose score is the bias alone.
 BASELINE_INDEX = 0
-# The faults that stop every node.
-OUTAGE_KINDS = ("kill_cluster", "cut_cluster_power", "restore_cluster")
+# The ordinary faults that stop every node. An operator fault records an Outage.
+OUTAGE_KINDS = ("kill_cluster", "cut_cluster_power")
+# The `node` of a search of the `s3` object store.
+BUCKET_NAME = "bucket"
 
 
 class Event(Struct, tag=True, kw_only=True):
@@ -28,6 +31,14 @@ class Event(Struct, tag=True, kw_only=True):
 class Setup(Event):
     seed: int
     config: Config
+    # Unix time less the harness's time.
+    unix_time_offset: float
+
+
+class PublicKey(Event):
+    """The key that verifies receipts, read before the first fault."""
+
+    pem: str
 
 
 class Record(Event):
@@ -92,6 +103,12 @@ class ErasureCall(Call, kw_only=True):
     info: ErasureInfo | None = None
 
 
+class ReceiptCall(Call, kw_only=True):
+    request: ReceiptRequest
+    # The JSON of the reply.
+    document: bytes
+
+
 class StatusCall(Call, kw_only=True):
     version: int = 0
     is_settled: bool = False
@@ -104,6 +121,16 @@ class Export(Event):
 
     version: int
     rows: list[tuple[str, str, str, int]]
+
+
+class RecordListing(Event):
+    """The texts of an export under load. It must reflect the ingests and erasures acknowledged before the two times."""
+
+    source: str
+    texts: list[str]
+    ingested_before: float
+    erased_before: float
+    ended_at: float
 
 
 class DiskSearch(Event):
@@ -126,12 +153,28 @@ class Fault(Event):
     unix_time: float
 
 
-class Restore(Event):
-    """The cluster continued at `version`, and may lack the records that it received between the two times."""
+class Outage(Event):
+    """An operator fault left the cluster without a leader, against assumption A6."""
 
-    backup_started_at: float
-    stopped_at: float
-    version: int
+    started_at: float
+    ended_at: float
+    stops_predictions: bool = True
+
+
+class Restore(Event):
+    """A restore, or a recovery from the ledger archive. The fields after the first two say what it may have lost."""
+
+    # The cluster was started at this time, and must continue at or above this version.
+    restored_at: float = 0
+    version: int = 0
+    has_lost_metadata: bool = False
+    # Most of its copies, so that an erasure that was only queued may be gone.
+    has_lost_ledger: bool = False
+    # Records that were acknowledged after this time may be gone, except those that a surviving disk held.
+    records_lost_since: float | None = None
+    surviving_texts: list[str] = []
+    # The disks hold the records again that were purged after this time.
+    disks_rolled_back_to: float | None = None
 
 
 class RecoveryFailure(Event):
@@ -142,15 +185,19 @@ class RecoveryFailure(Event):
 
 AnyEvent = (
     Setup
+    | PublicKey
     | Record
     | Erasure
     | PredictCall
     | IngestCall
     | ErasureCall
+    | ReceiptCall
     | StatusCall
     | Export
+    | RecordListing
     | DiskSearch
     | Fault
+    | Outage
     | Restore
     | RecoveryFailure
 )

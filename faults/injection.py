@@ -24,7 +24,7 @@ from faults.disk_search import list_files
 from faults.history import History
 from faults.hooks import CRASH_POINTS
 from faults.replication import DAMAGE_KINDS, damage_file, damage_objects
-from faults.restore import back_up_and_restore
+from faults.workload import Workload
 
 _ROLES = ("gateway", "predictor", "trainer", "store", "ledger", "controller", "etcd")
 _CRASH_POINT_TIMEOUT_SECONDS = 8
@@ -39,6 +39,7 @@ class Target(NamedTuple):
     node: Node
     generator: random.Random
     history: History
+    workload: Workload
 
 
 def _select_process(target: Target) -> tuple[str, list[psutil.Process]]:
@@ -110,16 +111,6 @@ async def cut_power(is_whole_cluster: bool, target: Target) -> AsyncIterator[str
     )
     yield ""
     target.cluster.start_nodes(nodes)
-
-
-@asynccontextmanager
-async def restore_cluster(target: Target) -> AsyncIterator[str]:
-    is_interrupted = target.generator.random() < 0.4
-    restore = target.history.add_event(await back_up_and_restore(target.cluster, target.generator, is_interrupted))
-    for node in target.cluster.nodes:
-        node.removed_disk_ids.clear()  # A restore makes every node a member again.
-    yield f"as version {restore.version}" + ", after an interrupted attempt" * is_interrupted
-    target.cluster.start_nodes(target.cluster.nodes)
 
 
 @asynccontextmanager
@@ -231,7 +222,7 @@ async def remove_node(target: Target) -> AsyncIterator[str]:
     target.cluster.start_nodes([target.node])
 
 
-async def _copy_tree(source: Path, destination: Path) -> None:
+async def copy_tree(source: Path, destination: Path) -> None:
     destination.mkdir(parents=True, exist_ok=True)
     await asyncio.to_thread(subprocess.run, ["cp", "-a", f"{source}/.", destination], check=True)
 
@@ -240,7 +231,7 @@ async def _create_snapshot(node: Node) -> None:
     shutil.rmtree(node.snapshot_directory, ignore_errors=True)
     async with freeze_processes(node.list_processes()):
         await asyncio.sleep(0.1)  # A thread stops only after its system call has ended.
-        await _copy_tree(node.disk_directory, node.snapshot_directory)
+        await copy_tree(node.disk_directory, node.snapshot_directory)
     shutil.rmtree(node.snapshot_directory / node.name / "logs")
 
 
@@ -258,7 +249,7 @@ async def roll_back_node(target: Target) -> AsyncIterator[str]:
         await asyncio.sleep(target.generator.uniform(0.5, 4))
     await node.kill()
     node.wipe_disk()
-    await _copy_tree(node.snapshot_directory, node.disk_directory)
+    await copy_tree(node.snapshot_directory, node.disk_directory)
     node.flush_disk()
     is_removed = node.read_disk_id() in node.removed_disk_ids
     yield "recent copy" if is_recent else "old copy" + " of a removed disk" * is_removed
@@ -335,6 +326,8 @@ class FaultKind(NamedTuple):
     needs_peers: bool = False
     # The assumptions allow one such fault at a time, and the next only after the repair.
     is_disk_fault: bool = False
+    # No other fault overlaps it.
+    is_exclusive: bool = False
 
 
 FAULT_KINDS = {
@@ -343,9 +336,9 @@ FAULT_KINDS = {
     "kill_node": FaultKind(kill_node, 6, (0, 2)),
     "restart_node": FaultKind(restart_node, 2, (0, 0.5)),
     "freeze_node": FaultKind(freeze_node, 7),
-    "kill_cluster": FaultKind(kill_cluster, 1, (0, 0.5)),
+    "kill_cluster": FaultKind(kill_cluster, 1, (0, 0.5), is_exclusive=True),
     "cut_node_power": FaultKind(partial(cut_power, False), 4, (0, 1), needs_namespaces=True),
-    "cut_cluster_power": FaultKind(partial(cut_power, True), 2, (0, 0.5), needs_namespaces=True),
+    "cut_cluster_power": FaultKind(partial(cut_power, True), 2, (0, 0.5), needs_namespaces=True, is_exclusive=True),
     "kill_at_crash_point": FaultKind(partial(trigger_crash_point, "kill"), 18, (0, 1)),
     "freeze_at_crash_point": FaultKind(partial(trigger_crash_point, "freeze"), 14, (1, 3)),
     "isolate_node": FaultKind(isolate_node, 7, (1.5, 4), needs_namespaces=True, needs_peers=True),
@@ -356,5 +349,4 @@ FAULT_KINDS = {
     "damage_database": FaultKind(damage_database, 3, (0, 1), is_disk_fault=True),
     "remove_node": FaultKind(remove_node, 2, (1, 3), is_disk_fault=True),
     "fill_disk": FaultKind(fill_disk, 3, (1, 3), needs_namespaces=True, is_disk_fault=True),
-    "restore_cluster": FaultKind(restore_cluster, 5, (0, 0.5)),
 }

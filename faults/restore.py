@@ -1,62 +1,113 @@
-"""Backs up the running cluster and restores it, with the commands that docs/backup.md gives for several machines."""
+"""The steps of a backup and of a restore, with the commands that docs/backup.md gives for several machines."""
 
 import asyncio
-import contextlib
-import json
 import logging
-import os
-import random
 import shutil
-import sys
 import time
-from asyncio.subprocess import PIPE
+from collections.abc import AsyncIterator
+from contextlib import ExitStack, asynccontextmanager
 
-from faults.cluster import Cluster
-from faults.history import Restore
-from faults.workload import RECOVERY_TIMEOUT_SECONDS
+from expunge.formats import EPOCH_SHIFT
+from faults.cluster import Backup, Cluster
+from faults.commands import CommandError, interrupt_command, run_command
+from faults.disk_search import decode_file
+from faults.history import Outage, Restore
+from faults.injection import Target
+from faults.replication import list_object_keys
+from faults.workload import RecoveryError
 
 logger = logging.getLogger(__name__)
 
+_RETAINED_BACKUP_COUNT = 3
+_INTERRUPTION_PROBABILITY = 0.3
 
-async def back_up_and_restore(cluster: Cluster, generator: random.Random, is_interrupted: bool) -> Restore:
-    """The workload continues between the backup and the crash that precedes the restore. No node runs afterwards."""
-    directory, config = cluster.run_directory / "backup", cluster.config.cluster
-    environment = os.environ | {
-        "EXPUNGE_GATEWAY_URLS": ",".join(config.list_urls("gateway")),
+
+async def create_backup(target: Target) -> Backup:
+    """Another fault may fail the command, which is then repeated with the same directory."""
+    cluster, started_at = target.cluster, time.monotonic()
+    directory = cluster.run_directory / "backups" / f"backup-{started_at:.3f}"
+    arguments = ["backup", "--output", directory]
+    variables = {
+        "EXPUNGE_GATEWAY_URLS": ",".join(cluster.config.cluster.list_urls("gateway")),
         "EXPUNGE_TOKEN": cluster.secrets.token,
     }
-    async with asyncio.timeout(RECOVERY_TIMEOUT_SECONDS):
-        backup_started_at = time.monotonic()
-        while await _run_command(["backup", "--output", directory], environment) is None:
-            shutil.rmtree(directory, ignore_errors=True)
-        await asyncio.sleep(generator.uniform(0, 5))
-        await asyncio.gather(*(node.kill() for node in cluster.nodes))
-        stopped_at = time.monotonic()
-        cluster.start_nodes(cluster.nodes, "--restore")
-        arguments = ["restore", "--backup", directory, "--config", cluster.config_path]
-        arguments += ["--data-directory", cluster.nodes[0].disk_directory]
-        if is_interrupted:
-            with contextlib.suppress(TimeoutError):
-                await asyncio.wait_for(_run_command(arguments, environment), generator.uniform(3, 9))
-        while (result := await _run_command(arguments, environment)) is None:
-            pass
-        await asyncio.gather(*(node.stop() for node in cluster.nodes))
-    shutil.rmtree(directory)
-    return Restore(backup_started_at=backup_started_at, stopped_at=stopped_at, version=result["version"])
+    if target.generator.random() < _INTERRUPTION_PROBABILITY:
+        await interrupt_command(arguments, variables, target.generator.uniform(0.5, 2))
+    while not (directory / "backup.json").exists():
+        try:
+            await run_command(arguments, variables)
+        except CommandError as error:
+            logger.warning("%s; repeating it", error)
+    cluster.backups.append(backup := Backup(directory, started_at))
+    if len(cluster.backups) > _RETAINED_BACKUP_COUNT:
+        shutil.rmtree(cluster.backups.pop(0).directory)
+    return backup
 
 
-async def _run_command(arguments: list[object], environment: dict[str, str]) -> dict | None:
-    """Return the JSON output of `expunge`, or None if it failed. Cancellation kills it."""
-    process = await asyncio.create_subprocess_exec(
-        sys.executable, "-m", "expunge", *map(str, arguments), "--json", env=environment, stdout=PIPE, stderr=PIPE
-    )
-    try:
-        output, errors = await process.communicate()
-    finally:
-        if process.returncode is None:
-            process.kill()
-            await process.wait()
-    if process.returncode:
-        logger.warning("expunge %s failed, and is repeated: %s", arguments[0], (output + errors).decode().strip())
-        return None
-    return json.loads(output)
+async def select_backup(target: Target) -> Backup:
+    """Return an earlier backup, or a new one. The workload continues for a while after either."""
+    if target.generator.random() < 0.5 and target.cluster.backups:
+        return target.generator.choice(target.cluster.backups)
+    backup = await create_backup(target)
+    await asyncio.sleep(target.generator.uniform(0, 5))
+    return backup
+
+
+@asynccontextmanager
+async def stop_cluster(target: Target, restore: Restore | None) -> AsyncIterator[None]:
+    """Kill every node before the block, and start them after it. With `restore`, a new epoch must begin."""
+    cluster, workload, started_at = target.cluster, target.workload, time.monotonic()
+    old_epoch = (await workload.clients.sdk.get_status()).version >> EPOCH_SHIFT
+    await asyncio.gather(*(node.kill() for node in cluster.nodes))
+    is_rollback = restore is not None and restore.disks_rolled_back_to is not None
+    with ExitStack() as suspended_searches:
+        suspended_searches.enter_context(cluster.suspend_searches(cluster.nodes * is_rollback))
+        yield
+        if restore:
+            # The event precedes the start, so that the checker has it even if the start fails.
+            restore.restored_at, restore.version = time.monotonic(), (old_epoch + 1) << EPOCH_SHIFT
+            target.history.add_event(restore)
+        # With a bucket, the old disks hold only caches. Like one old disk, they are searched once they are swept.
+        if not cluster.bucket:
+            suspended_searches.close()
+        try:
+            await start_cluster(target, None)
+        finally:
+            target.history.add_event(Outage(started_at=started_at, ended_at=time.monotonic()))
+        if is_rollback:
+            await asyncio.gather(workload.purge_user(), workload.wait_until_purged_again(restore.disks_rolled_back_to))
+    await workload.record_listing()
+
+
+async def start_cluster(target: Target, expected_error_code: str | None) -> None:
+    """Start every node as usual. Return once there is a leader, or once the cluster refuses with the expected code."""
+    target.cluster.start_nodes(target.cluster.nodes)
+    error = await target.workload.wait_for_leader()
+    if (error and error.code) != expected_error_code:
+        raise RecoveryError(f"the cluster started with {error=}, and the documentation gives {expected_error_code}")
+
+
+async def run_restore(target: Target, *flags: object) -> str:
+    """Follow "On several machines" up to the last start, and return a description."""
+    cluster = target.cluster
+    await asyncio.gather(*(node.stop() for node in cluster.nodes))
+    node = next((node for node in cluster.nodes if node.read_disk_id()), cluster.nodes[0])
+    cluster.start_nodes(cluster.nodes, "--restore")
+    await cluster.wait_until_listening("store")
+    arguments = ["restore", *flags, "--config", cluster.config_path, "--data-directory", node.disk_directory]
+    if is_interrupted := target.generator.random() < _INTERRUPTION_PROBABILITY:
+        await interrupt_command(arguments, {}, target.generator.uniform(2, 7))
+    result = await run_command(arguments, {})
+    if warnings := {name: value for name, value in result.items() if isinstance(value, list) and value}:
+        logger.info("the restore warns of %s", warnings)
+    await asyncio.gather(*(node.stop() for node in cluster.nodes))
+    for node in cluster.nodes:
+        node.forget_other_disks()
+    names = [flag for flag in flags if isinstance(flag, str)]
+    return f"restore {' '.join(names)}" + " after an interrupted attempt" * is_interrupted
+
+
+def list_surviving_texts(cluster: Cluster) -> list[str]:
+    """Return the canary tokens in the complete objects of the stopped nodes."""
+    paths = (node.objects_directory / key for node in cluster.nodes for key in list_object_keys(node))
+    return sorted({token for path in paths for token in decode_file(path.read_bytes()).tokens})

@@ -5,20 +5,30 @@ voters were trained on, so the checker can train on the same records and compare
 """
 
 import asyncio
-import io
 import itertools
 import random
+import time
 from collections import defaultdict, deque
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine
 from contextlib import asynccontextmanager
 from functools import partial
 
-import pyarrow as pa
-
-from expunge.api import MAX_PREDICT_INPUTS, ClusterStatus
+from expunge.api import MAX_PREDICT_INPUTS, ClusterStatus, ErasureInfo, ErrorBody
 from expunge.config import Config
-from faults.clients import RETRY_DELAY_SECONDS, RecordingClients
-from faults.history import BASELINE_INDEX, Erasure, Export, History, Record, RecoveryFailure, Setup
+from expunge.errors import ExpungeError, RolledBackError
+from expunge.privacy.bodies import ReceiptRequest
+from faults.clients import RETRY_DELAY_SECONDS, RecordingClients, export_rows
+from faults.history import (
+    BASELINE_INDEX,
+    Erasure,
+    Export,
+    History,
+    PublicKey,
+    Record,
+    RecordListing,
+    RecoveryFailure,
+    Setup,
+)
 from faults.records import RecordFactory
 from faults.scripted_erasure import ScriptedErasure
 
@@ -30,6 +40,9 @@ _UPCOMING_USER_COUNT = 40
 _MAX_PENDING_ERASURES = 150
 _MAX_PENDING_INGESTS = 30
 _MAX_PENDING_PREDICTIONS = 1000
+_MAX_PENDING_RECEIPTS = 30
+# With these, a cluster waits for an operator.
+_REFUSAL_CODES = {error_type.code for error_type in (RolledBackError, *RolledBackError.__subclasses__())}
 
 Script = Callable[[ScriptedErasure], Awaitable[None]]
 
@@ -40,7 +53,7 @@ class RecoveryError(Exception):
 
 class Workload:
     def __init__(self, config: Config, token: str, seed: int, history: History) -> None:
-        history.add_event(Setup(seed=seed, config=config))
+        history.add_event(Setup(seed=seed, config=config, unix_time_offset=time.time() - time.monotonic()))
         self._config = config
         self._history = history
         self._random = random.Random(f"workload-{seed}")
@@ -52,12 +65,16 @@ class Workload:
         self._user_records: dict[str, list[Record]] = defaultdict(list)
         self._upcoming_user_ids: deque[str] = deque()
         self._live_user_ids: list[str] = []
+        # The users from the creation of their erasure on, and from its acknowledgment on.
+        self._requested_user_ids: list[str] = []
         self._erased_user_ids: list[str] = []
         # Canaries before the acknowledgment of their erasure, and after it in the order of acknowledgment.
         self._unerased_indexes: set[int] = set()
         self._erased_indexes: list[int] = []
         self._erasure_numbers = itertools.count()
         self._erasure_ids: dict[int, str] = {}
+        # By erasure number, when it was last reported as purged.
+        self._purge_times: dict[int, float] = {}
         self._pending_tasks: dict[str, set[asyncio.Task]] = defaultdict(set)
         self._tasks = asyncio.TaskGroup()
         self._last_status: ClusterStatus | None = None
@@ -72,12 +89,14 @@ class Workload:
             async with self._tasks:
                 try:
                     await self.wait_for("the initial records", self._load_records(self._initial_records))
+                    self._history.add_event(PublicKey(pem=(await self.clients.sdk.get_receipt_key()).public_key_pem))
                     await self.wait_for("the first erasure", self._erase_trained_user(script))
                     self._start_schedules()
                     yield
                     await self.wait_for("the end of the workload", self._drain_writes())
-                except RecoveryError as error:
-                    self._history.add_event(RecoveryFailure(message=str(error)))
+                except* (RecoveryError, ExpungeError) as errors:
+                    for error in errors.exceptions:
+                        self._history.add_event(RecoveryFailure(message=str(error)))
                 for tasks in self._pending_tasks.values():
                     for task in tasks:
                         task.cancel()
@@ -94,6 +113,46 @@ class Workload:
     async def purge_user(self) -> None:
         """Erase one user, and return when the erasure is purged, for which every store must sweep."""
         await self._erase_targets(self._take_live_users(1) or [self._factory.create_user_id()], [])
+
+    async def lengthen_ledger(self, erasure_count: int) -> None:
+        """Erase `erasure_count` ids that have no records, each in a request of its own. The history omits them."""
+        numbers = iter(range(erasure_count))
+
+        async def send_erasures() -> None:
+            for number in numbers:
+                await self.clients.sdk.erase([f"absent-{number}"], wait="queued")
+
+        await asyncio.gather(*(send_erasures() for _ in range(8)))
+
+    async def submit_wave(self) -> str:
+        """Erase users of most shards. Return the erasure's state once it is durable, and follow it from there."""
+        erasure = self._create_erasure([*self._take_live_users(40), self._factory.create_user_id()], [])
+        info = await self._submit_until_durable(erasure, is_asynchronous=True)
+        self._start_task("erasures", self._follow_erasure(erasure))
+        return info.state
+
+    async def wait_for_leader(self) -> ErrorBody | None:
+        """Return None once a leader answers, or the error with which the cluster asks for an operator."""
+        while (
+            error := await self.clients.get_status_error(self._select_gateway())
+        ) and error.code not in _REFUSAL_CODES:
+            await asyncio.sleep(RETRY_DELAY_SECONDS)
+        return error
+
+    async def wait_until_purged_again(self, snapshot_time: float) -> None:
+        """Poll the erasures whose records have returned with the disks of `snapshot_time`."""
+        numbers = [number for number, purge_time in self._purge_times.items() if purge_time > snapshot_time]
+        await asyncio.gather(*(self._wait_for_state(number, "purged") for number in numbers))
+
+    async def record_listing(self) -> None:
+        """Export every shard now, because later erasures would hide the loss of a record."""
+        started_at = time.monotonic()
+        texts = [text for _, _, text, _ in await export_rows(self.clients.sdk, self._config.ensemble.shard_count)]
+        times = {"ingested_before": started_at, "erased_before": started_at, "ended_at": time.monotonic()}
+        self._history.add_event(RecordListing(source="the recovered cluster", texts=texts, **times))
+        # The latest purges are those that a recovery is most likely to forget.
+        for number in list(self._purge_times)[-20:]:
+            self._send_receipt_request(ReceiptRequest(self._erasure_ids[number]))
 
     async def _load_records(self, records: list[Record]) -> None:
         while (await self.clients.ingest_records(None, records)).status != 200:
@@ -124,6 +183,7 @@ class Workload:
             ("reads", 0.5, lambda: self._start_task("status", self._read_status())),
             ("reads", 0.05, lambda: self._send_probe(None)),
             ("reads", 0.15, self._send_census),
+            ("reads", 0.2, lambda: self._send_receipt_request(self._draw_receipt_request())),
             *(("reads", 0.04, partial(self._send_probe, url)) for url in self.clients.predictor_urls),
         ]
         for group, mean_interval_seconds, send in schedules:
@@ -171,6 +231,23 @@ class Workload:
         status = await self.clients.get_status(self._select_gateway())
         self._last_status = status or self._last_status
         return status
+
+    # Receipts
+
+    def _draw_recent_item(self, items: list):
+        return self._random.choice(items[-self._random.choice([3, 20, len(items)]) :])
+
+    def _draw_receipt_request(self) -> ReceiptRequest:
+        if self._random.random() < 0.3:
+            return ReceiptRequest(self._draw_recent_item(list(self._erasure_ids.values())))
+        is_live = self._live_user_ids and self._random.random() < 0.2
+        user_id = self._draw_recent_item(self._live_user_ids if is_live else self._requested_user_ids)
+        version = self._draw_recent_item(self.clients.versions[1:]) if self._random.random() < 0.8 else None
+        return ReceiptRequest(user_id=user_id, check_version=version)
+
+    def _send_receipt_request(self, request: ReceiptRequest) -> None:
+        if len(self._pending_tasks["receipts"]) < _MAX_PENDING_RECEIPTS:
+            self._start_task("receipts", self.clients.get_receipt(self._select_gateway(), request))
 
     # Ingest
 
@@ -248,6 +325,7 @@ class Workload:
 
     def _create_erasure(self, user_ids: list[str], record_indexes: list[int]) -> Erasure:
         number = next(self._erasure_numbers)
+        self._requested_user_ids += user_ids
         return self._history.add_event(Erasure(number=number, user_ids=user_ids, record_indexes=record_indexes))
 
     def _list_target_indexes(self, erasure: Erasure) -> list[int]:
@@ -257,13 +335,10 @@ class Workload:
     async def _follow_erasure(self, erasure: Erasure) -> None:
         """Repeat the request until it is durable, then poll the erasure until it is purged."""
         is_asynchronous = self._random.random() < 0.3
-        while not (
-            info := (await self.clients.submit_erasure(self._select_gateway(True), erasure, is_asynchronous)).info
-        ):
-            await asyncio.sleep(RETRY_DELAY_SECONDS)
-        self._erasure_ids[erasure.number] = info.id
-        if info.state == "queued":
-            await self._wait_for_state(erasure.number, "acknowledged")
+        # The loss of most disks can take a queued erasure with it, which the operator then sends again.
+        while (await self._submit_until_durable(erasure, is_asynchronous)).state == "queued":
+            if await self._wait_for_state(erasure.number, "acknowledged"):
+                break
         indexes = self._list_target_indexes(erasure)
         self._unerased_indexes.difference_update(indexes)
         self._erased_indexes += indexes
@@ -274,8 +349,19 @@ class Workload:
             await self.clients.submit_erasure(self._select_gateway(), erasure, is_asynchronous)
         await self._wait_for_state(erasure.number, "purged")
 
-    async def _wait_for_state(self, number: int, state: str) -> None:
-        await self.clients.wait_for_state(self._select_gateway, number, self._erasure_ids[number], state)
+    async def _submit_until_durable(self, erasure: Erasure, is_asynchronous: bool) -> ErasureInfo:
+        while not (
+            info := (await self.clients.submit_erasure(self._select_gateway(True), erasure, is_asynchronous)).info
+        ):
+            await asyncio.sleep(RETRY_DELAY_SECONDS)
+        self._erasure_ids[erasure.number] = info.id
+        return info
+
+    async def _wait_for_state(self, number: int, state: str) -> bool:
+        is_known = await self.clients.wait_for_state(self._select_gateway, number, self._erasure_ids[number], state)
+        if state == "purged":
+            self._purge_times[number] = time.monotonic()
+        return is_known
 
     # The end of the run
 
@@ -298,11 +384,7 @@ class Workload:
     async def _record_settled_state(self) -> bool:
         """Score every record and export every shard. Return whether the version stayed the same meanwhile."""
         version = (await self._wait_until_settled()).version
-        rows = []
-        for shard_index in range(self._config.ensemble.shard_count):
-            await self.clients.sdk.export_shard(shard_index, output := io.BytesIO())
-            table = pa.ipc.open_stream(output.getvalue()).read_all().select(["user_id", "record_id", "text", "label"])
-            rows += zip(*table.to_pydict().values(), strict=True)
+        rows = await export_rows(self.clients.sdk, self._config.ensemble.shard_count)
         for start in range(0, len(self.records), MAX_PREDICT_INPUTS - 1):
             indexes = [record.index for record in self.records[start : start + MAX_PREDICT_INPUTS - 1]]
             if (await self.clients.predict_records(None, [BASELINE_INDEX, *indexes])).version != version:

@@ -3,21 +3,25 @@
 from collections import Counter
 from dataclasses import dataclass
 
-from faults.checks.calls import check_erasure_calls, check_ingest_calls, check_replies
+from faults.checks.calls import check_ingest_calls, check_listings, check_replies
 from faults.checks.disks import check_disks
+from faults.checks.erasures import check_erasures
 from faults.checks.facts import Facts, Violation
 from faults.checks.predictions import check_availability, check_canaries, check_version_order
+from faults.checks.receipts import check_receipts
 from faults.checks.versions import check_versions
 from faults.history import History
 
 _CHECKS = (
     check_replies,
-    check_erasure_calls,
+    check_erasures,
     check_ingest_calls,
+    check_listings,
     check_canaries,
     check_version_order,
     check_availability,
     check_versions,
+    check_receipts,  # It uses the models that check_versions has trained.
     check_disks,
 )
 

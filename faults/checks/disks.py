@@ -6,20 +6,26 @@ from pathlib import PurePath
 import numpy as np
 
 from faults.checks.facts import Facts, Violation
-from faults.history import DiskSearch
+from faults.history import BUCKET_NAME, DiskSearch
+
+
+def _index_purge_times(facts: Facts, purged_at: np.ndarray) -> tuple[dict[str, float], dict[int, float]]:
+    """Return the purge time of each token, and that of each weight."""
+    canaries = [facts.records[index] for index in np.flatnonzero(facts.is_canary)]
+    token_purge_times = {record.text: purged_at[record.index] for record in canaries}
+    for user_id, indexes in facts.user_record_indexes.items():
+        token_purge_times[user_id] = purged_at[indexes].max(initial=0) if indexes else np.inf
+    return token_purge_times, {index: purged_at[record.index] for record in canaries for index in record.weight_indexes}
 
 
 def check_disks(facts: Facts) -> Iterator[Violation]:
-    canaries = [facts.records[index] for index in np.flatnonzero(facts.is_canary)]
-    weight_purge_times = {
-        index: facts.purged_at[record.index] for record in canaries for index in record.weight_indexes
-    }
-    token_purge_times = {record.text: facts.purged_at[record.index] for record in canaries}
-    for user_id, indexes in facts.user_record_indexes.items():
-        token_purge_times[user_id] = facts.purged_at[indexes].max(initial=0) if indexes else np.inf
+    purge_times_by_epoch = [_index_purge_times(facts, purged_at) for purged_at in facts.purge_times_by_epoch]
     searches = list(facts.history.select_events(DiskSearch))
     for search in searches:
         facts.counts["disk searches"] += 1
+        # The bucket is never rolled back, so no purge is undone there.
+        epoch = 0 if search.node == BUCKET_NAME else facts.get_epoch_at(search.started_at)
+        token_purge_times, weight_purge_times = purge_times_by_epoch[epoch]
         tainted_paths = {
             path: (key, purge_times[key])
             for paths, purge_times in (
@@ -42,7 +48,9 @@ def check_disks(facts: Facts) -> Iterator[Violation]:
 
 def _check_controls(facts: Facts, last_searches: list[DiskSearch]) -> Iterator[Violation]:
     """The search must find each retained canary in each form, or its finding nothing else would prove nothing."""
-    if missing_names := {node.name for node in facts.config.cluster.nodes} - {search.node for search in last_searches}:
+    cluster = facts.config.cluster
+    names = {node.name for node in cluster.nodes} | ({BUCKET_NAME} if cluster.s3 else set())
+    if missing_names := names - {search.node for search in last_searches}:
         yield Violation("control", f"the disks of {sorted(missing_names)} were not searched")
     retained_records = [facts.records[index] for index in np.flatnonzero(facts.is_retained)]
     for record in retained_records:

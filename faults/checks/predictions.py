@@ -1,4 +1,4 @@
-"""Checks of single predictions and their order: P2, P3 and P4."""
+"""Checks of single predictions and their order: P2, P3, P4, and P6 without a leader."""
 
 import math
 import re
@@ -6,6 +6,7 @@ from collections.abc import Iterator
 
 import numpy as np
 
+from faults.checks.erasures import get_failover_seconds
 from faults.checks.facts import Facts, Violation
 from faults.history import OUTAGE_KINDS, Fault, PredictCall
 
@@ -31,6 +32,9 @@ def check_canaries(facts: Facts) -> Iterator[Violation]:
                 f"{describe_prediction(call)} was trained on record {index}: acknowledged_at="
                 f"{facts.acknowledged_at[index]:.3f}, first_clean_version={facts.first_clean_versions[index]:.0f}",
             )
+        is_overdue = facts.erasure_received_at[indexes] + facts.config.erasure.deadline_seconds < call.sent_at
+        for index in indexes[is_overdue & (scores != scores[0])][:1]:
+            yield Violation("P6", f"{describe_prediction(call)} was trained on record {index}, past its deadline")
         if call.labels != (scores >= facts.config.serving.threshold).tobytes():
             yield Violation("API", f"the labels do not follow from the scores: {describe_prediction(call)}")
 
@@ -40,6 +44,8 @@ def check_version_order(facts: Facts) -> Iterator[Violation]:
     for call in facts.predictions:
         if call.version < (call.min_version or 0):
             yield Violation("P3", f"a reply is below its token: {describe_prediction(call)}")
+        if facts.get_epoch(call.version) != facts.get_epoch_at(call.replied_at):
+            yield Violation("P3", f"a reply is not from the epoch of the last restore: {describe_prediction(call)}")
     sdk_calls = [call for call in facts.predictions if call.client == "sdk"]
     tokenless_calls = [call for call in facts.predictions if call.client == "http" and call.min_version is None]
     for calls, earlier_calls in ((tokenless_calls, facts.predictions), (sdk_calls, sdk_calls)):
@@ -52,29 +58,34 @@ def check_version_order(facts: Facts) -> Iterator[Violation]:
 
 
 def check_availability(facts: Facts) -> Iterator[Violation]:
-    """The SDK is always answered, unless every node was down, and the vote keeps its floor.
+    """The SDK is always answered, unless every node was down or a deadline passed, and the vote keeps its floor."""
+    min_voter_count = math.ceil(facts.config.erasure.min_voting_share * facts.config.ensemble.shard_count)
+    exempt_ranges = _find_versions_without_floor(facts, min_voter_count)
 
-    A restore drops every shard that a later erasure names, so in its epoch the floor holds once it has been reached.
-    """
-    erasure = facts.config.erasure
-    min_voter_count = math.ceil(erasure.min_voting_share * facts.config.ensemble.shard_count)
-    recovered_versions = {0: 0}
-    for call in sorted(facts.predictions, key=lambda call: call.version):
-        if call.voting_shards >= min_voter_count:
-            recovered_versions.setdefault(facts.get_epoch(call.version), call.version)
-
-    def is_restoring(version: int) -> bool:
-        return version < recovered_versions.get(facts.get_epoch(version), math.inf)
+    def is_exempt(version: int) -> bool:
+        return any(start <= version < end for start, end in exempt_ranges)
 
     outages = [fault for fault in facts.history.select_events(Fault) if fault.kind in OUTAGE_KINDS]
+    outages += [outage for outage in facts.outages if outage.stops_predictions]
     for call in facts.history.select_events(PredictCall):
-        if (match := re.search(r"no shard votes in version (\d+)", call.error)) and is_restoring(int(match[1])):
+        if (match := re.search(r"no shard votes in version (\d+)", call.error)) and is_exempt(int(match[1])):
             continue
         is_excused = any(call.sent_at < fault.ended_at and fault.started_at < call.replied_at for fault in outages)
         if "no_clean_model" in call.error or (call.client == "sdk" and call.status != 200 and not is_excused):
             yield Violation("P4", f"a prediction at {call.sent_at:.3f} failed: {call.error}")
-    # The deadline overrides the floor, so the floor is checked only in runs where no erasure came near it.
-    if facts.counts["longest acknowledgment, ms"] < 1000 * erasure.deadline_seconds / 2:
-        for call in {call.version: call for call in facts.predictions if call.voting_shards < min_voter_count}.values():
-            if not is_restoring(call.version):
-                yield Violation("P4", f"only {call.voting_shards} shards vote in {describe_prediction(call)}")
+    for call in {call.version: call for call in facts.predictions if call.voting_shards < min_voter_count}.values():
+        if not is_exempt(call.version):
+            yield Violation("P4", f"only {call.voting_shards} shards vote in {describe_prediction(call)}")
+
+
+def _find_versions_without_floor(facts: Facts, min_voter_count: int) -> set[tuple[int, float]]:
+    """A restore and a near deadline drop shards regardless of the floor. It holds again once it has been reached."""
+    full_versions = np.unique([call.version for call in facts.predictions if call.voting_shards >= min_voter_count])
+    first_versions = {restore.version for restore in facts.restores}
+    fence_seconds = facts.config.erasure.deadline_seconds - get_failover_seconds(facts)
+    for reports in facts.erasure_reports.values():
+        for info in {report.info for report in reports if report.info.acknowledged_at}:
+            if (info.acknowledged_at - info.received_at).total_seconds() >= fence_seconds:
+                first_versions.add(info.first_clean_version)
+    end_versions = [*full_versions.tolist(), math.inf]
+    return {(version, end_versions[full_versions.searchsorted(version)]) for version in first_versions}

@@ -73,7 +73,9 @@ class ReferenceModels:
     def _train_rows(self, row_indexes: bytes) -> tuple[Weights, str]:
         self._facts.counts["training runs"] += 1
         (weights,) = train_records(self._table.take(np.frombuffer(row_indexes, np.int64)), self._specification).values()
-        return weights, compute_weights_digest(weights).hex()
+        digest = compute_weights_digest(weights).hex()
+        self._facts.model_record_indexes[digest] = np.frombuffer(row_indexes, np.int64)
+        return weights, digest
 
 
 def check_versions(facts: Facts) -> Iterator[Violation]:

@@ -41,7 +41,8 @@ class Garage:
 
 
 @contextmanager
-def run_garage(directory: Path) -> Iterator[Garage]:
+def run_garage(directory: Path, host: str = "127.0.0.1") -> Iterator[Garage]:
+    """The fault harness passes its `host` in a private network namespace."""
     directory.mkdir(parents=True)
     with ExitStack() as stack:
         port = reserve_ports(1, stack)
@@ -56,7 +57,7 @@ def run_garage(directory: Path) -> Iterator[Garage]:
             rpc_bind_addr = "127.0.0.1:{port + 1}"
             rpc_public_addr = "127.0.0.1:{port + 1}"
             rpc_secret = "{secrets.token_hex(32)}"
-            s3_api = {{ s3_region = "garage", api_bind_addr = "127.0.0.1:{port}" }}
+            s3_api = {{ s3_region = "garage", api_bind_addr = "{host}:{port}" }}
         """)
         command = ["garage", "--config", str(config_path)]
         process = subprocess.Popen([*command, "server"], stderr=stack.enter_context(open(directory / "log", "wb")))
@@ -71,7 +72,7 @@ def run_garage(directory: Path) -> Iterator[Garage]:
             assert time.monotonic() < deadline and process.poll() is None, (directory / "log").read_text()
             time.sleep(0.05)
         config = S3Config(
-            f"http://127.0.0.1:{port}", "test", "GK" + secrets.token_hex(12), secrets.token_hex(32), "garage"
+            f"http://{host}:{port}", "test", "GK" + secrets.token_hex(12), secrets.token_hex(32), "garage"
         )
         run_command("layout", "assign", "--zone=local", "--capacity=100G", run_command("node", "id", "--quiet")[:16])
         run_command("layout", "apply", "--version=1")

@@ -1,0 +1,195 @@
+"""The faults that involve an operator, who follows docs/backup.md and docs/runbooks.md while the workload continues.
+
+Each is a context manager, like those of injection.py. A prescribed command that fails ends the run.
+"""
+
+import asyncio
+import contextlib
+import shutil
+import signal
+import time
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
+from functools import partial
+from pathlib import Path
+
+from faults.cluster import Cluster, signal_processes
+from faults.history import Outage, Restore
+from faults.injection import FaultKind, FaultMissedError, Target, copy_tree, freeze_processes
+from faults.rehearsal import rehearse_restore
+from faults.restore import (
+    create_backup,
+    list_surviving_texts,
+    run_restore,
+    select_backup,
+    start_cluster,
+    stop_cluster,
+)
+
+
+async def _create_snapshots(target: Target, directories: list[Path]) -> dict[Path, Path]:
+    """Copy `directories` at one instant, and return the copy of each once a later erasure is purged."""
+    cluster, root_directory = target.cluster, target.cluster.run_directory / "snapshots" / "cluster"
+    shutil.rmtree(root_directory, ignore_errors=True)
+    snapshots = {directory: root_directory / str(index) for index, directory in enumerate(directories)}
+    processes = cluster.list_processes() + ([cluster.existing_etcd.process] if cluster.existing_etcd else [])
+    async with freeze_processes(processes):
+        await asyncio.sleep(0.1)  # A thread stops only after its system call has ended.
+        await asyncio.gather(*(copy_tree(directory, snapshot) for directory, snapshot in snapshots.items()))
+    for log_directory in root_directory.glob("*/*/logs"):
+        shutil.rmtree(log_directory)
+    await target.workload.purge_user()
+    return snapshots
+
+
+async def _replace_directories(cluster: Cluster, snapshots: dict[Path, Path | None]) -> None:
+    """Replace the contents of each directory with its snapshot, or for None with nothing. No node may run."""
+    has_existing_etcd = cluster.existing_etcd and cluster.existing_etcd.directory in snapshots
+    if has_existing_etcd:
+        cluster.existing_etcd.kill()
+    for node in cluster.nodes:
+        node.archive_logs()
+    if not snapshots.keys() <= set(cluster.list_metadata_directories()):
+        cluster.ledger_lost_at = time.monotonic()
+    for directory, snapshot in snapshots.items():
+        shutil.rmtree(directory, ignore_errors=True)  # A mount point itself stays.
+        if snapshot:
+            await copy_tree(snapshot, directory)
+    for node in cluster.nodes:
+        node.flush_disk()
+    if has_existing_etcd:
+        cluster.existing_etcd.start()
+
+
+async def _draw_snapshots(target: Target, directories: list[Path]) -> tuple[str, dict[Path, Path | None]]:
+    if target.generator.random() < 0.5:
+        return "emptied", dict.fromkeys(directories)
+    return "rolled back", await _create_snapshots(target, directories)
+
+
+@asynccontextmanager
+async def back_up_cluster(target: Target) -> AsyncIterator[str]:
+    """Other faults overlap this backup. Later actions restore it."""
+    yield (await create_backup(target)).directory.name
+
+
+@asynccontextmanager
+async def restore_cluster(target: Target) -> AsyncIterator[str]:
+    """Every disk survives, so nothing may be lost."""
+    has_backup, is_from_disks = target.generator.choice([(True, False), (False, True), (True, True)])
+    flags = []
+    if has_backup:
+        backup = await select_backup(target)
+        flags = ["--backup", backup.directory]
+        flags += ["--allow-lost-ledger"] * (backup.started_at < target.cluster.ledger_lost_at)
+    async with stop_cluster(target, Restore()):
+        detail = await run_restore(target, *flags, *["--from-disks"] * is_from_disks)
+    yield detail
+
+
+@asynccontextmanager
+async def lose_ledger(target: Target) -> AsyncIterator[str]:
+    """All copies of the ledger fall behind the metadata store. The cluster repairs them from the archive."""
+    directories = [node.node_directory / "ledger" for node in target.cluster.list_quorum_nodes()]
+    detail, snapshots = await _draw_snapshots(target, directories)
+    async with stop_cluster(target, None):
+        await _replace_directories(target.cluster, snapshots)
+    yield detail
+
+
+@asynccontextmanager
+async def lose_metadata(target: Target) -> AsyncIterator[str]:
+    """The runbook "Metadata store rolled back": the cluster refuses to serve, and a restore loses no record."""
+    detail, snapshots = await _draw_snapshots(target, target.cluster.list_metadata_directories())
+    async with stop_cluster(target, Restore(has_lost_metadata=True)):
+        await _replace_directories(target.cluster, snapshots)
+        await start_cluster(target, "metadata_rolled_back")
+        detail += ", " + await run_restore(target, "--from-disks")
+    yield detail
+
+
+@asynccontextmanager
+async def lose_disks(survivor_count: int, target: Target) -> AsyncIterator[str]:
+    """The runbook "etcd majority loss". No erasure is sent again, because the ledger archive must hold them."""
+    cluster, backup = target.cluster, await select_backup(target)
+    lost_nodes = target.generator.sample(cluster.nodes, len(cluster.nodes) - survivor_count)
+    directories = [node.disk_directory for node in lost_nodes]
+    if not cluster.existing_etcd:
+        directories += cluster.list_metadata_directories()
+    restore = Restore(
+        has_lost_metadata=not cluster.existing_etcd,
+        has_lost_ledger=True,
+        records_lost_since=None if cluster.bucket else backup.started_at,
+    )
+    async with stop_cluster(target, restore):
+        await _replace_directories(cluster, dict.fromkeys(directories))
+        restore.surviving_texts = await asyncio.to_thread(list_surviving_texts, cluster)
+        detail = await run_restore(target, "--backup", backup.directory, "--allow-lost-ledger")
+    yield f"{sorted(node.name for node in lost_nodes)}, {detail}"
+
+
+@asynccontextmanager
+async def roll_back_cluster(target: Target) -> AsyncIterator[str]:
+    """Every disk returns to a snapshot. The cluster recovers by itself, unless a bucket has kept later objects."""
+    cluster, snapshot_time = target.cluster, time.monotonic()
+    directories = [node.disk_directory for node in cluster.nodes]
+    if cluster.existing_etcd:
+        directories.append(cluster.existing_etcd.directory)
+    snapshots = await _create_snapshots(target, directories)
+    restore = Restore(
+        has_lost_metadata=True,
+        has_lost_ledger=True,
+        records_lost_since=None if cluster.bucket else snapshot_time,
+        disks_rolled_back_to=snapshot_time,
+    )
+    detail = "recovered by itself"
+    async with stop_cluster(target, restore):
+        await _replace_directories(cluster, snapshots)
+        if cluster.bucket:
+            await start_cluster(target, "metadata_rolled_back")
+            detail = await run_restore(target, "--from-disks")
+    yield detail
+
+
+@asynccontextmanager
+async def lose_leader(outlasts_deadline: bool, target: Target) -> AsyncIterator[str]:
+    """No controller can lead while a wave is queued, for a few leases or until after the wave's deadline."""
+    cluster = target.cluster
+    ledgers = cluster.list_processes("ledger")
+    variants = {
+        "frozen controllers": cluster.list_processes("controller"),
+        "a frozen majority of the ledger": target.generator.sample(ledgers, len(ledgers) // 2 + 1),
+    }
+    detail = target.generator.choice(list(variants))
+    is_killed = target.generator.random() < 0.5
+    async with contextlib.AsyncExitStack() as leaderless_period:
+        # Without trainers, the shards that the floor keeps in the vote are not retrained, so the wave stays queued.
+        async with freeze_processes(cluster.list_processes("trainer")):
+            if await target.workload.submit_wave() != "queued":
+                raise FaultMissedError
+            started_at = time.monotonic()
+            await leaderless_period.enter_async_context(freeze_processes(variants[detail]))
+        await asyncio.sleep(cluster.config.erasure.deadline_seconds * outlasts_deadline)
+        yield detail + ", then killed" * is_killed
+        signal_processes(variants[detail] * is_killed, signal.SIGKILL)
+    await target.workload.wait_for_leader()
+    target.history.add_event(
+        Outage(started_at=started_at, ended_at=time.monotonic(), stops_predictions=outlasts_deadline)
+    )
+
+
+_define_exclusive_kind = partial(FaultKind, lease_counts=(0, 0), is_exclusive=True)
+
+# A campaign deals these from a shuffled list, in which each occurs `weight` times.
+OPERATOR_KINDS = {
+    "back_up_cluster": FaultKind(back_up_cluster, 2, (0, 0)),
+    "rehearse_restore": FaultKind(rehearse_restore, 2, (0, 0)),
+    "restore_cluster": _define_exclusive_kind(restore_cluster, 1),
+    "lose_ledger": _define_exclusive_kind(lose_ledger, 2),
+    "lose_metadata": _define_exclusive_kind(lose_metadata, 2),
+    "lose_most_disks": _define_exclusive_kind(partial(lose_disks, 1), 1, needs_peers=True),
+    "lose_all_disks": _define_exclusive_kind(partial(lose_disks, 0), 1),
+    "roll_back_cluster": _define_exclusive_kind(roll_back_cluster, 2),
+    "lose_leader": _define_exclusive_kind(partial(lose_leader, False), 2, lease_counts=(1, 3)),
+    "outlast_deadline": _define_exclusive_kind(partial(lose_leader, True), 1, lease_counts=(1, 2)),
+}
