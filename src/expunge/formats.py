@@ -198,6 +198,8 @@ class ErasureStatus(Message, frozen=True):
     deadline_seconds: float | None = None
     # The caller's own time of the request. It does not move the deadline.
     requested_at: float | None = None
+    # The results of some jobs were lost with the metadata, so `matched_records` is only a lower bound.
+    has_partial_counts: bool = False
 
     def get_state(self) -> ErasureState:
         if self.acknowledged_at is None:

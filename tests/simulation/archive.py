@@ -19,7 +19,7 @@ class ArchiveServer(Process):
         super().__init__(cluster.world, "archive")
         self._cluster = cluster
         self.is_enabled = self.random.random() < 0.5
-        self.head, self.version, self.finished_statuses = LedgerHead(), 0, {}
+        self.head, self.version, self.finished_erasures = LedgerHead(), 0, {}
         # Until this time, a fault may make an acknowledgment give up on the archive.
         self.recovery_time = 0.0
         self._snapshots = deque(maxlen=SNAPSHOT_COUNT)
@@ -27,7 +27,7 @@ class ArchiveServer(Process):
     def execute_command(self, command, send_reply):
         checker = self._cluster.checker
         if isinstance(command, events.ArchiveFinishedErasures):
-            self.finished_statuses.update((details.status.id, details.status) for details in command.erasures)
+            self.finished_erasures.update((details.status.id, details) for details in command.erasures)
         else:
             self.version = max(self.version, command.version)
         if isinstance(command, events.AppendToArchive) and command.head.sequence > self.head.sequence:
@@ -37,7 +37,7 @@ class ArchiveServer(Process):
         send_reply(events.ArchiveUpdated(command, self.head.sequence, self.version))
 
     def has_erasure(self, erasure_id):
-        return not self.is_enabled or erasure_id in self.finished_statuses
+        return not self.is_enabled or erasure_id in self.finished_erasures
 
     def take_snapshot(self):
         if self.is_enabled:
@@ -64,5 +64,5 @@ class ArchiveServer(Process):
         if rollback.classify_archive(entries, [], self.version, version) is not rollback.ArchiveRelation.AHEAD:
             return stored
         self._cluster.checker.counters["recovery from the archive"] += 1
-        lost = rollback.LostHistory(entries, self.head if entries else snapshot_head, self.finished_statuses)
+        lost = rollback.LostHistory(entries, self.head if entries else snapshot_head, self.finished_erasures)
         return rollback.create_recovery_commit(stored, self._cluster.config, lost, 1 << EPOCH_SHIFT).state

@@ -1,6 +1,7 @@
 """Decides when the leader writes to the ledger archive.
 
-Only committed state is written. An archive that is ahead of the metadata store therefore proves a rollback.
+Only committed entries and versions are written. An archive that is ahead of the metadata store therefore proves a
+rollback.
 
 Entries, the version and finished erasures each have one write in progress at a time, so that neither of the last two
 delays an acknowledgment. An append also carries the version, so an individual erasure waits for a single write, which
@@ -43,6 +44,10 @@ class ArchiveWriter:
         self._retry_time = self._version_write_time = self._erasure_write_time = -math.inf
         # Whether a write has finished since the last iteration.
         self.needs_iteration = False
+        if self._progress.is_enabled:
+            # A leader without an archive may have purged these.
+            purged_erasures = filter(None, map(machine.erasures.get_details, machine.erasures.purged))
+            machine.purge.unarchived.update((details.status.id, details) for details in purged_erasures)
 
     def start_writes(self, now: float) -> None:
         """Call this only while the machine's state equals the committed one."""
@@ -57,7 +62,7 @@ class ArchiveWriter:
         if isinstance(event.command, AppendToArchive):
             self._is_compared = not self._needs_comparison
         elif isinstance(event.command, ArchiveFinishedErasures):
-            self._machine.erasures.archived_count += len(event.command.erasures)
+            self._machine.purge.record_archived_erasures(event.command.erasures)
         if self._is_compared:
             self._progress.record_write(event.sequence, event.version)
         self.needs_iteration = True
@@ -105,12 +110,9 @@ class ArchiveWriter:
             self._commands.append(WriteArchiveVersion(version))
 
     def _start_erasure_write(self, now: float) -> None:
-        erasures = self._machine.erasures
-        start_index = erasures.archived_count - erasures.forgotten_count
-        pending_count = len(erasures.purged) - start_index
+        pending_count = len(self._machine.purge.unarchived)
         is_due = now >= self._erasure_write_time + WRITE_INTERVAL_SECONDS or pending_count >= MAX_ERASURES_PER_WRITE
         if pending_count and is_due and not self._is_writing_erasures:
             self._is_writing_erasures, self._erasure_write_time = True, now
-            erasure_ids = itertools.islice(erasures.purged, start_index, start_index + MAX_ERASURES_PER_WRITE)
-            details = [item for erasure_id in erasure_ids if (item := erasures.get_details(erasure_id))]
-            self._commands.append(ArchiveFinishedErasures(details))
+            erasures = itertools.islice(self._machine.purge.unarchived.values(), MAX_ERASURES_PER_WRITE)
+            self._commands.append(ArchiveFinishedErasures(list(erasures)))

@@ -81,8 +81,8 @@ class ErasureTracker:
             "retrained_at": self.unretrained,
             "purged_at": self.unpurged,
         }
-        # How many erasures, in the order of `purged`, have left this tracker and have reached the ledger archive.
-        self.forgotten_count = self.archived_count = 0
+        # How many purged erasures have left this tracker.
+        self.forgotten_count = 0
         # The highest sequence that has been in `clean`.
         self.last_clean_sequence = 0
         # Shards with an erasure above their trained sequence.

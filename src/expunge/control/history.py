@@ -65,10 +65,10 @@ class HistoryOffloader:
             return StoreVersionHistory(versions.get_history())
         # These writes would compete with a wave's appends for the ledger and for the leader's event loop.
         is_wave_running = len(erasures.unenforced) > 1
-        # A record leaves the control state only once the archive has it too, since no later leader would copy it.
-        has_archive = self._machine.archive.is_enabled
-        ready_count = erasures.archived_count - erasures.forgotten_count if has_archive else len(erasures.purged)
-        if ready_count < (MAX_DEFERRED_ERASURES if is_wave_running else 1):
+        if len(erasures.purged) < (MAX_DEFERRED_ERASURES if is_wave_running else 1):
             return None
-        erasure_ids = itertools.islice(erasures.purged, min(ready_count, MAX_ERASURES_PER_WRITE))
+        erasure_ids = list(itertools.islice(erasures.purged, MAX_ERASURES_PER_WRITE))
+        # A record leaves the control state only once the archive has it too, since no later leader would copy it.
+        if not self._machine.purge.unarchived.keys().isdisjoint(erasure_ids):
+            return None
         return StoreFinishedErasures([details for key in erasure_ids if (details := erasures.get_details(key))])

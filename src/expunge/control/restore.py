@@ -127,11 +127,14 @@ class RestoredState:
         finished_ids: set[str],
         known_erasures: Mapping[str, ErasureDetails],
         results: Iterable[ShardResult],
+        counted_ids: Collection[str] | None = None,
     ) -> None:
         """Add the erasures of `entries` that are not finished. This commit enforces all of them.
 
         `known_erasures` is what survived of their state, and `results` is what the backup and the restore removed.
+        For `counted_ids`, the two together cover every removed record. A lost job may have removed more of the others.
         """
+        counted_ids = known_erasures if counted_ids is None else counted_ids
         unfinished_ids = set()
         for entry in entries:
             for erasure in entry.erasures:
@@ -141,6 +144,8 @@ class RestoredState:
                 record = create_erasure_record(erasure, entry.sequence)
                 if known := known_erasures.get(erasure.id):
                     record.status = replace(known.status, sequence=entry.sequence)
+                if record.status.retrained_at is None and erasure.id not in counted_ids:
+                    record.status = replace(record.status, has_partial_counts=True)
                 if record.status.acknowledged_at is None:
                     acknowledged_at = max(self._unix_time, record.status.received_at)
                     record.status = replace(

@@ -168,8 +168,9 @@ def _select_latest_erasures(copies: Iterable[LedgerContents]) -> dict[str, Erasu
     revocations = sorted(item for copy in copies for item in copy.revocation_epochs.items())
     revocation_epochs = dict(revocations)
 
-    def get_progress(details: ErasureDetails) -> tuple[int, int, int]:
-        return _get_epoch(details.status), ERASURE_STATES.index(details.status.get_state()), len(details.results)
+    def get_progress(details: ErasureDetails) -> tuple[int, int, float, int]:
+        status = details.status
+        return _get_epoch(status), ERASURE_STATES.index(status.get_state()), status.purged_at or 0, len(details.results)
 
     erasures = {}
     for details in sorted((details for copy in copies for details in copy.erasures), key=get_progress):

@@ -24,10 +24,11 @@ from expunge.control.state import (
     create_erasure_record,
     decode_shard_indexes,
     get_erasure_key,
+    get_result_key,
     get_shard_key,
 )
 from expunge.control.versions import VersionTracker
-from expunge.formats import ErasureStatus, LedgerEntry, LedgerHead
+from expunge.formats import ErasureDetails, LedgerEntry, LedgerHead
 
 
 class ArchiveRelation(enum.Enum):
@@ -73,8 +74,8 @@ class LostHistory:
 
     entries: Sequence[LedgerEntry]
     head: LedgerHead
-    # By id, the final statuses of the erasures that were purged in that time.
-    finished_statuses: Mapping[str, ErasureStatus]
+    # By id, the final records of the erasures that were purged in that time.
+    finished_erasures: Mapping[str, ErasureDetails]
     # Those of them that are still purged, because the snapshot holds no records.
     purged_ids: Collection[str] = ()
 
@@ -85,6 +86,7 @@ def create_recovery_commit(
     """Return the whole control state that succeeds `stored`. Its commit number and version are `first_number`."""
     journal, shards = Journal(), load_shards(stored, config, 0)
     header = load_header(stored)
+    snapshot_sequence = header.ledger_head.sequence
     # The lost history used the attempt ids that follow the snapshot's, and object keys are never reused.
     header.ledger_head, header.reserved_attempt_id = lost.head, first_number
     journal.save(HEADER_KEY, header)
@@ -95,10 +97,16 @@ def create_recovery_commit(
         erasures = (erasure for erasure in entry.erasures if erasure.id not in lost.purged_ids)
         records += (create_erasure_record(erasure, entry.sequence) for erasure in erasures)
     for record in records:
-        finished = lost.finished_statuses.get(record.status.id)
-        if finished is not None and record.status.acknowledged_at is None:
-            # The acknowledgment still holds, since no version in between is served. The records, however, are back.
-            record.status = replace(finished, sequence=record.status.sequence, retrained_at=None, purged_at=None)
+        status = record.status
+        if finished := lost.finished_erasures.get(status.id):
+            # The snapshot may lack records that the erasure removed, and its receipts must keep their counts.
+            for result in finished.results:
+                journal.save(get_result_key(result), result)
+            if status.acknowledged_at is None:
+                # The acknowledgment still holds, since no version in between is served. The records, however, are back.
+                record.status = replace(finished.status, sequence=status.sequence, retrained_at=None, purged_at=None)
+        elif status.sequence > snapshot_sequence:
+            record.status = replace(status, has_partial_counts=True)
         journal.save(get_erasure_key(record.status.id), record)
         for shard_index in decode_shard_indexes(record.shard_indexes):
             shard_record = shards[shard_index].record

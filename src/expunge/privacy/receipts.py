@@ -25,6 +25,7 @@ NOT_COVERED = (
     "Disk blocks that the file system has freed, swap, disk snapshots, and disks that were declared destroyed.",
     "A keyed hash of each erased id. It is kept so that records that arrive later are suppressed.",
 )
+LOST_COUNTS_NOTE = "The counts and digests that a retrained erasure lacks. They were lost in a recovery of the cluster."
 # Reason -> whether the version could include the user, and the explanation.
 _VERSION_FINDINGS: dict[VersionReason, tuple[bool, str]] = {
     "after_first_clean_version": (False, "It is not older than the first clean version of the user's erasure."),
@@ -53,6 +54,9 @@ class ErasureOutcome:
         self.erasure = erasure
         self.details = details
         self._shard_indexes = np.frombuffer(erasure.shard_indexes, "<u2")
+        if details.status.has_partial_counts:
+            # A count of 0 would be signed as "No records matched", and the model may not be the first retrained one.
+            details = replace(details, results=[])
         self._match_counts = list_match_counts(erasure, details)
         self._shards = {
             item.shard_index: ShardReceipt(item.shard_index, item.matched_records, item.weights_digest.hex() or None)
@@ -62,6 +66,8 @@ class ErasureOutcome:
         info = asdict(create_erasure_info(details.status))
         fields = {name: value for name, value in info.items() if name in ErasureReceipt.__struct_fields__}
         self._whole = ErasureReceipt(**fields, scope="request", id_count=details.status.id_count, shards=[])
+        if details.status.has_partial_counts:
+            self._whole = replace(self._whole, matched_records=None, unmatched_count=None)
 
     def describe_request(self) -> ErasureReceipt:
         return replace(self._whole, shards=list(map(self._get_shard, np.unique(self._shard_indexes).tolist())))

@@ -30,7 +30,7 @@ def create_report(
         if requested_at := convert_time(status.requested_at):
             purged_at = convert_time(status.purged_at)
             request_times.append(RequestTimes(status.id, requested_at, received_at, acknowledged_at, purged_at))
-        if status.unmatched_count:
+        if status.unmatched_count and not status.has_partial_counts:
             no_matches.append(NoMatch(status.id, received_at, status.id_count, status.unmatched_count))
     return ErasureReport(
         created_at=datetime.fromtimestamp(unix_time, UTC),

@@ -145,7 +145,10 @@ class LedgerArchive:
         for block_index in range(get_block_index(first_sequence), get_block_index(last_sequence) + 1):
             directory = self._get_directory("erasures", block_index)
             erasures = await self._read_values(directory, await self._files.list_names(directory), ErasureDetails)
-            yield [details for details in erasures if first_sequence <= details.status.sequence <= last_sequence]
+            # A failover or a rollback repeats a purge, and the last record is the one that the cluster has reported.
+            erasures.sort(key=lambda details: details.status.purged_at or 0)
+            latest = {details.status.id: details for details in erasures}.values()
+            yield [details for details in latest if first_sequence <= details.status.sequence <= last_sequence]
 
     async def iterate_items(self) -> AsyncIterator[list[LedgerItem]]:
         """Yield the whole archive as pages of ledger items: the entries, and then the finished erasures."""

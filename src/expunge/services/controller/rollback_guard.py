@@ -141,12 +141,12 @@ class RollbackGuard:
                 finished_erasures += page
         for item_page in paginate_items(items):
             await self._ledger.merge_items(item_page)
-        statuses = {details.status.id: details.status for details in finished_erasures}
+        erasures = {details.status.id: details for details in finished_erasures}
         has_records = bool(rollback.list_root_keys(log.state))
         if not has_records:
             await self._ledger.put_erasures(finished_erasures)
         entries, new_head = list(map(decode_entry, items)), get_entry_head(items[-1]) if items else head
-        return rollback.LostHistory(entries, new_head, statuses, purged_ids=() if has_records else statuses.keys())
+        return rollback.LostHistory(entries, new_head, erasures, purged_ids=() if has_records else erasures.keys())
 
     async def _start_epoch(self, log: CommitLog, leader_id: bytes, lost: rollback.LostHistory, version: int) -> None:
         """Commit the recovered state in an epoch after that of `version`. After a crash, the check starts again."""

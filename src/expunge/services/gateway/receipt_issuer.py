@@ -10,7 +10,7 @@ from expunge.errors import NotFoundError, UnavailableError
 from expunge.formats import ErasureDetails
 from expunge.privacy.bodies import ErasureReceipt, Receipt, SignedReceipt, VersionCheck
 from expunge.privacy.receipt_page import select_format_version
-from expunge.privacy.receipts import NOT_COVERED, PURGE_MEANINGS, ErasureOutcome, check_version
+from expunge.privacy.receipts import LOST_COUNTS_NOTE, NOT_COVERED, PURGE_MEANINGS, ErasureOutcome, check_version
 from expunge.privacy.signing import ReceiptSigner
 from expunge.services.gateway.context import GatewayContext
 from expunge.services.gateway.user_matches import hash_users
@@ -98,6 +98,7 @@ class ReceiptIssuer:
     def _sign_receipt(
         self, user_id: str | None, erasures: list[ErasureReceipt], version_check: VersionCheck | None = None
     ) -> SignedReceipt:
+        has_lost_counts = any(erasure.retrained_at and erasure.matched_records is None for erasure in erasures)
         receipt = Receipt(
             format_version=select_format_version(erasures),
             key_fingerprint=self._signer.key.key_fingerprint,
@@ -106,6 +107,6 @@ class ReceiptIssuer:
             erasures=erasures,
             version_check=version_check,
             purge_meaning=PURGE_MEANINGS[self._context.settings.config.cluster.object_store],
-            not_covered=list(NOT_COVERED),
+            not_covered=[*NOT_COVERED, LOST_COUNTS_NOTE] if has_lost_counts else list(NOT_COVERED),
         )
         return self._signer.sign_receipt(receipt)

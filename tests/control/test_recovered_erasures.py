@@ -1,0 +1,84 @@
+"""A recovery changes nothing that was reported of a purged erasure, and no receipt states a count that it has lost."""
+
+import pytest
+from msgspec.structs import replace
+
+from expunge.control import restore, rollback
+from expunge.control.machine import ControlMachine
+from expunge.control.restore_plan import DiskEvidence, LedgerContents, plan_restore
+from expunge.formats import (
+    EPOCH_SHIFT,
+    TOMBSTONE_BYTES,
+    ErasureDetails,
+    ErasureStatus,
+    LedgerEntry,
+    LedgerErasure,
+    LedgerHead,
+    ShardResult,
+)
+from expunge.privacy.receipts import ErasureOutcome
+from tests.control.test_restore_plan import OLD
+from tests.support.control import TICK_SECONDS, ControlDriver
+
+FIRST_NUMBER = (1 << EPOCH_SHIFT) + 1
+ERASURE = LedgerErasure("erasure", 0, bytes(TOMBSTONE_BYTES), bytes(2))
+ENTRY, HEAD = LedgerEntry(1, 1, b"", 1, b"", [ERASURE]), LedgerHead(1, b"digest")
+
+
+def create_result(matched_count):
+    return ShardResult(ERASURE.id, 0, matched_count, matched_count.to_bytes(4, "little"), int(not matched_count), b"m")
+
+
+def retrain_without_matches(driver, state):
+    """Lead from `state`, in which no record of ERASURE remains, and return its receipt once it is retrained."""
+    driver.stored = state
+    driver.replace_leader()
+    for _ in range(20):
+        reports = map(driver.create_result, driver.list_jobs())
+        driver.run_turn(*(replace(report, results=(create_result(0),)) for report in reports))
+        driver.advance_time(TICK_SECONDS)
+    assert driver.get_state(ERASURE.id) == "retrained"
+    return ErasureOutcome(ERASURE, driver.machine.erasures.get_details(ERASURE.id)).describe_request()
+
+
+def test_erasure_is_purged_only_once_the_archive_has_its_final_record():
+    driver = ControlDriver()
+    erasure_id = driver.erase(0)
+    machine = driver.machine
+    machine.archive.is_enabled = True
+    machine.archive.record_write(sequence=1, version=FIRST_NUMBER)
+    for _ in range(10):
+        driver.finish_jobs()
+    driver.sweep_nodes()
+    assert driver.get_state(erasure_id) == "retrained"
+    (archived,) = machine.purge.unarchived.values()
+    machine.purge.record_archived_erasures([archived])
+    driver.advance_time(TICK_SECONDS)
+    assert driver.get_state(erasure_id) == "purged" and machine.erasures.get_details(erasure_id) == archived
+
+
+@pytest.mark.parametrize(("is_finished", "expected_count"), [(True, 3), (False, None)])
+def test_rollback_to_before_the_ingest_does_not_report_that_nothing_matched(is_finished, expected_count):
+    driver = ControlDriver()
+    finished = ErasureDetails(ErasureStatus(ERASURE.id, 1, 1, 0, 5, 1, 2, 3, matched_records=3), [create_result(3)])
+    lost = rollback.LostHistory([ENTRY], HEAD, {ERASURE.id: finished} if is_finished else {})
+    state = rollback.create_recovery_commit(driver.stored, driver.config, lost, FIRST_NUMBER).state
+    receipt = retrain_without_matches(driver, state)
+    assert (receipt.matched_records, receipt.shards[0].matched_records) == (expected_count, expected_count)
+
+
+@pytest.mark.parametrize("is_counted", [False, True])
+def test_restore_marks_the_counts_that_were_lost_with_the_metadata(is_counted):
+    state = restore.RestoredState(FIRST_NUMBER, HEAD, 0)
+    state.add_erasures([ENTRY], set(), {}, [create_result(0)], [ERASURE.id] * is_counted)
+    machine = ControlMachine(ControlDriver().config, state.take_changes().state, FIRST_NUMBER + 1, 0, 0)
+    assert machine.erasures.get_details(ERASURE.id).status.has_partial_counts != is_counted
+
+
+@pytest.mark.parametrize("step", [1, -1])
+def test_restore_keeps_the_later_of_two_purges(step):
+    (first,) = OLD.erasures
+    second = replace(first, status=replace(first.status, retrained_at=8, purged_at=9))
+    copies = [LedgerContents(erasures=[details]) for details in (first, second)][::step]
+    plan = plan_restore(OLD, copies, DiskEvidence(1), accepts_lost_ledger=False)
+    assert list(plan.erasures.values()) == [second]
