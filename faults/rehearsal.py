@@ -88,10 +88,12 @@ async def _run_copy(cluster: Cluster, data_directory: Path, variables: dict[str,
         )
     try:
         try:
-            urls = msgspec.json.decode(await process.stdout.readuntil(b"}"))["gateway_urls"]
-        except asyncio.IncompleteReadError:
-            raise CommandError(f"`expunge up` failed in a rehearsal: {log_path.read_text()}") from None
-        async with AsyncClient(urls, cluster.secrets.token) as client:
+            output = await process.stdout.readuntil(b"}")
+        except asyncio.IncompleteReadError as error:
+            output = error.partial
+        if b"gateway_urls" not in output:
+            raise CommandError(f"`expunge up` failed in a rehearsal: {output.decode()} {log_path.read_text()}")
+        async with AsyncClient(msgspec.json.decode(output)["gateway_urls"], cluster.secrets.token) as client:
             yield client
     finally:
         if process.returncode is None:

@@ -45,6 +45,9 @@ class ErasureReport(NamedTuple):
     # The counts in a user's receipt cover that user alone.
     has_total_counts: bool = True
 
+    def __str__(self) -> str:
+        return f"{msgspec.json.encode(self.info).decode()} at {self.replied_at:.3f}"
+
 
 class Facts:
     def __init__(self, history: History) -> None:

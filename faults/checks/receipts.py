@@ -8,6 +8,7 @@ import json
 from collections import defaultdict
 from collections.abc import Iterator
 
+import msgspec
 import numpy as np
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat, load_pem_public_key
@@ -29,7 +30,7 @@ def check_receipts(facts: Facts) -> Iterator[Violation]:
     for call, receipt in facts.receipts:
         facts.counts["receipts"] += 1
         if false_statements := list(checker.find_false_statements(call, receipt)):
-            contents = f"{call.request}, {receipt.version_check}, {receipt.erasures}"
+            contents = msgspec.json.encode([call.request, receipt.version_check, receipt.erasures]).decode()
             yield Violation("receipt", f"{false_statements} at {call.sent_at:.3f}: {contents}")
 
 

@@ -1,15 +1,20 @@
 """A short seeded run keeps every promise, and the checker rejects modified copies of its history."""
 
 import dataclasses
+import json
 from collections.abc import Callable
+from datetime import timedelta
 from pathlib import Path
 
 import msgspec
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from faults.checks import check_history
 from faults.checks.facts import Facts
+from faults.checks.receipts import ReceiptChecker
+from faults.checks.versions import check_versions
 from faults.history import (
     DiskSearch,
     ErasureCall,
@@ -18,6 +23,7 @@ from faults.history import (
     History,
     IngestCall,
     PredictCall,
+    ReceiptCall,
     RecoveryFailure,
     StatusCall,
     read_history,
@@ -48,7 +54,13 @@ def test_every_promise_holds_under_faults(run: Run) -> None:
     history = read_history(run.history_path)
     assert len(list(history.select_events(Fault))) == FAULT_COUNT
     counts = check_history(history).counts
-    for name in ("scores of erased canaries", "recomputed scores", "recomputed digests", "purged records"):
+    for name in (
+        "scores of erased canaries",
+        "recomputed scores",
+        "recomputed digests",
+        "purged records",
+        "receipt digests",
+    ):
         assert counts[name] > 0, counts
 
 
@@ -83,7 +95,7 @@ def forget_erasure(history: History, facts: Facts) -> None:
 
 def regress_erasure_state(history: History, facts: Facts) -> None:
     call = get_last_event(history, ErasureCall)
-    call.info = msgspec.structs.replace(call.info, state="retrained", purged_at=None)
+    call.info = replace(call.info, state="retrained", purged_at=None)
 
 
 def serve_erased_canary(history: History, facts: Facts) -> None:
@@ -107,7 +119,7 @@ def repeat_old_version(history: History, facts: Facts) -> None:
     sent_at = max(call.replied_at for call in facts.predictions) + 1
     oldest_call = min(facts.predictions, key=lambda call: call.version)
     changes = {"client": "http", "min_version": None, "sent_at": sent_at, "replied_at": sent_at}
-    history.add_event(msgspec.structs.replace(oldest_call, **changes))
+    history.add_event(replace(oldest_call, **changes))
 
 
 def answer_below_token(history: History, facts: Facts) -> None:
@@ -116,7 +128,7 @@ def answer_below_token(history: History, facts: Facts) -> None:
 
 def vary_score_within_version(history: History, facts: Facts) -> None:
     call = facts.predictions[0]
-    history.add_event(msgspec.structs.replace(call, scores=np.nextafter(call.get_scores(), 0).tobytes()))
+    history.add_event(replace(call, scores=np.nextafter(call.get_scores(), 0).tobytes()))
 
 
 def fail_sdk_prediction(history: History, facts: Facts) -> None:
@@ -174,6 +186,44 @@ def omit_final_state(history: History, facts: Facts) -> None:
     history.events.remove(next(history.select_events(Export)))
 
 
+def serve_past_the_deadline(history: History, facts: Facts) -> None:
+    call = next(call for call in facts.erasure_calls[0] if call.info)
+    call.info = replace(call.info, received_at=call.info.received_at - timedelta(hours=1))
+
+
+def replace_receipt_fields(facts: Facts, **fields: object) -> None:
+    """Make a receipt that of the first erasure, whose records were in the vote, but with other `fields`."""
+    call = next(call for call, receipt in facts.receipts if receipt.user_id is None)
+    info = next(call.info for call in reversed(facts.erasure_calls[0]) if call.info)
+    signed = json.loads(call.document)
+    (part,) = signed["receipt"]["erasures"]
+    part.update({name: value for name, value in msgspec.to_builtins(info).items() if name in part}, **fields)
+    call.document = json.dumps(signed).encode()
+
+
+def sign_early_clean_version(history: History, facts: Facts) -> None:
+    replace_receipt_fields(facts, first_clean_version=1)
+
+
+def sign_early_acknowledgment(history: History, facts: Facts) -> None:
+    replace_receipt_fields(facts, acknowledged_at="2020-01-01T00:00:00Z")
+
+
+def sign_early_purge(history: History, facts: Facts) -> None:
+    replace_receipt_fields(facts, purged_at="2020-01-01T00:00:00Z")
+    search = next(history.select_events(DiskSearch))
+    search.started_at = facts.get_send_time(0)
+    search.tokens[facts.records[facts.list_target_indexes(0)[0]].text] = "objects/segment"
+
+
+def sign_future_purge(history: History, facts: Facts) -> None:
+    replace_receipt_fields(facts, purged_at="2999-01-01T00:00:00Z")
+
+
+def refuse_receipt(history: History, facts: Facts) -> None:
+    next(call for call in history.select_events(ReceiptCall) if call.request.erasure_id).status = 404
+
+
 EXPECTED_PROMISES = {
     forget_erasure: "P1",
     regress_erasure_state: "P1",
@@ -193,6 +243,12 @@ EXPECTED_PROMISES = {
     keep_purged_text: "P8",
     keep_purged_checkpoint: "P8",
     log_retained_text: "P8",
+    serve_past_the_deadline: "P6",
+    sign_early_clean_version: "P2",
+    sign_early_acknowledgment: "P2",
+    sign_early_purge: "P8",
+    sign_future_purge: "API",
+    refuse_receipt: "receipt",
     find_no_tokens: "control",
     omit_final_state: "control",
 }
@@ -203,3 +259,52 @@ def test_checker_rejects_modified_history(run: Run, modify_history: Callable[[Hi
     history = read_history(run.history_path)
     modify_history(history, Facts(history))
     assert EXPECTED_PROMISES[modify_history] in check_history(history).list_broken_promises()
+
+
+def test_checker_finds_each_false_statement_of_a_receipt(run: Run) -> None:
+    facts = Facts(read_history(run.history_path))
+    assert not list(check_versions(facts))
+    call, receipt = next(
+        (call, receipt)
+        for call, receipt in facts.receipts
+        if receipt.version_check
+        and [(part.scope, bool(part.matched_records)) for part in receipt.erasures] == [("user", True)]
+    )
+    (part,), user_indexes = receipt.erasures, facts.user_record_indexes[receipt.user_id]
+    (shard,), true_check = part.shards, receipt.version_check
+    facts.model_record_indexes["stale"] = np.array(user_indexes)
+    false_parts = {
+        "id": replace(part, id="unknown"),
+        "scope, id_count or shards": replace(part, scope="records"),
+        "unmatched_count": replace(part, unmatched_count=2),
+        "matched_records": replace(part, matched_records=99),
+        "format_version": replace(part, matched_records=0),
+        f"matched_records of shard {shard.index}": replace(part, shards=[replace(shard, matched_records=99)]),
+        f"model_digest of shard {shard.index}": replace(part, shards=[replace(shard, model_digest="stale")]),
+    }
+    false_receipts = {name: replace(receipt, erasures=[false_part]) for name, false_part in false_parts.items()} | {
+        "issued_at": replace(receipt, issued_at=receipt.issued_at - timedelta(minutes=1)),
+        "user_id": replace(receipt, user_id="another"),
+        "list of erasures": replace(receipt, erasures=[]),
+        "purge_meaning": replace(receipt, purge_meaning="The S3 service confirmed a DELETE."),
+        "version_check": replace(receipt, version_check=replace(true_check, reason="not_erased")),
+    }
+    checker = ReceiptChecker(facts)
+    assert not list(checker.find_false_statements(call, receipt))
+    for name, false_receipt in false_receipts.items():
+        sent_at = np.inf if name == "list of erasures" else call.sent_at
+        assert name in checker.find_false_statements(replace(call, sent_at=sent_at), false_receipt)
+    changed_call = replace(call, document=call.document.replace(b'"scope":"user"', b'"scope":"records"'))
+    assert list(checker.find_false_statements(changed_call, receipt)) == ["signature"]
+
+    # Version 0 is served with a weight for the user, and the receipt excludes the user from it.
+    indexes, scores = np.array([0, user_indexes[0]], np.uint32), np.array([0.5, 0.6])
+    call.request = replace(call.request, check_version=0)
+    check = replace(true_check, version=0, could_include_user=False, reason="shard_retrained")
+    assert not list(ReceiptChecker(facts).find_false_statements(call, replace(receipt, version_check=check)))
+    facts.predictions.append(
+        replace(facts.predictions[0], version=0, record_indexes=indexes.tobytes(), scores=scores.tobytes())
+    )
+    assert list(ReceiptChecker(facts).find_false_statements(call, replace(receipt, version_check=check))) == [
+        "version_check"
+    ]

@@ -1,0 +1,91 @@
+"""A rollback of every disk keeps every promise, and the checker excuses no more than the rollback may have lost."""
+
+import copy
+from collections.abc import Callable
+from pathlib import Path
+
+import msgspec
+import numpy as np
+import pytest
+
+from faults.checks import check_history
+from faults.checks.facts import Facts
+from faults.history import DiskSearch, ErasureCall, History, RecordListing, read_history
+from tests.support.fault_runs import run_harness
+
+pytestmark = pytest.mark.xdist_group("operator-faults")
+
+
+@pytest.fixture(scope="module")
+def history_path(tmp_path_factory: pytest.TempPathFactory) -> Path:
+    directory = tmp_path_factory.mktemp("operator-faults")
+    arguments = ["--fault-count", 0, "--operator-fault-count", 1, "--kinds", "roll_back_cluster", "--node-count", 1]
+    result = run_harness(*arguments, "--backend", "existing_etcd", "--output-directory", directory)
+    assert result.returncode == 0, result.stdout
+    return directory / "history.msgpack"
+
+
+def list_recovered_calls(facts: Facts, number: int) -> list[ErasureCall]:
+    return [call for call in facts.erasure_calls[number] if call.info and facts.get_epoch_at(call.replied_at)]
+
+
+def lose_record_of_the_snapshot(history: History, facts: Facts) -> None:
+    next(history.select_events(RecordListing)).texts.remove(facts.records[facts.is_retained.argmax()].text)
+
+
+def lose_record_of_a_surviving_disk(history: History, facts: Facts) -> None:
+    lose_record_of_the_snapshot(history, facts)
+    facts.restores[0].records_lost_since = 0
+    facts.restores[0].surviving_texts = [facts.records[facts.is_retained.argmax()].text]
+
+
+def list_erased_record(history: History, facts: Facts) -> None:
+    next(history.select_events(RecordListing)).texts.append(facts.records[facts.purged_at.argmin()].text)
+
+
+def stay_in_the_old_epoch(history: History, facts: Facts) -> None:
+    facts.restores[0].version = max(call.version for call in facts.predictions)
+
+
+def repeat_purge_from_before_the_snapshot(history: History, facts: Facts) -> None:
+    for call in list_recovered_calls(facts, 0):
+        call.info = msgspec.structs.replace(call.info, purged_at=call.info.retrained_at)
+
+
+def keep_record_that_was_purged_again(history: History, facts: Facts) -> None:
+    first_times, second_times = facts.purge_times_by_epoch
+    search = list(history.select_events(DiskSearch))[-1]
+    search.tokens[facts.records[np.flatnonzero(first_times < second_times)[0]].text] = "objects/segment"
+
+
+def fail_prediction_after_the_outage(history: History, facts: Facts) -> None:
+    next(call for call in reversed(facts.predictions) if call.client == "sdk").status = 503
+
+
+def acknowledge_long_after_the_outage(history: History, facts: Facts) -> None:
+    (outage,), calls = facts.outages, facts.erasure_calls[0]
+    for call in calls:
+        call.sent_at = call.replied_at = outage.ended_at + facts.config.erasure.deadline_seconds / 4 + 1
+    queued_call = history.add_event(copy.copy(calls[0]))
+    queued_call.sent_at = queued_call.replied_at = outage.started_at - facts.config.erasure.deadline_seconds + 1
+    queued_call.info = msgspec.structs.replace(queued_call.info, state="queued")
+
+
+EXPECTED_MESSAGES = {
+    lose_record_of_the_snapshot: "lacks the records",
+    lose_record_of_a_surviving_disk: "lacks the records",
+    list_erased_record: "has the erased records",
+    stay_in_the_old_epoch: "not from the epoch",
+    repeat_purge_from_before_the_snapshot: "changed its ['purged_at']",
+    keep_record_that_was_purged_again: "objects/segment holds",
+    fail_prediction_after_the_outage: "a prediction at",
+    acknowledge_long_after_the_outage: "was not acknowledged",
+}
+
+
+@pytest.mark.parametrize("modify_history", EXPECTED_MESSAGES)
+def test_checker_rejects_modified_history(history_path: Path, modify_history: Callable[[History, Facts], None]) -> None:
+    history = read_history(history_path)
+    modify_history(history, Facts(history))
+    messages = [violation.message for violation in check_history(history).violations]
+    assert any(EXPECTED_MESSAGES[modify_history] in message for message in messages), messages[:5]
