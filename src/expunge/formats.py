@@ -6,7 +6,7 @@ No struct holds message text or a user id.
 
 from typing import Literal
 
-from msgspec import Struct
+from msgspec import Struct, field
 
 from expunge.config import TrainingSpecification
 
@@ -256,14 +256,22 @@ class VersionHeader(Message, frozen=True):
     page_versions: list[int]
     # The label is 1 from this score up. None until a leader later than the first release has committed a version.
     threshold: float | None = None
-    # The only field that changes without a new version.
+    # The remaining fields change without a new version.
     countdown: Countdown | None = None
+    protocol_version: int = 1
 
 
 class VoterPage(Message, frozen=True):
     """The value of a voter page key: the voting models of a fixed range of shards, by shard index."""
 
     voters: dict[int, ObjectReference]
+    # `ModelReference.checksum` of each voter that has one.
+    checksums: dict[int, int] = field(default_factory=dict)
+
+
+class Voter(Message, frozen=True, cache_hash=True):
+    reference: ObjectReference
+    checksum: int | None = None
 
 
 class VoterRecord(Message, frozen=True):
