@@ -270,6 +270,8 @@ class CommitBatch(Request[int], frozen=True):
     # Little-endian uint16.
     shard_indexes: bytes
     is_bulk: bool
+    # The first four bytes of the keyed hash of each record's user. None if the batch may hold any user.
+    user_prefixes: bytes | None = None
 
 
 class ErasureRequest(Message, frozen=True):

@@ -92,6 +92,7 @@ class Checker:
             self._check_no_takeover_is_possible()
         if term is not None and term.is_unchecked:
             term.is_unchecked = False
+            self.counters["backup attempt"] += len(term.leader.machine.trainers.backup_shards)
             try:
                 invariants.check_invariants(term.leader.machine)
             except InvariantError as error:

@@ -1,6 +1,7 @@
 """A gateway: ingest, erasure, the feed of erasure states, pins and audits. It tells the checker what clients learn."""
 
 import contextlib
+from array import array
 
 from expunge import formats, protocol
 from expunge.control.state import encode_shard_indexes
@@ -40,8 +41,9 @@ class Gateway(LeaderCaller):
             batch_object = formats.BatchObject(reference, 0, b"") if is_written else None
             shard_indexes = self._encode_shard_indexes(user for user, _ in accepted_records)
             is_bulk = self.random.random() < 0.1
+            user_prefixes = None if is_bulk else array("I", [user for user, _ in accepted_records]).tobytes()
             reply = await self.call_leader(
-                protocol.CommitBatch(attempt.attempt_id, batch_object, shard_indexes, is_bulk)
+                protocol.CommitBatch(attempt.attempt_id, batch_object, shard_indexes, is_bulk, user_prefixes)
             )
             if not accepted_records or (is_written and not isinstance(reply, ExpungeError)):
                 self.checker.accepted_records.update(accepted_records)

@@ -75,11 +75,14 @@ def _raise_error(reply):
 
 
 def encode_tombstones(users):
-    return b"".join(user.to_bytes(TOMBSTONE_BYTES) for user in users)
+    return b"".join(user.to_bytes(TOMBSTONE_BYTES, "little") for user in users)
 
 
 def decode_tombstones(data):
-    return [int.from_bytes(data[start : start + TOMBSTONE_BYTES]) for start in range(0, len(data), TOMBSTONE_BYTES)]
+    return [
+        int.from_bytes(data[start : start + TOMBSTONE_BYTES], "little")
+        for start in range(0, len(data), TOMBSTONE_BYTES)
+    ]
 
 
 @dataclass(slots=True)

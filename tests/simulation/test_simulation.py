@@ -21,6 +21,7 @@ EXPECTED_PATHS = {
     "acknowledged",
     "answer with a token",
     "answer without a token",
+    "backup attempt",
     "deadline fence",
     "dropped after an audit",
     "early fence",

@@ -17,15 +17,28 @@ def create_reference(key):
 
 
 class ControlDriver:
-    """Starts with `trained_shard_count` voters, by default all. A retrain from nothing takes `training_seconds`."""
+    """Starts with `trained_shard_count` voters, by default all. A retrain from nothing takes `training_seconds`.
+
+    With `node_count`, the trainers are spread over that many nodes. Otherwise all are on the first of three.
+    """
 
     def __init__(
-        self, shard_count=8, trainer_count=2, training_seconds=30, trained_shard_count=None, **erasure_options
+        self,
+        shard_count=8,
+        trainer_count=2,
+        training_seconds=30,
+        trained_shard_count=None,
+        node_count=None,
+        record_count=100,
+        **erasure_options,
     ):
         ensemble, erasure = EnsembleConfig(shard_count=shard_count), ErasureConfig(**erasure_options)
-        self.config = Config(ensemble, erasure=erasure, cluster=ClusterConfig(NODES))
+        nodes = tuple(NodeConfig(f"node-{index}") for index in range(node_count or len(NODES)))
+        self.config = Config(ensemble, erasure=erasure, cluster=ClusterConfig(nodes))
+        self.record_count, self.checksum = record_count, None
         self.training_seconds = training_seconds
         self.trainer_ids = [f"trainer-{index}" for index in range(trainer_count)]
+        self.node_names = {key: f"node-{index % (node_count or 1)}" for index, key in enumerate(self.trainer_ids)}
         self.stored, self.commit_number, self.now, self.is_marking = {}, 0, 0.0, True
         self.replace_leader()
         self.ingest_batch(range(trained_shard_count or shard_count))
@@ -43,7 +56,7 @@ class ControlDriver:
         machine = self.machine
         machine.start_turn(self.now, self.now)
         for trainer_id in self.trainer_ids:
-            machine.handle_request(protocol.PollJobs(trainer_id, "node-0", []))
+            machine.handle_request(protocol.PollJobs(trainer_id, self.node_names.get(trainer_id, "node-0"), []))
         if entry:
             machine.admit_entry(entry, formats.LedgerHead(entry.sequence, b"%d" % entry.sequence))
         replies = [machine.handle_request(request) for request in requests]
@@ -61,15 +74,16 @@ class ControlDriver:
         self.run_turn()
         self.run_turn()
 
-    def ingest_batch(self, shard_indexes, attempt=None, is_bulk=False):
+    def ingest_batch(self, shard_indexes, attempt=None, is_bulk=False, user_prefixes=None):
         attempt = attempt or self.run_turn(protocol.OpenIngest())[0]
         batch = formats.BatchObject(create_reference(f"batches/{attempt.attempt_id}-batch"), 1, b"")
-        self.run_turn(protocol.CommitBatch(attempt.attempt_id, batch, array("H", shard_indexes).tobytes(), is_bulk))
+        indexes, prefixes = array("H", shard_indexes).tobytes(), user_prefixes and array("I", user_prefixes).tobytes()
+        self.run_turn(protocol.CommitBatch(attempt.attempt_id, batch, indexes, is_bulk, prefixes))
 
-    def erase(self, *shard_indexes, waited_seconds=0):
+    def erase(self, *shard_indexes, waited_seconds=0, user_prefix=0):
         """Admit an erasure with one tombstone for each of `shard_indexes`, and return its id."""
         head = self.machine.header.ledger_head
-        tombstones = bytes(formats.TOMBSTONE_BYTES * len(shard_indexes))
+        tombstones = user_prefix.to_bytes(formats.TOMBSTONE_BYTES, "little") * len(shard_indexes)
         erasure = formats.LedgerErasure(
             f"e{head.sequence}", self.now - waited_seconds, tombstones, array("H", shard_indexes).tobytes()
         )
@@ -84,14 +98,19 @@ class ControlDriver:
         snapshot, prefix = job.snapshot, f"shard-{job.snapshot.shard_index}/{job.attempt_id}"
         manifest = create_reference(f"{prefix}-manifest")
         if job.kind == "rewrite":
-            return protocol.FinishShardJob(job.attempt_id, manifest, 100, False)
+            return protocol.FinishShardJob(job.attempt_id, manifest, self.record_count, False)
         reference = create_reference(f"{prefix}-model")
         model = formats.ModelReference(
-            reference, prefix.encode(), snapshot.erasure_sequence, snapshot.batch_number, 100
+            reference,
+            prefix.encode(),
+            snapshot.erasure_sequence,
+            snapshot.batch_number,
+            self.record_count,
+            self.checksum,
         )
         has_erased_records = bool(self.machine.shards[snapshot.shard_index].unclean)
         return protocol.FinishShardJob(
-            job.attempt_id, manifest, 100, has_erased_records, model, (), 1, 1, self.training_seconds
+            job.attempt_id, manifest, self.record_count, has_erased_records, model, (), 1, 1, self.training_seconds
         )
 
     def finish_jobs(self):

@@ -1,14 +1,20 @@
-"""Ingest attempts, and the batches that some shard has not yet folded."""
+"""Ingest attempts, and the batches that some shard has not yet folded.
+
+A batch is *filtered through* a sequence if it holds no record that was erased through it, and it delays the purge of
+later erasures (P8). The gateway filters it through the ledger's head at the time. The leader then advances that past
+each entry that names none of the batch's users, which it knows by prefixes of their keyed hashes. The prefixes stay in
+memory: without them, as after a change of leader, a batch may hold any user.
+"""
 
 import math
 from collections.abc import Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from itertools import islice
 
 from expunge.control.journal import Journal, load_values
 from expunge.control.state import BatchRecord, Shard, UnfoldedBatch, decode_shard_indexes
 from expunge.errors import AttemptClosedError, OverloadedError
-from expunge.formats import Batch, BatchObject
+from expunge.formats import TOMBSTONE_BYTES, Batch, BatchObject, LedgerEntry
 from expunge.protocol import CommitBatch
 
 MAX_UNFOLDED_BATCHES = 4096
@@ -16,12 +22,23 @@ MAX_OPEN_ATTEMPTS = 1024
 ATTEMPT_TIMEOUT_SECONDS = 30
 # An importer that sends at least this fast never appears to have paused.
 BULK_BYTES_PER_SECOND = 40e6
+USER_PREFIX_BYTES = 4
+# The limits of the prefixes of one batch and of all batches. Each takes about 70 bytes in a set.
+MAX_BATCH_USER_COUNT = 20_000
+MAX_TRACKED_USER_COUNT = 400_000
 
 
 @dataclass(frozen=True, slots=True)
 class OpenIngestAttempt:
     filtered_sequence: int
     expiry_time: float
+    # The user prefixes of each entry that was admitted after `filtered_sequence`, in order.
+    erased_prefixes: list[frozenset[int]] = field(default_factory=list)
+
+
+def _decode_prefixes(data: bytes, item_size: int) -> frozenset[int]:
+    """Return the first USER_PREFIX_BYTES of each item of `data`."""
+    return frozenset(memoryview(data).cast("I")[:: item_size // USER_PREFIX_BYTES].tolist())
 
 
 class IngestTracker:
@@ -30,6 +47,9 @@ class IngestTracker:
         self._shards = shards
         self.attempts: dict[int, OpenIngestAttempt] = {}
         self.batches: dict[int, UnfoldedBatch] = {}
+        # The user prefixes of the batches that are filtered through the ledger's head, and their total count.
+        self._batch_prefixes: dict[UnfoldedBatch, frozenset[int]] = {}
+        self._prefix_count = 0
         # Until then, another batch of the current bulk import is to be expected.
         self.bulk_end_time = -math.inf
         for record in sorted(load_values(stored, "batch/", BatchRecord), key=lambda record: record.batch.number):
@@ -48,14 +68,41 @@ class IngestTracker:
         return self.attempts.pop(attempt_id)
 
     def add_batch(
-        self, batch_number: int, batch_object: BatchObject, request: CommitBatch, filtered_sequence: int, now: float
+        self, batch_number: int, batch_object: BatchObject, request: CommitBatch, attempt: OpenIngestAttempt, now: float
     ) -> list[Shard]:
         """Return the shards that have records in the batch."""
         record = BatchRecord(
-            Batch(batch_number, batch_object), filtered_sequence, request.shard_indexes, request.is_bulk
+            Batch(batch_number, batch_object), attempt.filtered_sequence, request.shard_indexes, request.is_bulk
         )
         self._journal.save(f"batch/{batch_number}", record)
-        return self._track_batch(record, now)
+        shards = self._track_batch(record, now)
+        if request.user_prefixes is not None and self._prefix_count < MAX_TRACKED_USER_COUNT:
+            batch = self.batches[batch_number]
+            self._batch_prefixes[batch] = _decode_prefixes(request.user_prefixes, USER_PREFIX_BYTES)
+            self._prefix_count += len(self._batch_prefixes[batch])
+            for erased_prefixes in attempt.erased_prefixes:
+                self._advance_filtered_sequence(batch, erased_prefixes)
+        return shards
+
+    def admit_entry(self, entry: LedgerEntry) -> None:
+        """Call this for every entry, in order."""
+        if not self.attempts and not self._batch_prefixes:
+            return
+        erased_prefixes = _decode_prefixes(b"".join(item.tombstones for item in entry.erasures), TOMBSTONE_BYTES)
+        for attempt in self.attempts.values():
+            attempt.erased_prefixes.append(erased_prefixes)
+        for batch in list(self._batch_prefixes):
+            self._advance_filtered_sequence(batch, erased_prefixes)
+
+    def _advance_filtered_sequence(self, batch: UnfoldedBatch, erased_prefixes: frozenset[int]) -> None:
+        """`erased_prefixes` are those of the entry after the batch's `filtered_sequence`."""
+        if batch in self._batch_prefixes and self._batch_prefixes[batch].isdisjoint(erased_prefixes):
+            batch.record.filtered_sequence += 1
+        else:
+            self._forget_prefixes(batch)
+
+    def _forget_prefixes(self, batch: UnfoldedBatch) -> None:
+        self._prefix_count -= len(self._batch_prefixes.pop(batch, ()))
 
     def _track_batch(self, record: BatchRecord, now: float) -> list[Shard]:
         batch = self.batches[record.batch.number] = UnfoldedBatch(record, now)
@@ -76,6 +123,7 @@ class IngestTracker:
             batch.unfolded_count -= 1
             if batch.unfolded_count == 0:
                 del self.batches[batch.record.batch.number]
+                self._forget_prefixes(batch)
                 self._journal.save(f"batch/{batch.record.batch.number}", None)
 
     def close_expired_attempts(self, now: float) -> None:

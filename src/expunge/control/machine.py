@@ -70,7 +70,7 @@ class ControlMachine:
         self.purge = PurgeTracker(self.membership, leader_term)
         self.unread_data = next(load_values(stored, UNREAD_DATA_KEY, protocol.UnreadData), None)
         self.archive = ArchiveProgress(has_archive, config.erasure.deadline_seconds)
-        self.trainers = TrainerPool()
+        self.trainers = TrainerPool(are_segments_on_nodes=config.cluster.s3 is None)
         self.transitions = ShardTransitions(self.journal, self.versions, self.erasures, self.ingest, self.trainers)
         self.transitions.record_new_records([shard for shard in self.shards if shard.batches], now)
         self.publisher = ModelPublisher(self.journal, self.trainers, self.predictors, self.transitions, leader_term)
@@ -106,6 +106,7 @@ class ControlMachine:
         self.header.ledger_head = head
         self.archive.recent_entries.append(entry)
         self._save_header()
+        self.ingest.admit_entry(entry)
         self.erasures.admit_entry(entry, requested_times or {}, self.now, self.unix_time)
 
     def handle_mark(self, commit_number: int) -> None:
@@ -176,7 +177,7 @@ class ControlMachine:
             self.header.last_batch_number += 1
             self._save_header()
             number = self.header.last_batch_number
-            shards = self.ingest.add_batch(number, request.object, request, attempt.filtered_sequence, self.now)
+            shards = self.ingest.add_batch(number, request.object, request, attempt, self.now)
             self.transitions.record_new_records(shards, self.now)
         return self.header.last_batch_number
 
@@ -245,6 +246,7 @@ class ControlMachine:
         self.predictors.remove_silent_predictors(self.now)
         self.ingest.close_expired_attempts(self.now)
         self.membership.remove_timed_out_draining_stores(self.now)
+        self.trainers.set_storage_nodes(self.membership.list_storage_nodes())
         self.purge.advance_erasures(
             self.erasures, self.ingest.get_filtered_sequence(), self.archive, self.now, self.unix_time
         )
@@ -275,7 +277,7 @@ class ControlMachine:
             self.leader_term,
             self.purge.round,
             self.last_attempt_id,
-            [*self.trainers.open_shards, *self.ingest.attempts],
+            [*self.trainers.list_open_attempt_ids(), *self.ingest.attempts],
             [
                 ShardReferences(index, manifest, model.reference if model else None)
                 for index, manifest, model in shard_references

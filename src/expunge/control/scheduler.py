@@ -4,10 +4,11 @@ In order of priority:
 1. Fence whatever reaches the deadline less a margin.
 2. Keep `min_voting_share` of the non-empty shards voting, and never fence the last voter before the deadline.
 3. Never starve a shard: restart its job for later erasures only for a bounded time.
-4. Acknowledge as early as 2 and 3 allow, with a reserve of fences for lone erasures.
+4. Acknowledge as early as 2 and 3 allow, with a reserve of fences for lone erasures. A wave that is about to be
+   retrained anyway drops no shard.
 5. Retrain once for all pending erasures of a shard. Fresh data and purging keep a share of the slots.
 
-`dispatcher.py` applies them. journal/scheduling.md has the measurements behind the constants.
+`fences.py` and `dispatcher.py` apply them. journal/scheduling.md has the measurements behind the constants.
 """
 
 import math
@@ -31,11 +32,26 @@ RESTART_DELAY_SHARE = 1 / 128
 # A job without progress for this many retrains from nothing is assumed to hang.
 JOB_TIMEOUT_RETRAIN_COUNT = 2
 MIN_JOB_TIMEOUT_SECONDS = 300
+# A job up to this long may be repeated: on another node if it is late, or for an individual erasure.
+MAX_SHORT_JOB_SECONDS = 5
+# A job is late after this multiple of its expected duration.
+BACKUP_DELAY_FACTOR = 2
+MIN_BACKUP_DELAY_SECONDS = 0.25
+# Reading a record from another node takes about this long.
+REMOTE_READ_SECONDS_PER_RECORD = 2e-6
+# A remote read is worth avoiding from this duration on, which is about the fixed cost of a job.
+MIN_REMOTE_READ_SECONDS = 0.04
+# A wave is not fenced if its retrains should end within this time, unless it has already waited for the second time.
+MIN_FENCE_GAIN_SECONDS = 2
+MAX_FENCE_DELAY_SECONDS = 10
 # This share of the shards that may be dropped is kept for lone erasures.
 LONE_RESERVE_SHARE = 0.25
-# Live ingest starts about this many train jobs a second, and more only to catch up.
+# Live ingest starts about this many train jobs a second, since every predictor must load each of their models.
 FRESH_JOBS_PER_SECOND = 40
-MAX_FRESH_JOBS_PER_SECOND = 50
+# Predictors that load sums do not limit the rate. Each shard then trains at this interval, if the slots allow it.
+SUMMED_FRESH_INTERVAL_SECONDS = 3.2
+MAX_FRESH_JOBS_PER_SLOT_SECOND = 5
+FRESH_CATCH_UP_FACTOR = 1.25
 MIN_FRESH_INTERVAL_SECONDS = 1.5
 # A shard skips a phase that follows its previous train job by less than this, or in a wave by less than that interval.
 MIN_PHASE_GAP_SECONDS = 0.8
@@ -52,14 +68,14 @@ PURGE_FOLD_DELAY_SECONDS = 3
 
 
 class JobPriority(NamedTuple):
-    """The sort key of a shard that waits for an erasure job. The lowest goes first."""
+    """The sort key of a shard that waits for a job. The lowest goes first."""
 
     # The sequence of the shard's oldest pending erasure, whose deadline is nearest, or 0 for an urgent shard.
     sequence: int
     # A dropped shard goes first, because its job returns a voter.
     is_voting: bool
-    # The least recently trained shard goes first, because its new records have waited longest.
-    last_training_time: float
+    # Since when the shard has waited. For an erasure job this is its last training, as its new records wait too.
+    start_time: float
     shard_index: int
 
     def is_equally_urgent(self, other: "JobPriority") -> bool:
@@ -73,7 +89,7 @@ class Fence:
 
 
 @dataclass(frozen=True, slots=True)
-class RewriteConditions:
+class ClusterConditions:
     is_wave_running: bool
     # A batch that is filtered below this sequence delays a purge.
     purge_sequence: int
@@ -122,8 +138,10 @@ def get_train_attempt(shard: Shard) -> Attempt | None:
 def should_cancel_job(shard: Shard, now: float) -> bool:
     """Return whether the open attempt of `shard` should stop for the shard's pending erasures."""
     attempt = shard.attempt
-    if attempt is None or attempt.prefetch_number or not shard.untrained:
+    if attempt is None or not shard.untrained:
         return False
+    if attempt.prefetch_number:
+        return _has_new_individual_erasure(shard, attempt.job.snapshot.erasure_sequence, now)
     if attempt.job.kind == "audit":
         return True
     if attempt.job.kind == "rewrite":
@@ -140,7 +158,19 @@ def is_restart_allowed(shard: Shard, job_sequence: int, now: float) -> bool:
         return True  # The job serves no erasure.
     share = WAVE_RESTART_SHARE if shard.is_in_wave else LONE_RESTART_SHARE
     restart_seconds = max(MIN_RESTART_SECONDS, share * shard.full_training_seconds)
-    return now - shard.untrained[0].received_time <= restart_seconds
+    is_in_window = now - shard.untrained[0].received_time <= restart_seconds
+    return is_in_window or _has_new_individual_erasure(shard, job_sequence, now)
+
+
+def _has_new_individual_erasure(shard: Shard, job_sequence: int, now: float) -> bool:
+    """Return whether an individual erasure may restart a short job, however long the shard's wave has waited.
+
+    The window starts with the oldest pending individual erasure, so a stream of them cannot starve the shard.
+    """
+    if shard.last_lone_sequence <= job_sequence or shard.full_training_seconds > MAX_SHORT_JOB_SECONDS:
+        return False
+    received_time = next(erasure.received_time for erasure in shard.untrained if erasure.is_lone)
+    return now - received_time <= MIN_RESTART_SECONDS
 
 
 def get_job_timeout_seconds(shard: Shard) -> float:
@@ -187,6 +217,14 @@ def compute_minimum_voter_counts(config: Config, nonempty_count: int) -> tuple[i
     return floor_count, floor_count + math.ceil(max(0, nonempty_count - floor_count) * LONE_RESERVE_SHARE)
 
 
+def is_swap_imminent(erasure: Erasure, remaining_seconds: float, now: float) -> bool:
+    """Return whether clean models should enforce `erasure` about as soon as fences would.
+
+    `remaining_seconds` is an estimate that knows nothing of failing jobs, so it is trusted only for a bounded time.
+    """
+    return remaining_seconds < MIN_FENCE_GAIN_SECONDS and now - erasure.received_time < MAX_FENCE_DELAY_SECONDS
+
+
 def select_early_fences(erasure: Erasure, max_count: int) -> list[Fence]:
     """Return at most `max_count` fences that complete the enforcement of `erasure`, or none."""
     if erasure.unenforced_count > max_count:
@@ -215,25 +253,51 @@ def get_job_priority(shard: Shard) -> JobPriority:
     return JobPriority(sequence, shard.is_voting, shard.last_training_time, shard.record.index)
 
 
-def get_fresh_interval_seconds(shard_count: int) -> float:
-    return max(MIN_FRESH_INTERVAL_SECONDS, shard_count / FRESH_JOBS_PER_SECOND)
+def is_bound_by_reads(shard: Shard) -> bool:
+    """Return whether reading the shard from another node takes longer than waiting for a slot on its own."""
+    read_seconds = shard.record.record_count * REMOTE_READ_SECONDS_PER_RECORD
+    return read_seconds > max(MIN_REMOTE_READ_SECONDS, shard.full_training_seconds)
 
 
-def get_fresh_job_time(shard: Shard, shard_count: int, is_wave_running: bool) -> float:
+def is_backup_due(shard: Shard, attempt: Attempt, expected_seconds: float, now: float) -> bool:
+    """A long job gets no backup: the timeout of a dead trainer costs it little, and a second run much."""
+    if attempt.result is not None or shard.backup_attempt is not None or expected_seconds > MAX_SHORT_JOB_SECONDS:
+        return False
+    delay_seconds = max(MIN_BACKUP_DELAY_SECONDS, BACKUP_DELAY_FACTOR * expected_seconds)
+    return now >= max(attempt.start_time, attempt.progress_time) + delay_seconds
+
+
+def compute_fresh_job_rate(shards: list[Shard], slot_count: int) -> float:
+    """Return the number of ingest jobs to start in a second, taking the first voter as typical."""
+    shard = next((shard for shard in shards if shard.record.model), shards[0])
+    is_summed = shard.record.model is not None and shard.record.model.checksum is not None
+    if not is_summed or shard.full_training_seconds > MAX_SHORT_JOB_SECONDS:
+        return FRESH_JOBS_PER_SECOND
+    rate = min(len(shards) / SUMMED_FRESH_INTERVAL_SECONDS, slot_count * MAX_FRESH_JOBS_PER_SLOT_SECOND)
+    return max(FRESH_JOBS_PER_SECOND, rate)
+
+
+def get_fresh_interval_seconds(shard_count: int, jobs_per_second: float = FRESH_JOBS_PER_SECOND) -> float:
+    return max(MIN_FRESH_INTERVAL_SECONDS, shard_count / jobs_per_second)
+
+
+def get_fresh_job_time(shard: Shard, shard_count: int, conditions: ClusterConditions) -> float:
     """Each shard has its own phase in a long interval, so that the predictors receive the models at an even rate.
 
     A short interval has few jobs, and would be doubled by a job that starts too late for the shard's next phase.
     """
-    interval_seconds = get_fresh_interval_seconds(shard_count)
+    interval_seconds = conditions.fresh_interval_seconds
     if interval_seconds < 2 * MIN_FRESH_INTERVAL_SECONDS or math.isinf(shard.last_training_time):
         return shard.last_training_time + interval_seconds
-    gap_seconds = MIN_FRESH_INTERVAL_SECONDS if is_wave_running else MIN_PHASE_GAP_SECONDS
+    gap_seconds = MIN_FRESH_INTERVAL_SECONDS if conditions.is_wave_running else MIN_PHASE_GAP_SECONDS
     earliest_time = shard.last_training_time + gap_seconds
     phase_seconds = interval_seconds * shard.record.index / shard_count
     return earliest_time + (phase_seconds - earliest_time) % interval_seconds
 
 
-def is_fresh_job_due(shard: Shard, shard_count: int, is_wave_running: bool, bulk_end_time: float, now: float) -> bool:
+def is_fresh_job_due(
+    shard: Shard, shard_count: int, conditions: ClusterConditions, bulk_end_time: float, now: float
+) -> bool:
     """Return whether `shard` should train on new records or replace a missing model."""
     if shard.untrained or not is_ready(shard, now):
         return False
@@ -241,7 +305,7 @@ def is_fresh_job_due(shard: Shard, shard_count: int, is_wave_running: bool, bulk
         return shard.needs_model
     if now < bulk_end_time + BULK_PAUSE_SECONDS:
         return now >= shard.untrained_time + MAX_BULK_DELAY_SECONDS
-    return now >= get_fresh_job_time(shard, shard_count, is_wave_running) or shard.untrained_time <= bulk_end_time
+    return now >= get_fresh_job_time(shard, shard_count, conditions) or shard.untrained_time <= bulk_end_time
 
 
 def is_fresh_job_urgent(shard: Shard, bulk_end_time: float) -> bool:
@@ -276,7 +340,7 @@ def is_wave_rewrite(shard: Shard) -> bool:
     return shard.unclean_time is not None and shard.last_lone_sequence <= shard.record.clean_sequence
 
 
-def is_rewrite_due(shard: Shard, conditions: RewriteConditions, now: float) -> bool:
+def is_rewrite_due(shard: Shard, conditions: ClusterConditions, now: float) -> bool:
     if not is_ready(shard, now) or now < shard.rewrite_retry_time:
         return False
     delay_seconds = MAX_REWRITE_DELAY_SECONDS if conditions.is_wave_running or shard.untrained else 0

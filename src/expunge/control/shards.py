@@ -3,7 +3,9 @@
 Invariants, which `invariants.py` checks:
 - `clean_sequence` <= `trained_sequence` <= `required_sequence`, and none of them ever falls.
 - I3: a shard votes only with a model whose `erasure_sequence` is at least `required_sequence`.
-- A shard has at most one open attempt, and only that attempt's result can change its manifest or its model.
+- Only a shard's `attempt` can change its manifest or its model. A `backup_attempt` has the same records and tombstones.
+  Whichever of the two reports first becomes the `attempt`, and the other is closed before anything changes, because
+  its result could reference objects that the change makes garbage.
 """
 
 from collections.abc import Iterable, Mapping
@@ -19,7 +21,7 @@ from expunge.control.scheduler import (
     is_restart_allowed,
 )
 from expunge.control.state import SHARD_PREFIX, Attempt, HeaderRecord, Shard, ShardRecord, get_shard_key
-from expunge.control.trainers import TrainerPool
+from expunge.control.trainers import TRAINER_TIMEOUT_SECONDS, Trainer, TrainerPool
 from expunge.control.versions import VersionTracker
 from expunge.formats import ModelReference, ObjectReference
 from expunge.protocol import AuditOutcome, FinishShardJob, Job, JobKind, ShardSnapshot
@@ -60,6 +62,10 @@ def fence_stored_shard(record: ShardRecord, sequence: int) -> None:
     record.required_sequence, record.model = max(record.required_sequence, sequence), None
 
 
+def _get_competing_attempt(shard: Shard, attempt: Attempt) -> Attempt | None:
+    return shard.backup_attempt if attempt is shard.attempt else shard.attempt
+
+
 class ShardTransitions:
     def __init__(
         self,
@@ -92,11 +98,31 @@ class ShardTransitions:
     # Attempts
 
     def open_attempt(self, shard: Shard, job: Job, now: float) -> None:
-        shard.attempt = Attempt(job, self._trainers.assign_job(shard, job, now).id, now)
+        trainer = self._trainers.select_trainer(shard, job, now)
+        self._trainers.assign_job(shard, job, trainer)
+        shard.attempt = Attempt(job, trainer.id, now)
+
+    def open_backup_attempt(self, shard: Shard, job: Job, trainer: Trainer, now: float) -> None:
+        self._trainers.assign_job(shard, job, trainer, is_backup=True)
+        shard.backup_attempt = Attempt(job, trainer.id, now)
+
+    def _keep_only_attempt(self, shard: Shard, attempt: Attempt) -> None:
+        """Make `attempt` the shard's only one."""
+        if competing_attempt := _get_competing_attempt(shard, attempt):
+            self._trainers.release_competing_attempt(shard, attempt, competing_attempt)
+            shard.attempt, shard.backup_attempt = attempt, None
+
+    def _abandon_attempt(self, shard: Shard, attempt: Attempt) -> None:
+        """Close `attempt`. If the shard has another, that one continues."""
+        if competing_attempt := _get_competing_attempt(shard, attempt):
+            self._keep_only_attempt(shard, competing_attempt)
+        else:
+            self.close_attempt(shard)
 
     def close_attempt(self, shard: Shard) -> None:
-        """From now on the attempt's reports are refused, and its unreferenced objects are garbage."""
+        """From now on the reports of the shard's attempts are refused, and their unreferenced objects are garbage."""
         if shard.attempt is not None:
+            self._keep_only_attempt(shard, shard.attempt)
             self._trainers.release_attempt(shard, shard.attempt)
             shard.attempt = None
 
@@ -112,6 +138,12 @@ class ShardTransitions:
         if attempt.job.kind == "rewrite":
             self._commit_rewrite(shard, attempt, result, now, unix_time)
         elif attempt.result is None:
+            if shard.attempt is not None and attempt is shard.backup_attempt:
+                # The late trainer may be dead. Until that is known, its free slot must not attract the next job.
+                self._trainers.penalize_trainer(shard.attempt.trainer_id, now, TRAINER_TIMEOUT_SECONDS)
+            self._keep_only_attempt(shard, attempt)
+            if shard.untrained:
+                self._trainers.record_job_duration(now - attempt.start_time)
             if not shard.last_node_name or result.trained_slice_count >= result.slice_count / 2:
                 shard.last_node_name = self._trainers.trainers[attempt.trainer_id].node_name
             self._trainers.release_slot(attempt)
@@ -120,7 +152,7 @@ class ShardTransitions:
     def remove_timed_out_trainers(self, now: float) -> None:
         for trainer in self._trainers.list_timed_out_trainers(now):
             for job in trainer.list_jobs():
-                self.close_attempt(self._trainers.open_shards[job.attempt_id])
+                self._abandon_attempt(*self._trainers.get_attempt(job.attempt_id))
             self._trainers.remove_trainer(trainer)
 
     # Durable changes
@@ -192,6 +224,7 @@ class ShardTransitions:
         self._save_shard(shard)
 
     def commit_checkpoints(self, shard: Shard, attempt: Attempt, manifest: ObjectReference, now: float) -> None:
+        self._keep_only_attempt(shard, attempt)
         attempt.progress_time = now
         shard.record.manifest = manifest
         self._save_shard(shard)
@@ -220,7 +253,7 @@ class ShardTransitions:
                 shard.audit_retry_time = now + RETRY_DELAY_SECONDS
         self._trainers.penalize_trainer(attempt.trainer_id, now)
         shard.last_node_name = ""
-        self.close_attempt(shard)
+        self._abandon_attempt(shard, attempt)
 
     def fail_hung_jobs(self, now: float) -> None:
         """P7: a trainer whose job thread hangs keeps polling, so its silence cannot end the attempt."""

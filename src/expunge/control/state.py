@@ -111,7 +111,7 @@ class UnfoldedBatch:
 
 @dataclass(slots=True, eq=False)
 class Attempt:
-    """The one open attempt of a shard."""
+    """One run of a job. Its objects stay on the disks while it is open."""
 
     job: Job
     trainer_id: str
@@ -134,6 +134,8 @@ class Shard:
     unclean: deque[Erasure] = field(default_factory=deque)
     batches: deque[UnfoldedBatch] = field(default_factory=deque)
     attempt: Attempt | None = None
+    # Repeats a late `attempt` on another node. The first of the two to report progress closes the other.
+    backup_attempt: Attempt | None = None
     # What `min_slice_seconds` implied when this leader took over. It is not stored, because the setting may fall again.
     paced_training_seconds: float = 0
     # The highest sequences of its lone erasures and of its other ones.

@@ -1,0 +1,120 @@
+"""Decides when a shard is dropped from the vote: rules 1, 2 and 4 of `scheduler.py`."""
+
+import heapq
+from collections.abc import Callable, Iterable
+from typing import NamedTuple
+
+from expunge.config import Config
+from expunge.control import scheduler
+from expunge.control.erasures import ErasureTracker
+from expunge.control.shards import ShardTransitions
+from expunge.control.state import Erasure, Shard
+from expunge.control.versions import VersionTracker
+
+
+class _Deadline(NamedTuple):
+    time: float
+    erasure_id: str
+
+
+class FencePolicy:
+    def __init__(
+        self,
+        config: Config,
+        shards: list[Shard],
+        versions: VersionTracker,
+        erasures: ErasureTracker,
+        transitions: ShardTransitions,
+        handle_fence: Callable[[Shard], None],
+    ) -> None:
+        """`handle_fence` is called after each fence, which may have invalidated the shard's job."""
+        self._config = config
+        self._shards = shards
+        self._versions = versions
+        self._erasures = erasures
+        self._transitions = transitions
+        self._handle_fence = handle_fence
+        self._now = self._unix_time = 0.0
+        # A heap. A deadline stays until it is the first, even if its erasure has been enforced.
+        self._deadlines: list[_Deadline] = []
+
+    def start_iteration(self, admitted_erasures: list[Erasure], now: float, unix_time: float) -> None:
+        self._now, self._unix_time = now, unix_time
+        for erasure in admitted_erasures:
+            if erasure.unenforced_count:
+                status = erasure.record.status
+                deadline_time = erasure.received_time + scheduler.get_deadline_seconds(self._config, status)
+                heapq.heappush(self._deadlines, _Deadline(deadline_time, status.id))
+
+    def update_countdown(self) -> None:
+        erasure = self._find_next_due_erasure()
+        self._versions.set_countdown(scheduler.create_countdown(self._config, erasure, self._now) if erasure else None)
+
+    def fence_due_erasures(self) -> None:
+        while erasure := self._find_next_due_erasure():
+            deadline_seconds = scheduler.get_deadline_seconds(self._config, erasure.record.status)
+            if erasure.received_time > self._now - scheduler.get_fence_age_seconds(deadline_seconds):
+                return
+            self._apply_fences(scheduler.select_deadline_fences(erasure))
+
+    def review_shard(self, shard: Shard) -> None:
+        """Drop `shard` if it has failed an audit. If it is out of the vote, enforce its erasures at no cost."""
+        if shard.record.needs_full_retrain and shard.is_voting:
+            # The floor holds here too, because every audit of a nondeterministic model fails.
+            floor_count, _ = self._compute_minimum_voter_counts()
+            if self._versions.voter_count > floor_count:
+                self._transitions.fence_shard(shard, shard.record.required_sequence, self._unix_time)
+        if fence := scheduler.select_free_fence(shard):
+            self._apply_fences([fence])
+
+    def fence_admitted_erasures(self, erasures: list[Erasure], remaining_seconds: float) -> None:
+        """`remaining_seconds` is the expected time until every pending erasure is retrained."""
+        lone_minimum, wave_minimum = self._compute_minimum_voter_counts()
+        self._apply_early_fences((erasure for erasure in erasures if erasure.is_lone), lone_minimum)
+        erasures = [erasure for erasure in erasures if not erasure.is_lone]
+        # A wave that has more shards than may be dropped is acknowledged by its retrains, with or without fences.
+        if len(self._erasures.untrained_shards) > len(self._shards) - wave_minimum:
+            erasures = self._exclude_imminent_swaps(erasures, remaining_seconds)
+        self._apply_early_fences(erasures, wave_minimum)
+
+    def fence_waiting_erasures(self, remaining_seconds: float) -> None:
+        """Try each shard's newest erasure if it is an individual one, then each shard's oldest."""
+        lone_minimum, wave_minimum = self._compute_minimum_voter_counts()
+        if self._versions.voter_count <= lone_minimum:
+            return
+        shards = self._erasures.untrained_shards.values()
+        queues = [shard.unenforced for shard in shards if shard.unenforced and not shard.has_backlog]
+        self._apply_early_fences([queue[-1] for queue in queues if queue[-1].is_lone], lone_minimum)
+        if self._versions.voter_count > wave_minimum:
+            erasures = dict.fromkeys([queue[0] for queue in queues if queue])
+            self._apply_early_fences(self._exclude_imminent_swaps(erasures, remaining_seconds), wave_minimum)
+
+    def _exclude_imminent_swaps(self, erasures: Iterable[Erasure], remaining_seconds: float) -> list[Erasure]:
+        return [item for item in erasures if not scheduler.is_swap_imminent(item, remaining_seconds, self._now)]
+
+    def _apply_early_fences(self, erasures: Iterable[Erasure], minimum_voter_count: int) -> None:
+        for erasure in erasures:
+            max_count = self._versions.voter_count - minimum_voter_count
+            if max_count <= 0:
+                return
+            if 0 < erasure.unenforced_count <= max_count:
+                self._apply_fences(scheduler.select_early_fences(erasure, max_count))
+
+    def _apply_fences(self, fences: Iterable[scheduler.Fence]) -> None:
+        for fence in fences:
+            self._transitions.fence_shard(fence.shard, fence.sequence, self._unix_time)
+            self._handle_fence(fence.shard)
+
+    def _find_next_due_erasure(self) -> Erasure | None:
+        if not self._erasures.unenforced:
+            self._deadlines.clear()
+        while self._deadlines:
+            if erasure := self._erasures.unenforced.get(self._deadlines[0].erasure_id):
+                return erasure
+            heapq.heappop(self._deadlines)
+        return None
+
+    def _compute_minimum_voter_counts(self) -> tuple[int, int]:
+        # This is `not shard.is_empty`, without a call for each shard.
+        nonempty_count = len([shard for shard in self._shards if shard.record.record_count or shard.batches])
+        return scheduler.compute_minimum_voter_counts(self._config, nonempty_count)

@@ -1,0 +1,71 @@
+"""The rules for a model whose jobs take a fraction of a second."""
+
+import pytest
+
+from expunge import protocol
+from expunge.control import scheduler
+from tests.support.control import TICK_SECONDS, ControlDriver
+
+SHARD_COUNT = 32
+
+
+@pytest.fixture
+def driver():
+    return ControlDriver(SHARD_COUNT, trainer_count=4, training_seconds=0.05)
+
+
+def test_wave_drops_no_shard(driver):
+    erasure_id = driver.erase(*range(SHARD_COUNT))
+    driver.erase(*[31] * 20)
+    while driver.get_state(erasure_id) != "retrained":
+        assert driver.list_dropped_shards() == []
+        driver.finish_jobs()
+
+
+def test_bulk_erasure_of_a_few_shards_is_fenced_at_once(driver):
+    assert driver.get_state(driver.erase(*[1, 2] * 20)) == "acknowledged"
+
+
+def test_wave_whose_last_jobs_do_not_end_is_fenced_after_a_bounded_time(driver):
+    erasure_id = driver.erase(*range(SHARD_COUNT))
+    while len(driver.machine.erasures.untrained_shards) > 4:
+        driver.finish_jobs()
+    assert driver.get_state(erasure_id) == "queued"
+    driver.advance_time(scheduler.MAX_FENCE_DELAY_SECONDS)
+    assert driver.get_state(erasure_id) == "acknowledged"
+
+
+@pytest.mark.parametrize("stage", ["queued", "running", "announced"])
+def test_individual_erasure_is_fenced_at_once_at_any_stage_of_its_shards_job(driver, stage):
+    driver.erase(*range(SHARD_COUNT))
+    driver.advance_time(2 * scheduler.MIN_RESTART_SECONDS)
+    shard = next(shard for shard in driver.machine.shards if (shard.attempt is None) == (stage == "queued"))
+    if stage == "announced":
+        driver.run_turn(protocol.RegisterPredictor("predictor", "node-0", "", 0))
+        driver.run_turn(driver.create_result(shard.attempt.job))
+        assert shard.attempt.prefetch_number
+    driver.erase(shard.record.index)
+    assert (driver.list_dropped_shards(), shard.record.required_sequence) == ([shard.record.index], 2)
+
+
+def test_stream_of_individual_erasures_does_not_keep_a_shard_out(driver):
+    shard = driver.machine.shards[3]
+    for _ in range(round(scheduler.MIN_RESTART_SECONDS / TICK_SECONDS) + 2):
+        driver.erase(3)
+        driver.advance_time(TICK_SECONDS)
+    attempt = shard.attempt
+    driver.erase(3)
+    assert shard.attempt is attempt
+    driver.finish_jobs()
+    assert shard.is_voting
+
+
+@pytest.mark.parametrize(("checksum", "expected_rate"), [(None, 40), (1, 80)])
+def test_ingest_jobs_are_limited_by_the_predictors_only_without_sums(checksum, expected_rate):
+    driver = ControlDriver(shard_count=256, trainer_count=32, training_seconds=0.05)
+    driver.checksum, job_counts = checksum, []
+    for _ in range(round(32 / TICK_SECONDS)):
+        driver.ingest_batch(range(256))
+        job_counts.append(len(driver.list_jobs()))
+        driver.finish_jobs()
+    assert sum(job_counts[-60:]) / (60 * TICK_SECONDS) == pytest.approx(expected_rate, rel=0.1)
