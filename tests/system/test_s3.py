@@ -35,10 +35,11 @@ def test_erased_records_leave_the_bucket_and_stay_out_after_a_restore(start_clus
     expected_digests = compute_expected_digests(remove_users(records, ["erased"]))
     cluster = start_cluster(create_config(extra=garage.format_config()))
     with cluster.create_client() as client:
-        client.ingest(records)
+        client.ingest(records[:-1])
         client.wait_until_settled(WAIT_SECONDS)
         assert find_objects(garage, b"erasedcanary")
         get_json_output("backup", "--data-directory", cluster.data_directory, "--output", tmp_path / "backup")
+        client.ingest(records[-1:])  # The restore finds this record only in the bucket.
         # The new store processes know the earlier uploads only from their listing.
         cluster.signal_processes(signal.SIGKILL, role="store")
         client.erase(["erased"]).wait_until("purged", WAIT_SECONDS)
@@ -47,6 +48,7 @@ def test_erased_records_leave_the_bucket_and_stay_out_after_a_restore(start_clus
     assert not list(cluster.data_directory.glob("node-*/objects/*/*segment*"))
 
     cluster.stop()
+    shutil.rmtree(cluster.data_directory / "metadata")
     get_json_output("restore", "--data-directory", cluster.data_directory, "--backup", tmp_path / "backup")
     assert not find_objects(garage, b"erasedcanary")
     cluster.start()
