@@ -2,6 +2,8 @@
 
 from typing import Generic, Literal, TypeVar
 
+from msgspec import field
+
 from expunge.config import NodeConfig, Quorum, QuorumAction
 from expunge.formats import (
     Batch,
@@ -16,6 +18,7 @@ from expunge.formats import (
     ShardResult,
     VersionHeader,
     VersionHistory,
+    Voter,
     VoterPage,
 )
 
@@ -174,6 +177,8 @@ class VersionUpdate(Message, frozen=True):
     prefetch_number: int
     prefetch: list[ObjectReference]
     nodes: list[NodeConfig]
+    # With a new `prefetch_number`: every announced model that is not yet committed, by shard index.
+    announced_voters: dict[int, Voter | None] = field(default_factory=dict)
 
 
 # Stores

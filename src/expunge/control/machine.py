@@ -218,7 +218,7 @@ class ControlMachine:
         if self.now >= self._timeout_check_time + TIMEOUT_CHECK_INTERVAL_SECONDS:
             self._handle_timeouts()
         self.dispatcher.schedule_turn(self.now, self.unix_time)
-        self.versions.finish_turn()
+        self.versions.finish_turn(self.header.protocol_version)
         self.erasures.acknowledge_erasures(
             self.predictors, self.marked_commit_number, self.archive, self.now, self.unix_time
         )

@@ -76,7 +76,7 @@ class VersionTracker:
         ):
             self._countdown = countdown
 
-    def finish_turn(self) -> None:
+    def finish_turn(self, protocol_version: int) -> None:
         """Make one new version of all the changes of this turn."""
         if self._replaced or self._threshold != self.header.threshold:
             version = self.header.version + 1
@@ -85,6 +85,8 @@ class VersionTracker:
             self._journal.save(f"step/{version}", VersionStep(version, self._steps[version]))
         elif self._countdown != self.header.countdown:
             self._save_header(replace(self.header, countdown=self._countdown))
+        if protocol_version != self.header.protocol_version:
+            self._save_header(replace(self.header, protocol_version=protocol_version))
 
     def start_version(self, version: int, changed_pages: set[int]) -> None:
         for page_index in changed_pages:
@@ -120,7 +122,11 @@ class VersionTracker:
 
     def _create_page(self, page_index: int) -> VoterPage:
         shards = self._shards[page_index * self._page_size : (page_index + 1) * self._page_size]
-        return VoterPage({shard.record.index: shard.record.model.reference for shard in shards if shard.record.model})
+        models = {shard.record.index: shard.record.model for shard in shards if shard.record.model}
+        return VoterPage(
+            {index: model.reference for index, model in models.items()},
+            {index: model.checksum for index, model in models.items() if model.checksum is not None},
+        )
 
 
 def _create_voter_record(model: ModelReference | None) -> VoterRecord | None:
