@@ -24,7 +24,8 @@ from faults.restore import select_backup
 async def rehearse_restore(target: Target) -> AsyncIterator[str]:
     """The copy erases the retained users, whose records the checker requires in the original."""
     cluster, backup = target.cluster, await select_backup(target)
-    directory = cluster.run_directory / "rehearsal"
+    # At the path of an earlier copy, a restore would apply the erasures in that copy's ledger archive.
+    directory = cluster.run_directory / f"rehearsal-{time.monotonic_ns()}"
     data_directory = directory / "data"
     data_directory.mkdir(parents=True)
     shutil.copy(cluster.run_directory / "secrets.json", data_directory)

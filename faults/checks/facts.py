@@ -42,7 +42,7 @@ class ErasureReport(NamedTuple):
     sent_at: float
     replied_at: float
     info: ErasureInfo
-    # The counts in a user's receipt cover that user alone.
+    # The counts in a user's receipt cover that user alone, and a receipt omits those that a recovery has lost.
     has_total_counts: bool = True
 
     def __str__(self) -> str:
@@ -143,8 +143,9 @@ class Facts:
         for call, receipt in self.receipts:
             for part in receipt.erasures:
                 info = msgspec.convert(part, ErasureInfo, from_attributes=True)
+                has_total_counts = part.scope == "request" and part.matched_records is not None
                 for number in self.erasure_numbers.get(part.id, ()):
-                    reports[number].append(ErasureReport(call.sent_at, call.replied_at, info, part.scope == "request"))
+                    reports[number].append(ErasureReport(call.sent_at, call.replied_at, info, has_total_counts))
         # In the order of the replies.
         self.erasure_reports = {number: self._select_binding_reports(reports[number]) for number in self.erasures}
 
