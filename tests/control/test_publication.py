@@ -14,19 +14,25 @@ class Predictor:
 
     def __init__(self, driver):
         self._driver = driver
-        self._known_number = driver.machine.publisher.prefetch_number
+        self._known_number = self._loaded_number = driver.machine.publisher.prefetch_number
         driver.run_turn(protocol.RegisterPredictor("predictor", "node-0", "url", 0, 5))
 
     def load_models(self):
         """Report every announcement as loaded, and return the number of models that were new."""
         update = answer_poll(self._driver.machine, self._create_poll(), True, self._driver.now)
-        self._known_number = update.prefetch_number
+        self._known_number = self._loaded_number = update.prefetch_number
         self._driver.run_turn(self._create_poll())
         return len(update.prefetch)
 
+    def receive_update(self):
+        update = answer_poll(self._driver.machine, self._create_poll(), True, self._driver.now)
+        self._known_number = update.prefetch_number
+        self._driver.run_turn(self._create_poll())
+        return update
+
     def _create_poll(self):
         version = self._driver.machine.versions.header.version
-        return protocol.PollVersion("predictor", version, version, self._known_number, self._known_number)
+        return protocol.PollVersion("predictor", version, version, self._known_number, self._loaded_number)
 
 
 def start_wave(shard_count):
@@ -42,6 +48,11 @@ def start_wave(shard_count):
 def finish_job(driver, shard_index):
     (job,) = [job for job in driver.list_jobs() if (job.kind, job.snapshot.shard_index) == ("train", shard_index)]
     driver.run_turn(driver.create_result(job))
+
+
+def announce_group(driver, shard_index):
+    driver.advance_time(publication.MAX_ANNOUNCEMENT_INTERVAL_SECONDS + 0.01)
+    finish_job(driver, shard_index)
 
 
 def get_version(driver):
@@ -84,10 +95,20 @@ def test_lone_erasure_does_not_wait_for_a_model_that_is_not_yet_announced():
 
 
 def test_model_is_published_although_a_predictor_never_loads_it():
-    driver, _, _ = start_wave(6)
+    driver, predictor, _ = start_wave(6)
     version = get_version(driver)
-    finish_job(driver, 1)
+    announce_group(driver, 1)
+    predictor.receive_update()
     driver.advance_time(publication.MAX_PREFETCH_SECONDS - 0.01)
     assert get_version(driver) == version
     driver.advance_time(0.02)
     assert get_version(driver) == version + 1
+
+
+def test_next_group_is_announced_only_after_the_previous_one_is_committed():
+    driver, predictor, _ = start_wave(6)
+    announce_group(driver, 1)
+    assert list(predictor.receive_update().announced_voters) == [1]
+    announce_group(driver, 2)
+    assert predictor.load_models() == 0
+    assert list(predictor.receive_update().announced_voters) == [2]

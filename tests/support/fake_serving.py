@@ -44,10 +44,20 @@ def find_free_port() -> int:
         return probe.getsockname()[1]
 
 
+class UnreachableStores:
+    """Plays the connection pool, so that the predictor must compute every sum from the models."""
+
+    async def call(self, host: str, port: int, request: Any, timeout_seconds: float) -> Any:
+        raise UnavailableError("the store is down")
+
+
 class FakeControlPlane:
-    """Plays the leader (`call`), the metadata store (`read`) and the object store (`map`)."""
+    """Plays the leader (`call`), the metadata store (`read`) and the object store (`map` and `get`)."""
+
+    protocol_version = 1
 
     def __init__(self, config: Config) -> None:
+        self.stores: Any = UnreachableStores()
         self.specification = config.get_specification()
         self.values: dict[str, bytes] = {}
         self.objects: dict[str, bytes] = {}
@@ -91,7 +101,7 @@ class FakeControlPlane:
             self.values[key] = msgspec.msgpack.encode(page)
             if not page.voters:
                 del self.values[key]
-        self.header = VersionHeader(version, page_versions)
+        self.header = VersionHeader(version, page_versions, protocol_version=self.protocol_version)
         self.values[formats.VERSION_KEY] = msgspec.msgpack.encode(self.header)
         self._wake_polls()
         return version
@@ -131,7 +141,8 @@ class FakeControlPlane:
         self._check_leader()
         changed_indexes = [i for i, version in enumerate(self.header.page_versions) if version > request.known_version]
         pages = {index: self._get_page(index) for index in changed_indexes}
-        return protocol.VersionUpdate(self.header, pages, self._prefetch_number, self._prefetch, [])
+        voters = dict(enumerate(map(formats.Voter, self._prefetch)))
+        return protocol.VersionUpdate(self.header, pages, self._prefetch_number, self._prefetch, [], voters)
 
     async def read(self, keys: Sequence[str]) -> list[bytes | None]:
         self.read_count += 1
@@ -149,6 +160,8 @@ class FakeControlPlane:
             raise ObjectUnavailableError(reference.key)
         self.mapped_keys.append(reference.key)
         return memoryview(self.objects[reference.key])
+
+    get = map
 
     def set_nodes(self, nodes: Sequence[NodeConfig]) -> None:
         pass
@@ -249,7 +262,7 @@ async def start_predictor(
         config=config,
         secrets=SECRETS,
     )
-    predictor = Predictor(settings, plane, plane, plane, http_limits, wait_limits)
+    predictor = Predictor(settings, plane, plane, plane, plane.stores, http_limits, wait_limits)
     stop = asyncio.Event()
     task = asyncio.create_task(predictor.serve(stop))
     try:

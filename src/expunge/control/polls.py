@@ -71,4 +71,6 @@ def _answer_predictor(
         registration.contact_time = now
     prefetch = machine.publisher.list_announced_models(request.known_prefetch_number)
     pages = machine.versions.get_changed_pages(request.known_version)
-    return protocol.VersionUpdate(header, pages, prefetch_number, prefetch, machine.membership.list_storage_nodes())
+    nodes = machine.membership.list_storage_nodes()
+    voters = machine.publisher.get_announced_voters() if prefetch_number != request.known_prefetch_number else {}
+    return protocol.VersionUpdate(header, pages, prefetch_number, prefetch, nodes, voters)

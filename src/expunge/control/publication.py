@@ -2,7 +2,8 @@
 
 Every announcement and every version costs a message to each predictor, and a version stalls the requests whose token is
 ahead of their predictor. So models are announced in groups, and a group becomes one version once all have loaded it.
-journal/version-rate.md has the measurements.
+The predictors of a fused ensemble load the sum of exactly that version, so only one group is announced at a time.
+journal/version-rate.md and journal/sum-distribution.md have the measurements.
 """
 
 import math
@@ -12,9 +13,12 @@ from expunge.control.journal import Journal
 from expunge.control.shards import ShardTransitions
 from expunge.control.state import Attempt, Shard
 from expunge.control.trainers import TrainerPool
-from expunge.formats import ObjectReference
+from expunge.formats import ObjectReference, Voter
 
+# Within these bounds, the interval between groups is a multiple of the time that the predictors took to load the last.
 MIN_ANNOUNCEMENT_INTERVAL_SECONDS = 0.1
+MAX_ANNOUNCEMENT_INTERVAL_SECONDS = 0.5
+INTERVAL_TO_LOAD_TIME_RATIO = 4
 # A model is committed after this time even if a predictor is still loading it. Only a lone erasure is worth the stall.
 MAX_PREFETCH_SECONDS = 1
 MAX_LONE_PREFETCH_SECONDS = 0.1
@@ -35,8 +39,9 @@ def _serves_erasure(shard: Shard, attempt: Attempt) -> bool:
     return bool(shard.untrained) and shard.untrained[0].sequence <= attempt.job.snapshot.erasure_sequence
 
 
-def _get_publish_time(shard: Shard, attempt: Attempt) -> float:
-    return attempt.finish_time + (MAX_LONE_PREFETCH_SECONDS if shard.has_lone_erasure else MAX_PREFETCH_SECONDS)
+def _compute_interval_seconds(load_seconds: float) -> float:
+    interval_seconds = INTERVAL_TO_LOAD_TIME_RATIO * load_seconds
+    return min(max(interval_seconds, MIN_ANNOUNCEMENT_INTERVAL_SECONDS), MAX_ANNOUNCEMENT_INTERVAL_SECONDS)
 
 
 class ModelPublisher:
@@ -52,6 +57,9 @@ class ModelPublisher:
         self._trainers = trainers
         self._predictors = predictors
         self._transitions = transitions
+        self._interval_seconds = MIN_ANNOUNCEMENT_INTERVAL_SECONDS
+        # The number and the time of the last group's announcement.
+        self._group_number = 0
         self._announcement_time = -math.inf
         self.prefetch_number = leader_term * PREFETCH_NUMBERS_PER_COMMIT
 
@@ -62,32 +70,64 @@ class ModelPublisher:
             if attempt.prefetch_number > known_prefetch_number and attempt.result and attempt.result.model
         ]
 
-    def advance_models(self, now: float, unix_time: float) -> None:
-        attempts = self._list_attempts()
-        if self._is_announcement_due(attempts, now):
-            self.prefetch_number += 1
-            self._announcement_time = now
-            for _, attempt in attempts:
-                if _awaits_announcement(attempt):
-                    attempt.prefetch_number = self.prefetch_number
-        loaded_number = self._predictors.get_loaded_prefetch_number()
-        for shard, attempt in attempts:
-            if attempt.result is None or self._journal.count_changes() >= MAX_ITERATION_CHANGES:
-                continue
-            is_loaded = attempt.result.model is None or 0 < attempt.prefetch_number <= loaded_number
-            if is_loaded or now >= _get_publish_time(shard, attempt):
-                self._transitions.publish_model(shard, attempt, attempt.result, now, unix_time)
+    def get_announced_voters(self) -> dict[int, Voter | None]:
+        """Return the changes that publishing all announced models would make now. None is an emptied shard."""
+        return {
+            shard.record.index: Voter(model.reference, model.checksum) if (model := attempt.result.model) else None
+            for shard, attempt in self._list_attempts()
+            if attempt.prefetch_number
+            and attempt.result
+            and self._transitions.is_publishable(shard, attempt.job.snapshot.erasure_sequence)
+        }
 
-    def _is_announcement_due(self, attempts: list[tuple[Shard, Attempt]], now: float) -> bool:
-        """Neither a lone erasure nor the last group of a wave waits for the interval."""
+    def advance_models(self, now: float, unix_time: float) -> None:
+        self._publish_loaded_models(now, unix_time)
+        if self._announce_models(now) and not self._predictors.list_registered():
+            self._publish_loaded_models(now, unix_time)
+
+    def _publish_loaded_models(self, now: float, unix_time: float) -> None:
+        loaded_number = self._predictors.get_loaded_prefetch_number()
+        for shard, attempt in self._list_attempts():
+            if attempt.result is None or not attempt.prefetch_number:
+                continue
+            if self._journal.count_changes() >= MAX_ITERATION_CHANGES:
+                return
+            is_in_group = attempt.prefetch_number == self._group_number
+            if is_in_group and not shard.has_lone_erasure:
+                timeout_time = self._announcement_time + MAX_PREFETCH_SECONDS
+            else:
+                timeout_time = attempt.finish_time + MAX_LONE_PREFETCH_SECONDS
+            if attempt.prefetch_number <= loaded_number or now >= timeout_time:
+                self._transitions.publish_model(shard, attempt, attempt.result, now, unix_time)
+                if is_in_group:
+                    self._interval_seconds = _compute_interval_seconds(now - self._announcement_time)
+
+    def _announce_models(self, now: float) -> bool:
+        """Return whether any model was announced. That of an individual erasure is announced at once, by itself."""
+        attempts = self._list_attempts()
         finished = [(shard, attempt) for shard, attempt in attempts if _awaits_announcement(attempt)]
-        if finished and now >= self._announcement_time + MIN_ANNOUNCEMENT_INTERVAL_SECONDS:
-            return True
-        shards = [shard for shard, attempt in finished if _serves_erasure(shard, attempt)]
-        if not shards:
+        announced = [
+            attempt for shard, attempt in finished if shard.has_lone_erasure and _serves_erasure(shard, attempt)
+        ]
+        if not announced and finished and self._is_group_due(attempts, finished, now):
+            announced = [attempt for _, attempt in finished]
+            self._group_number, self._announcement_time = self.prefetch_number + 1, now
+        if announced:
+            self.prefetch_number += 1
+        for attempt in announced:
+            attempt.prefetch_number = self.prefetch_number
+        return bool(announced)
+
+    def _is_group_due(
+        self, attempts: list[tuple[Shard, Attempt]], finished: list[tuple[Shard, Attempt]], now: float
+    ) -> bool:
+        """The last group of a wave does not wait for the interval."""
+        if any(0 < attempt.prefetch_number == self._group_number for _, attempt in attempts):
             return False
+        if now >= self._announcement_time + self._interval_seconds:
+            return True
         is_retraining = any(shard.untrained and attempt.result is None for shard, attempt in attempts)
-        return not is_retraining or any(shard.has_lone_erasure for shard in shards)
+        return not is_retraining and any(_serves_erasure(shard, attempt) for shard, attempt in finished)
 
     def _list_attempts(self) -> list[tuple[Shard, Attempt]]:
         return [(shard, shard.attempt) for shard in self._trainers.open_shards.values() if shard.attempt]

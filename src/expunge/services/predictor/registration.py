@@ -161,7 +161,7 @@ class Registration:
             self._current_poll = None
             self._set_nodes(update.nodes)
             is_complete = self._loader.add_version(update.header, update.pages)
-            self._loader.prefetch_models(update.prefetch_number, update.prefetch)
+            self._loader.prefetch_models(update)
             poll = self._create_poll(poll.registration_id)
             if not is_complete:
                 await self._synchronizer.wait_for_new_sync()

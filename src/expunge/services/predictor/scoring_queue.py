@@ -14,7 +14,7 @@ from dataclasses import dataclass, field
 from expunge.config import Config
 from expunge.control.lease import Lease
 from expunge.errors import ExpungeError, NoCleanModelError, OverloadedError, UnavailableError
-from expunge.models.ensemble import Ensemble
+from expunge.models.ensemble import ServedEnsemble
 from expunge.services.clock import read_lease_clock
 from expunge.services.predictor.metrics import PredictorMetrics
 from expunge.services.predictor.request_groups import RequestGroup, ServedVersion
@@ -50,7 +50,7 @@ class LongRequest:
 
     group: RequestGroup
     served: ServedVersion
-    ensemble: Ensemble
+    ensemble: ServedEnsemble
     bytes_per_input: float
     scores: list[float] = field(default_factory=list)
 
@@ -120,7 +120,7 @@ class ScoringQueue:
             )
         return None
 
-    async def _calibrate_scorer(self, ensemble: Ensemble) -> None:
+    async def _calibrate_scorer(self, ensemble: ServedEnsemble) -> None:
         await self._scorer.calibrate_costs(ensemble)
         groups, self._uncalibrated_groups = self._uncalibrated_groups, []
         self.submit_groups(groups, read_lease_clock())

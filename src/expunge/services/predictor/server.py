@@ -26,6 +26,7 @@ from expunge.services.predictor.routes import Routes
 from expunge.services.predictor.synchronizer import Synchronizer
 from expunge.services.predictor.version_checker import VersionChecker
 from expunge.services.predictor.versions import VersionLoader
+from expunge.services.sums.peers import SumPeers
 from expunge.storage.metadata import MetadataStore
 from expunge.storage.metadata_backends import open_metadata_store
 from expunge.storage.object_backends import open_object_store
@@ -89,16 +90,18 @@ class Predictor:
         leader: LeaderClient,
         metadata_store: MetadataStore,
         object_store: ObjectStore,
+        pool: RpcPool,
         http_limits: HttpLimits,
         wait_limits: WaitLimits,
     ) -> None:
         config, node = settings.config, settings.node
         self._settings = settings
         self._object_store = object_store
+        self._sum_peers = SumPeers(pool, config.cluster.nodes)
         self._tasks = asyncio.TaskGroup()
         self._lease = lease = Lease(config.serving.lease_seconds)
         self._loader = loader = VersionLoader(
-            create_ensemble(config.get_specification()), lease, object_store, self._tasks
+            create_ensemble(config.get_specification()), lease, node.name, object_store, self._sum_peers, self._tasks
         )
         self._synchronizer = synchronizer = Synchronizer(lease, loader, metadata_store, self._tasks)
         self._checker = VersionChecker(lease, leader)
@@ -137,6 +140,8 @@ class Predictor:
             pass
         finally:
             self._synchronizer.stop()
+            self._loader.close()
+            self._sum_peers.close()
             listener.close()
             for connection in list(self._http.connections):
                 connection.close()
@@ -158,6 +163,7 @@ class Predictor:
 
     def _set_nodes(self, nodes: Sequence[NodeConfig]) -> None:
         self._object_store.set_nodes(nodes)
+        self._sum_peers.set_nodes(nodes)
         predictor_count = len(nodes) * self._settings.config.serving.processes_per_node
         self._synchronizer.set_predictor_count(predictor_count)
         self._checker.set_predictor_count(predictor_count)
@@ -206,7 +212,7 @@ async def run_predictor(settings: ProcessSettings, stop: asyncio.Event) -> None:
         for resource_owner in (pool, metadata_store, object_store):
             stack.push_async_callback(resource_owner.close)
         leader = LeaderClient(pool, settings)
-        predictor = Predictor(settings, leader, metadata_store, object_store, http_limits, WaitLimits())
+        predictor = Predictor(settings, leader, metadata_store, object_store, pool, http_limits, WaitLimits())
         # A full collection would otherwise visit every object of Numba and NumPy, and stall all requests.
         gc.collect()
         gc.freeze()

@@ -10,7 +10,8 @@ from expunge.control.lease import Lease, Sync
 from expunge.errors import UnavailableError
 from expunge.formats import VERSION_KEY, VersionHeader, VoterPage, get_registration_key, get_voter_page_key
 from expunge.services.clock import read_lease_clock
-from expunge.services.predictor.versions import EMPTY_PAGE, VersionLoader
+from expunge.services.predictor.committed_versions import EMPTY_PAGE
+from expunge.services.predictor.versions import VersionLoader
 from expunge.storage.metadata import MetadataStore
 
 logger = logging.getLogger(__name__)

@@ -22,6 +22,7 @@ from expunge.services.store.options import StoreOptions
 from expunge.services.store.references import References
 from expunge.services.store.repairer import Repairer
 from expunge.services.store.restore_service import create_restore_handlers
+from expunge.services.store.sum_handlers import SumHandlers
 from expunge.services.store.sweeper import Sweeper
 from expunge.storage.object_backends import open_bucket, open_object_store
 from expunge.storage.object_files import get_objects_directory
@@ -59,7 +60,8 @@ class Store:
         self._repair_task: asyncio.Task[None] | None = None
         self._is_draining = False
         self._swept_position = (0, 0)
-        handlers = self._service.get_handlers()
+        self._sums = SumHandlers(settings, pool, self._objects, self._references, self._service.is_swept)
+        handlers = self._service.get_handlers() | self._sums.get_handlers()
         if settings.is_restoring:
             handlers |= create_restore_handlers(settings, self._disk_id, self._directory, self._service.is_swept)
         self._bucket: tuple[BucketDirectory, Sweeper] | None = None
@@ -83,6 +85,7 @@ class Store:
         async with contextlib.AsyncExitStack() as stack:
             for resource in (self._objects, self._directory, self._server):
                 stack.push_async_callback(resource.close)
+            stack.callback(self._sums.close)
             # The port is bound first, so that a second process of this node fails before it touches a file.
             await self._server.start(node.host, node.get_port("store"))
             if self._bucket is not None:
@@ -103,6 +106,7 @@ class Store:
             self._service.is_swept.set()
             return
         async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._sums.preload_service())
             while True:
                 view = await self._send_heartbeat()
                 if view is None or not self._references.apply_view(view):
@@ -148,6 +152,7 @@ class Store:
 
     async def _sweep_objects(self) -> tuple[int, int]:
         """Return the term and round of the last view whose garbage has left this disk and, with s3, the bucket."""
+        await self._sums.apply_view()
         position = await self._sweeper.sweep()
         if self._bucket is None:
             return position

@@ -1,0 +1,119 @@
+"""A predictor of a fused ensemble at protocol version 2, against fakes of the leader and the stores."""
+
+import asyncio
+import random
+
+import pytest
+
+from expunge.errors import UnavailableError
+from expunge.models.checksums import compute_checksum
+from expunge.models.ensemble import create_ensemble
+from expunge.models.weights import decode_weights
+from expunge.services.sums.protocol import GetSum
+from expunge.services.sums.voter_sums import VoterSum, encode_sum
+from tests.support.fake_serving import FakeControlPlane, create_config, start_predictor
+from tests.support.waiting import wait_until_async
+
+
+class SummingStores:
+    def __init__(self, plane):
+        self.requests = []
+        self.may_answer = asyncio.Event()
+        self.may_answer.set()
+        self.is_up, self.is_corrupting = True, False
+        self._plane = plane
+
+    async def call(self, host, port, request, timeout_seconds):
+        if not self.is_up or not isinstance(request, GetSum):
+            raise UnavailableError("the store is down")
+        self.requests.append(request)
+        await self.may_answer.wait()
+        weights = [decode_weights(self._plane.objects[voter.reference.key]) for voter in request.voters]
+        accumulators = create_ensemble(self._plane.specification).replace_voters(dict(enumerate(weights))).accumulators
+        checksum = compute_checksum(accumulators)
+        accumulators["bias"] += self.is_corrupting << 32
+        return encode_sum(VoterSum(request.voters, accumulators, checksum))
+
+
+@pytest.fixture
+def plane(monkeypatch):
+    monkeypatch.setattr("expunge.services.predictor.sum_loader.DIRECT_HEDGE_SECONDS", 60)
+    monkeypatch.setattr("expunge.services.sums.peers.LEVEL_SECONDS", 60)
+    plane = FakeControlPlane(create_config())
+    plane.protocol_version, plane.stores = 2, SummingStores(plane)
+    plane.commit_version({index: plane.create_model(index) for index in range(12)})
+    return plane
+
+
+async def check_version(running, changes):
+    version = running.plane.commit_version(changes)
+    await wait_until_async(lambda: running.plane.confirmed_version == version)
+    reply = (await running.predict_texts(min_version=version)).parse_json()
+    assert reply["scores"] == running.plane.compute_scores(["free money"])
+    assert reply["voting_shards"] == len(running.plane.voters)
+
+
+async def test_start_and_each_announced_group_take_one_sum_and_no_model(tmp_path, plane):
+    async with start_predictor(tmp_path, plane=plane) as running:
+        models = [plane.create_model(100 + index) for index in range(6)]
+        prefetch_number = plane.announce_models(models)
+        await wait_until_async(lambda: plane.loaded_prefetch_number == prefetch_number)
+        await check_version(running, dict(enumerate(models)))
+        assert (len(plane.stores.requests), plane.mapped_keys) == (2, [])
+
+
+async def test_fence_overtakes_an_announced_sum_and_is_then_subtracted_from_it(tmp_path, plane):
+    async with start_predictor(tmp_path, plane=plane) as running:
+        plane.stores.may_answer.clear()
+        models = [plane.create_model(100 + index) for index in range(6)]
+        prefetch_number = plane.announce_models(models)
+        await wait_until_async(lambda: len(plane.stores.requests) == 2)
+        await check_version(running, {9: None})
+        plane.stores.may_answer.set()
+        await wait_until_async(lambda: plane.loaded_prefetch_number == prefetch_number)
+        await check_version(running, dict(enumerate(models)))
+        assert len(plane.stores.requests) == 2
+
+
+async def test_fence_of_a_model_that_is_already_swept_takes_a_sum(tmp_path, plane):
+    async with start_predictor(tmp_path, plane=plane) as running:
+        del plane.objects[plane.voters[3].key]
+        await check_version(running, {3: None})
+
+
+@pytest.mark.parametrize("is_store_up", [False, True], ids=["down", "corrupting"])
+async def test_predictor_sums_the_models_itself_if_no_store_returns_the_right_sum(tmp_path, plane, is_store_up):
+    plane.stores.is_up, plane.stores.is_corrupting = is_store_up, True
+    async with start_predictor(tmp_path, plane=plane) as running:
+        await check_version(running, {index: plane.create_model(100 + index) for index in range(5)})
+
+
+async def test_predictor_asks_for_no_sum_until_the_cluster_is_upgraded(tmp_path, plane):
+    plane.protocol_version = 1
+    plane.commit_version({0: None})
+    async with start_predictor(tmp_path, plane=plane) as running:
+        await check_version(running, {index: plane.create_model(100 + index) for index in range(6)})
+        assert not plane.stores.requests
+        plane.protocol_version = 2
+        await check_version(running, {1: None})
+        assert len(plane.stores.requests) == 1
+
+
+async def test_scores_match_their_version_while_loads_finish_in_any_order(tmp_path, plane, monkeypatch):
+    monkeypatch.setattr("expunge.services.predictor.sum_loader.MAX_VERSION_WAIT_SECONDS", 0.005)
+    generator, loop = random.Random(7), asyncio.get_running_loop()
+    async with start_predictor(tmp_path, plane=plane) as running:
+        expected_scores, seen_version = {1: plane.compute_scores(["free money"])}, 1
+        for step in range(1, 40):
+            indexes = generator.sample(range(1, 16), generator.randint(1, 4))
+            changes = {i: plane.create_model(100 * step + i) if generator.random() < 0.6 else None for i in indexes}
+            for model in filter(None, changes.values()):
+                plane.map_gates[model.key] = asyncio.Event()
+                loop.call_later(generator.random() * 0.1, plane.map_gates[model.key].set)
+            version = plane.commit_version(changes)
+            expected_scores[version] = plane.compute_scores(["free money"])
+            reply = (await running.predict_texts(min_version=0)).parse_json()
+            assert reply["version"] >= seen_version
+            seen_version = reply["version"]
+            assert reply["scores"] == expected_scores[seen_version]
+        await check_version(running, {0: None})
