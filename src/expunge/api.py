@@ -126,6 +126,14 @@ class NodeStatus(Struct, frozen=True):
     missing_predictor_count: int = 0
 
 
+class WorkerStatus(Struct, frozen=True):
+    name: str
+    trainer_count: int
+    # The trainers that run a job.
+    busy_trainer_count: int
+    predictor_count: int
+
+
 class WaveProgress(Struct, frozen=True):
     """Counts of the user ids and record keys that the erasures of a wave name."""
 
@@ -176,6 +184,10 @@ class ClusterStatus(Struct, frozen=True):
     estimated_recovery_seconds: float | None = None
     # None only from a leader of release 0.1.0.
     quorum: QuorumStatus | None = None
+    workers: list[WorkerStatus] = []
+    # The slots, of nodes and workers together, that the pending retraining needs, and those that train now.
+    desired_trainer_slots: int = 0
+    busy_trainer_slots: int = 0
 
 
 class ActivitySample(Struct, frozen=True):
@@ -216,8 +228,12 @@ class RemovedNode(Struct, frozen=True):
     removed: str
 
 
-class PredictorList(Struct, frozen=True):
+class PredictorList(Struct, frozen=True, omit_defaults=True):
+    # With TLS this omits the workers, because the cluster's certificate authority does not verify them.
     predictor_urls: list[str]
+    worker_predictor_urls: list[str] = []
+    # With TLS, the authority (PEM) that verifies `worker_predictor_urls`. Trust it for no other URL.
+    worker_ca_certificate: str | None = None
 
 
 class AuditResult(Struct, frozen=True):

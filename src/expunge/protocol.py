@@ -29,6 +29,14 @@ class Request(Message, Generic[Reply], frozen=True):
     """A call between processes. The type argument is the type of its reply."""
 
 
+# A worker's trainers and predictors send its name as their `node_name`. The name of a node cannot contain a colon.
+WORKER_NAME_PREFIX = "worker:"
+
+
+def is_worker_name(node_name: str) -> bool:
+    return node_name.startswith(WORKER_NAME_PREFIX)
+
+
 # Trainers
 
 JobKind = Literal["train", "rewrite", "audit"]
@@ -312,6 +320,7 @@ class ErasureChanges(Message, frozen=True):
     cursor: int
     statuses: list[ErasureStatus] | None
     nodes: list[NodeConfig]
+    worker_predictor_urls: tuple[str, ...] = ()
 
 
 class PollErasureChanges(Request[ErasureChanges], frozen=True):

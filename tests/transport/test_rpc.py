@@ -180,3 +180,12 @@ def test_frames_survive_any_segmentation(max_chunk_size: int) -> None:
 def test_trailing_memoryview_is_not_copied() -> None:
     data = memoryview(b"payload")
     assert encode_body(Echo(0, data))[-1] is data
+
+
+async def test_added_token_reaches_only_its_own_handlers(service, tls):
+    service.server.add_tokens(["restricted"], {Echo: service.echo_data})
+    pool = RpcPool("restricted", tls)
+    assert await pool.call(HOST, service.port, Echo(0, memoryview(b"data")), 30) == b"data"
+    with pytest.raises(InvalidInputError, match="does not handle"):
+        await pool.call(HOST, service.port, PollJobs("trainer", "node", []), 30)
+    await pool.close()

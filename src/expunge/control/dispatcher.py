@@ -223,7 +223,7 @@ class Dispatcher:
         self._fresh_limit_time += started_count / max_rate
 
     def _count_allowed_rewrites(self) -> int:
-        max_count = math.ceil(len(self._trainers.trainers) * scheduler.WAVE_REWRITE_SLOT_SHARE)
+        max_count = math.ceil(self._trainers.count_slots("rewrite") * scheduler.WAVE_REWRITE_SLOT_SHARE)
         return max_count - sum(map(scheduler.is_wave_rewrite, self._trainers.rewritten_shards))
 
     def _start_owed_fresh_jobs(self) -> None:

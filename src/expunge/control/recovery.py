@@ -3,11 +3,12 @@
 The work does not depend on the slot count, so one `RecoveryWork` can be evaluated for several counts.
 """
 
+import bisect
 import heapq
-from collections.abc import Iterable
+from collections.abc import Collection
 from dataclasses import dataclass
 
-from expunge.control.scheduler import get_train_attempt
+from expunge.control.scheduler import get_max_retrain_seconds, get_train_attempt
 from expunge.control.state import Shard
 
 
@@ -16,11 +17,14 @@ class RecoveryWork:
     # The expected remaining duration of each job that has started, and the duration of each that has not.
     running_seconds: list[float]
     queued_seconds: list[float]
+    # The age of the oldest erasure that is not retrained.
+    elapsed_seconds: float = 0
 
 
-def estimate_recovery_work(shards: Iterable[Shard], job_duration_ratio: float, now: float) -> RecoveryWork:
+def estimate_recovery_work(shards: Collection[Shard], job_duration_ratio: float, now: float) -> RecoveryWork:
     """A job for erasures takes `job_duration_ratio` times its shard's retrain from nothing."""
-    work = RecoveryWork([], [])
+    first_time = min((shard.untrained[0].received_time for shard in shards if shard.untrained), default=now)
+    work = RecoveryWork([], [], now - first_time)
     for shard in shards:
         if not shard.untrained and not shard.needs_model:
             continue
@@ -47,3 +51,22 @@ def estimate_recovery_seconds(work: RecoveryWork, slot_count: int) -> float | No
     for job_seconds in work.queued_seconds:
         heapq.heapreplace(end_seconds, end_seconds[0] + job_seconds)
     return max(end_seconds)
+
+
+def compute_desired_slot_count(work: RecoveryWork, deadline_seconds: float) -> int:
+    """Return the fewest slots that finish `work` in half of the time after which the deadline forces fences.
+
+    The other half is the margin in which workers start, and lost or superseded jobs run again (journal/workers.md).
+    The result includes every running job, so that an autoscaler does not remove a slot that is in use.
+    """
+    job_seconds = work.running_seconds + work.queued_seconds
+    if not job_seconds:
+        return 0
+    # No number of slots is faster than the longest job.
+    max_seconds = max(get_max_retrain_seconds(deadline_seconds) - work.elapsed_seconds, *job_seconds)
+    return bisect.bisect_left(
+        range(len(job_seconds)),
+        True,
+        lo=max(1, len(work.running_seconds)),
+        key=lambda slot_count: (estimate_recovery_seconds(work, slot_count) or 0) <= max_seconds,
+    )

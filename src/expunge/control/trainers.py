@@ -14,7 +14,7 @@ from expunge.control.scheduler import is_bound_by_reads
 from expunge.control.state import Attempt, Shard
 from expunge.errors import AttemptClosedError
 from expunge.formats import get_shard_group
-from expunge.protocol import MAX_ENDING_JOBS, Job, JobKind, PollJobs
+from expunge.protocol import MAX_ENDING_JOBS, Job, JobKind, PollJobs, is_worker_name
 
 TRAINER_TIMEOUT_SECONDS = 3
 # A trainer whose job failed is chosen last for this long. One that fails every job is otherwise always free.
@@ -64,6 +64,9 @@ class TrainerPool:
         # By node name and trainer id. A node without a free slot has no key.
         self._free_trainers: dict[SlotKind, dict[str, dict[str, Trainer]]] = {kind: {} for kind in SlotKind}
         self._free_slot_counts = dict.fromkeys(SlotKind, 0)
+        # The workers' part of `trainers` and of `_free_slot_counts`.
+        self._worker_trainer_count = 0
+        self._free_worker_slot_counts = dict.fromkeys(SlotKind, 0)
         # The shards that have an `attempt`, and those that also have a `backup_attempt`, by the id of that attempt.
         self.open_shards: dict[int, Shard] = {}
         self.backup_shards: dict[int, Shard] = {}
@@ -81,6 +84,7 @@ class TrainerPool:
         if request.trainer_id not in self.trainers:
             trainer = self.trainers[request.trainer_id] = Trainer(request.trainer_id, request.node_name, now)
             self._trainer_counts[request.node_name] += 1
+            self._worker_trainer_count += is_worker_name(request.node_name)
             for slot_kind in SlotKind:
                 self._add_free_slot(trainer, slot_kind)
         self.trainers[request.trainer_id].contact_time = now
@@ -92,6 +96,7 @@ class TrainerPool:
         """The caller has closed the attempts of the trainer's jobs."""
         del self.trainers[trainer.id]
         self._trainer_counts -= Counter([trainer.node_name])
+        self._worker_trainer_count -= is_worker_name(trainer.node_name)
         for slot_kind in SlotKind:
             self._remove_free_slot(trainer, slot_kind)
 
@@ -101,18 +106,35 @@ class TrainerPool:
 
     # Free slots
 
+    def _are_workers_excluded(self, kind: JobKind) -> bool:
+        """A worker may vanish, so it rewrites only if no node can. It lacks the key for an audit."""
+        if kind == "train" or not self._worker_trainer_count:
+            return False
+        return kind == "audit" or self._worker_trainer_count < len(self.trainers)
+
+    def _get_free_trainers(self, kind: JobKind) -> dict[str, dict[str, Trainer]]:
+        free_trainers = self._free_trainers[JOB_SLOT_KINDS[kind]]
+        if self._are_workers_excluded(kind):
+            return {name: by_id for name, by_id in free_trainers.items() if not is_worker_name(name)}
+        return free_trainers
+
+    def count_slots(self, kind: JobKind) -> int:
+        return len(self.trainers) - (self._worker_trainer_count if self._are_workers_excluded(kind) else 0)
+
     def count_free_slots(self, kind: JobKind) -> int:
-        return self._free_slot_counts[JOB_SLOT_KINDS[kind]]
+        slot_kind = JOB_SLOT_KINDS[kind]
+        excluded_count = self._free_worker_slot_counts[slot_kind] if self._are_workers_excluded(kind) else 0
+        return self._free_slot_counts[slot_kind] - excluded_count
 
     def list_free_trainers(self, kind: JobKind) -> list[Trainer]:
-        return [trainer for by_id in self._free_trainers[JOB_SLOT_KINDS[kind]].values() for trainer in by_id.values()]
+        return [trainer for by_id in self._get_free_trainers(kind).values() for trainer in by_id.values()]
 
     def get_node_loads(self, kind: JobKind) -> dict[str, int]:
         """Return, for each node with a free slot, the running jobs with which a job of `kind` would share its speed.
 
         A node's rewrites share its disk, whereas each training slot has a core.
         """
-        free_trainers = self._free_trainers[JOB_SLOT_KINDS[kind]]
+        free_trainers = self._get_free_trainers(kind)
         if kind != "rewrite":
             return dict.fromkeys(free_trainers, 0)
         return {name: self._trainer_counts[name] - len(by_id) for name, by_id in free_trainers.items()}
@@ -120,6 +142,7 @@ class TrainerPool:
     def _add_free_slot(self, trainer: Trainer, slot_kind: SlotKind) -> None:
         self._free_trainers[slot_kind].setdefault(trainer.node_name, {})[trainer.id] = trainer
         self._free_slot_counts[slot_kind] += 1
+        self._free_worker_slot_counts[slot_kind] += is_worker_name(trainer.node_name)
 
     def _remove_free_slot(self, trainer: Trainer, slot_kind: SlotKind) -> None:
         free_trainers = self._free_trainers[slot_kind]
@@ -127,6 +150,7 @@ class TrainerPool:
         if not free_trainers[trainer.node_name]:
             del free_trainers[trainer.node_name]
         self._free_slot_counts[slot_kind] -= 1
+        self._free_worker_slot_counts[slot_kind] -= is_worker_name(trainer.node_name)
 
     # Locality
 
@@ -154,8 +178,8 @@ class TrainerPool:
         If all have a penalty, a hash of the attempt id selects one. With a round-robin, each of two retried jobs could
         always get the trainer that fails it.
         """
-        slot_kind = JOB_SLOT_KINDS[job.kind]
-        node_names = chain([self.get_home_node(shard)], self.list_segment_nodes(shard), self._free_trainers[slot_kind])
+        slot_kind, free_trainers = JOB_SLOT_KINDS[job.kind], self._get_free_trainers(job.kind)
+        node_names = chain([self.get_home_node(shard)], self.list_segment_nodes(shard), free_trainers)
         if trainer := self._find_free_trainer(node_names, slot_kind, now):
             return trainer
         trainer_ids = [trainer.id for trainer in self.list_free_trainers(job.kind)]

@@ -26,6 +26,8 @@ logger = logging.getLogger(__name__)
 
 Reply = TypeVar("Reply")
 Handler = Callable[[Any], Awaitable[Any]]
+# By the name of the request's class.
+_Routes = dict[str, tuple[msgspec.msgpack.Decoder[Any], Handler]]
 
 # The version of the framing alone. The requests inside the frames follow `format_versions.PROTOCOL`.
 _HANDSHAKE_LABEL = "expunge/1"
@@ -57,15 +59,23 @@ class RpcServer:
         self, tokens: str | Sequence[str], tls: TlsConfig | None, handlers: Mapping[type[Request[Any]], Handler]
     ) -> None:
         """A client may present any one of `tokens`. There are two while the internal token is being rotated."""
-        self.tokens = [token.encode() for token in ([tokens] if isinstance(tokens, str) else tokens)]
         self.connections: set[_ServerConnection] = set()
         self._context = create_server_context(tls)
-        self._routes = {
+        self._token_routes: list[tuple[bytes, _Routes]] = []
+        self._tasks: set[asyncio.Future[Any]] = set()
+        self._server: asyncio.Server | None = None
+        self.add_tokens([tokens] if isinstance(tokens, str) else tokens, handlers)
+
+    def add_tokens(self, tokens: Sequence[str], handlers: Mapping[type[Request[Any]], Handler]) -> None:
+        """Let a client that presents one of `tokens` call `handlers`, and nothing else."""
+        routes: _Routes = {
             request_type.__name__: (msgspec.msgpack.Decoder(request_type), handler)
             for request_type, handler in handlers.items()
         }
-        self._tasks: set[asyncio.Future[Any]] = set()
-        self._server: asyncio.Server | None = None
+        self._token_routes += [(token.encode(), routes) for token in tokens]
+
+    def find_routes(self, token: memoryview) -> _Routes | None:
+        return next((routes for expected, routes in self._token_routes if hmac.compare_digest(token, expected)), None)
 
     async def start(self, host: str, port: int) -> None:
         self._server = await asyncio.get_running_loop().create_server(
@@ -86,10 +96,10 @@ class RpcServer:
     def is_serving(self) -> bool:
         return self._server is not None
 
-    def start_handler(self, label: str, body: memoryview) -> asyncio.Future[Any]:
-        if label not in self._routes:
+    def start_handler(self, routes: _Routes, label: str, body: memoryview) -> asyncio.Future[Any]:
+        if label not in routes:
             raise InvalidInputError(f"this process does not handle the request type {label!r}")
-        decoder, handler = self._routes[label]
+        decoder, handler = routes[label]
         try:
             request = decoder.decode(body)
         except msgspec.DecodeError as error:
@@ -106,7 +116,8 @@ class _ServerConnection(FrameProtocol):
     def __init__(self, server: RpcServer) -> None:
         super().__init__(_MAX_TOKEN_BYTES)
         self._server = server
-        self._is_authenticated = False
+        # None until the client is authenticated.
+        self._routes: _Routes | None = None
         self._is_writable = True
         self._is_reading = True
         self._pending_bytes = 0
@@ -130,11 +141,11 @@ class _ServerConnection(FrameProtocol):
         self._update_flow_control()
 
     def handle_frame(self, call_id: int, label: str, body: memoryview) -> None:
-        if not self._is_authenticated:
+        if self._routes is None:
             self._authenticate_client(label, body)
             return
         try:
-            future = self._server.start_handler(label, body)
+            future = self._server.start_handler(self._routes, label, body)
         except Exception as error:
             self._send_error(call_id, label, error)
             return
@@ -144,8 +155,8 @@ class _ServerConnection(FrameProtocol):
         future.add_done_callback(functools.partial(self._send_reply, call_id, label, call_bytes))
 
     def _authenticate_client(self, label: str, token: memoryview) -> None:
-        if label == _HANDSHAKE_LABEL and any(hmac.compare_digest(token, expected) for expected in self._server.tokens):
-            self._is_authenticated = True
+        self._routes = self._server.find_routes(token) if label == _HANDSHAKE_LABEL else None
+        if self._routes is not None:
             self.max_body_bytes = MAX_BODY_BYTES
             self._handshake_timer.cancel()
         else:

@@ -117,6 +117,10 @@ def _collect_status(status: ClusterStatus) -> Iterator[Metric]:
             "Silent controllers, ledger nodes and etcd members.",
             len(status.unreachable_services),
         ),
+        "desired_trainer_slots": ("Slots, of nodes and workers, that retraining needs.", status.desired_trainer_slots),
+        "busy_trainer_slots": ("Slots, of nodes and workers, that train or audit.", status.busy_trainer_slots),
+        "worker_trainers": ("The workers' live trainers.", sum(worker.trainer_count for worker in status.workers)),
+        "worker_predictors": ("The workers' predictors.", sum(worker.predictor_count for worker in status.workers)),
         "warnings": ("Warnings in the status.", len(status.warnings)),
     }
     for name, (description, value) in gauges.items():
