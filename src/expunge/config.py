@@ -11,7 +11,6 @@ from expunge.errors import InvalidInputError
 
 DEFAULT_BASE_PORT = 8700
 PORTS_PER_NODE = 50
-QUORUM_NODE_COUNT = 3
 MIN_QUORUM_SIZE = 3
 MAX_QUORUM_SIZE = 5
 FIRST_QUORUM_GENERATION = 1
@@ -186,7 +185,6 @@ class BucketPrefix(Struct, frozen=True):
 class ClusterConfig(Section, frozen=True):
     """Where the cluster runs. `expunge up` fills `nodes` and `metadata` from its flags."""
 
-    # The first QUORUM_NODE_COUNT nodes also run the controllers, the ledger and the managed etcd members.
     nodes: tuple[NodeConfig, ...] = ()
     metadata: Literal["sqlite", "etcd"] = "etcd"
     # Client URLs of an existing etcd cluster. Without them, Expunge runs its own members.
@@ -200,9 +198,13 @@ class ClusterConfig(Section, frozen=True):
     s3: S3Config | None = None
     # A directory, a bucket or "none". If it is not set, `expunge up` has a default and `expunge node` has no archive.
     ledger_archive: Annotated[str, Meta(min_length=1)] | S3Config | None = None
+    # Applies only when the cluster is founded. By default it is 5 from five nodes on.
+    quorum_size: Literal[3, 5] | None = None
 
     def get_quorum_nodes(self) -> tuple[NodeConfig, ...]:
-        return self.nodes[:QUORUM_NODE_COUNT]
+        """Return the members with which a new cluster is founded. `QuorumView` has those of a running one."""
+        default_size = MAX_QUORUM_SIZE if len(self.nodes) >= MAX_QUORUM_SIZE else MIN_QUORUM_SIZE
+        return self.nodes[: self.quorum_size or default_size]
 
     def has_managed_etcd(self) -> bool:
         return self.metadata == "etcd" and not self.etcd_endpoints
@@ -287,6 +289,11 @@ class ProcessSettings(Struct, frozen=True, kw_only=True):
     skips_archive_check: bool = False
     # The roles that this node runs.
     node_roles: tuple[Role, ...] = ()
+    # The record when the supervisor created this process. `open_quorum_view` follows later changes.
+    quorum: Quorum | None = None
+
+    def get_initial_quorum(self) -> Quorum:
+        return self.quorum or Quorum(FIRST_QUORUM_GENERATION, self.config.cluster.get_quorum_nodes())
 
     def get_public_role(self) -> Role:
         """Return the role under which `--roles` selects this process and `cluster.json` lists it."""

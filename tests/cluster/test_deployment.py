@@ -48,6 +48,34 @@ def test_only_the_first_three_nodes_run_controllers_and_etcd(stored_deployment):
     }
 
 
+@pytest.mark.parametrize(
+    ("node_count", "setting", "expected_count"),
+    [(1, "", 1), (4, "", 3), (5, "", 5), (9, "", 5), (9, "quorum_size = 3", 3)],
+)
+def test_founding_quorum_size(tmp_path, write_config, node_count, setting, expected_count):
+    deployment = resolve_local_deployment(tmp_path / "data", write_config(f"[cluster]\n{setting}"), node_count, "etcd")
+    role_counts = Counter(process.role for process in deployment.list_processes())
+    assert [role_counts[role] for role in ("controller", "ledger", "etcd")] == [expected_count] * 3
+
+
+@pytest.mark.parametrize(("size", "message"), [(4, "quorum_size"), (5, "needs that many nodes")])
+def test_invalid_quorum_size_is_refused(tmp_path, write_config, size, message):
+    with pytest.raises(InvalidInputError, match=message):
+        resolve_local_deployment(tmp_path / "data", write_config(f"[cluster]\nquorum_size = {size}"), 4)
+
+
+@pytest.mark.parametrize("is_released_directory", [False, True])
+def test_existing_cluster_keeps_its_quorum_as_it_grows(stored_deployment, is_released_directory):
+    directory = stored_deployment.data_directory
+    if is_released_directory:
+        fields = json.loads((directory / "specification.json").read_text())
+        del fields["has_quorum_file"]
+        (directory / "specification.json").write_text(json.dumps(fields))
+        (directory / "quorum.json").unlink()
+    store_deployment(resolve_local_deployment(directory, node_count=7), "model-1")
+    assert resolve_local_deployment(directory).read_quorum().members == stored_deployment.config.cluster.nodes[:3]
+
+
 def test_resume_without_flags_reuses_everything(stored_deployment):
     assert resolve_local_deployment(stored_deployment.data_directory) == stored_deployment
 
@@ -69,7 +97,7 @@ def test_resume_can_add_nodes_and_change_tuning(stored_deployment, write_config)
         (None, {"node_count": 3}, "has 4 nodes"),
         (None, {"node_count": 0}, "must be positive"),
         (None, {"base_port": 65500}, "below 65536"),
-        (None, {"base_port": 21000}, "the first 3 nodes"),
+        (None, {"base_port": 21000}, "addresses of its quorum"),
         ("[cluster]\n" + NODES, {}, "expunge node"),
     ],
 )

@@ -12,7 +12,8 @@ from aetcd import rpc
 
 from expunge.cluster import start_counters
 from expunge.cluster.managed_etcd import ManagedEtcd
-from expunge.cluster.raft_log import LogPosition, read_log_position
+from expunge.cluster.raft_log import read_log_position
+from expunge.control.start_rule import LogPosition
 from tests.support.disks import replace_directory
 from tests.support.etcd_cluster import EtcdCluster, write_with_retries
 from tests.support.waiting import WAIT_SECONDS, wait_until
@@ -77,7 +78,13 @@ async def test_log_position_equals_the_last_entry_and_skips_a_torn_one(cluster):
     cluster.stop(0)
     assert read_log_position(wal_directory) >= position
     (path,) = wal_directory.glob("*.wal")
-    os.truncate(path, path.read_bytes().index(b"x" * 5000) + 100)
+    value_offset = path.read_bytes().index(b"x" * 5000)
+    # A sector that was not written leaves the entry decodable, so only its checksum shows that etcd will drop it.
+    with path.open("r+b") as file:
+        file.seek((value_offset // 512 + 2) * 512)
+        file.write(bytes(512))
+    assert 0 < read_log_position(wal_directory).entry_index < status.raftIndex
+    os.truncate(path, value_offset + 100)
     assert 0 < read_log_position(wal_directory).entry_index < status.raftIndex
 
 
@@ -186,7 +193,7 @@ async def test_empty_members_of_a_restore_start_after_the_first_has_a_log(cluste
     async def wait_for_member_0(member):
         while member.settings.node.name != "node-0" and read_log_position(wal_directory) == LogPosition():
             await asyncio.sleep(0.05)
-        await wait_for_disk(member)
+        return await wait_for_disk(member)
 
     monkeypatch.setattr(ManagedEtcd, "_wait_until_disk_is_current", wait_for_member_0)
     cluster.start(trusts_disk=True)
@@ -256,3 +263,25 @@ async def test_two_empty_members_do_not_found_a_new_cluster(cluster):
     wait_until(lambda: cluster.get_pid(0))
     await asyncio.sleep(1)
     assert (cluster.get_pid(1), cluster.get_pid(2)) == (None, None)
+
+
+async def test_five_members_resume_with_one_absent_and_one_old(tmp_path):
+    """Only members 0, 3 and 4 have the write. 4 stays off, and 3 returns with a copy from before it."""
+    with EtcdCluster(tmp_path / "data", member_count=5) as cluster:
+        await cluster.find_leader_index()
+        cluster.stop(1, 2)
+        cluster.signal_member(3, signal.SIGSTOP)
+        shutil.copytree(cluster.get_directory(3), tmp_path / "copy")
+        cluster.signal_member(3, signal.SIGCONT)
+        await write_value(cluster, b"2")
+        cluster.stop(3, 4, 0)
+        replace_directory(cluster.get_directory(3), tmp_path / "copy")
+        cluster.start(1, 2, 3)
+        await asyncio.sleep(3)
+        assert [cluster.get_pid(index) for index in (1, 2, 3)] == [None] * 3
+        cluster.start(0)
+        await cluster.read_status(3)
+        store = cluster.open_store(3)
+        await write_with_retries(store, {"other": b""})
+        assert await store.read(["key"]) == [b"2"]
+        await store.close()

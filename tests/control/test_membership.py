@@ -101,7 +101,7 @@ def test_removed_running_store_must_sweep_but_holds_no_copies(driver, outcome):
     membership, erasure_id = driver.machine.membership, erase_and_rewrite(driver)
     driver.sweep_nodes(NODES[:2])
     assert (driver.get_state(erasure_id), driver.machine.purge.list_blocking_nodes()) == ("retrained", [NODE.name])
-    assert (membership.list_storage_nodes(), membership.list_quorum_nodes()) == (list(NODES[:2]), list(NODES))
+    assert membership.list_storage_nodes() == list(NODES[:2])
     assert answer_poll(driver.machine, FIRST_POLL, True, driver.now).is_draining
     if outcome == "swept":
         sweep_all_nodes(driver, FIRST_POLL)

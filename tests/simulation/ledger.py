@@ -6,13 +6,14 @@ from collections import defaultdict
 
 from msgspec import msgpack
 
-from expunge.config import NodeConfig
+from expunge.config import FIRST_QUORUM_GENERATION, NodeConfig, Quorum
 from expunge.errors import ExpungeError
 from expunge.formats import ErasureDetails, LedgerHead
 from expunge.services.ledger.database import LedgerDatabase
 from expunge.services.ledger.node import LedgerNode
 from expunge.storage import ledger
 from expunge.storage.ledger_protocol import LedgerItem
+from expunge.storage.quorum_view import QuorumView
 from tests.simulation.checker import ViolationError
 from tests.simulation.event_loop import SimulatedLoop
 from tests.simulation.kernel import Process
@@ -90,8 +91,8 @@ class LedgerProcess(Process):
         super().__init__(cluster.world, name)
         self._loop = SimulatedLoop(self)
         state, pool = cluster.ledger, LedgerPool(self.world, self._loop)
-        peers = [node for node in state.nodes if node.name != name]
-        node = LedgerNode(state.disks[name], pool, peers, state.start_ids[name], trusts_disk=False)
+        view = QuorumView(Quorum(FIRST_QUORUM_GENERATION, tuple(state.nodes)))
+        node = LedgerNode(state.disks[name], pool, name, view, state.start_ids[name], trusts_disk=False)
         self._handlers = node.get_handlers()
         self.start_task(lambda: self._loop.run_coroutine(node.run()))
 
@@ -110,7 +111,7 @@ class CheckedLedger(ledger.Ledger):
 
     def __init__(self, cluster, loop):
         super().__init__(LedgerPool(cluster.world, loop), cluster.ledger.nodes)
-        self._nodes = list(cluster.ledger.nodes)  # The real order is not seeded.
+        self._preferred_node = cluster.ledger.nodes[0]  # The real choice is not seeded.
         self._state = cluster.ledger
 
     async def write_mark(self, commit_number, head):

@@ -118,7 +118,7 @@ PLANTED_BUGS = {
     "acknowledgment_before_watermark": PlantedBug("I4", Leader, "_write_watermark", assume_watermark_is_written),
     "leader_lease_from_commit_end": PlantedBug("P3 I7", Leader, "_handle_commit", renew_lease_from_commit_end),
     "ledger_answers_before_catching_up": PlantedBug("ledger P1", LedgerNode, "_catch_up", answer_before_catching_up),
-    "ledger_quorum_of_one": PlantedBug("ledger I4 P1", ledger, "compute_quorum_size", lambda node_count: 1),
+    "ledger_quorum_of_one": PlantedBug("ledger I4 P1", ledger, "compute_majority_size", lambda node_count: 1),
     "incomplete_sweep_confirmed": PlantedBug("P8", Sweeper, "sweep", confirm_incomplete_sweep),
     "sweep_ignores_manifests": PlantedBug("sweep", GroupReferences, "read_manifests", skip_manifests),
     "store_accepts_garbage": PlantedBug("P8", References, "is_known_live", lambda references, key: True),

@@ -1,4 +1,4 @@
-"""Three real managed etcd members, run by the real supervisor on a background thread."""
+"""Real managed etcd members, run by the real supervisor on a background thread."""
 
 import asyncio
 import signal
@@ -10,7 +10,7 @@ from pathlib import Path
 import psutil
 from aetcd import rpc
 
-from expunge.cluster.deployment import resolve_local_deployment
+from expunge.cluster.deployment import resolve_local_deployment, write_quorum_file
 from expunge.cluster.ports import reserve_ports
 from expunge.cluster.supervisor import Supervisor
 from expunge.errors import UnavailableError
@@ -31,11 +31,14 @@ async def write_with_retries(store: MetadataStore, writes: dict[str, bytes | Non
 
 
 class EtcdCluster:
-    def __init__(self, data_directory: Path) -> None:
+    def __init__(self, data_directory: Path, member_count: int = 3) -> None:
         self._reservations = ExitStack()
-        base_port = reserve_ports(3, self._reservations)
-        deployment = resolve_local_deployment(data_directory, metadata="etcd", base_port=base_port)
+        base_port = reserve_ports(member_count, self._reservations)
+        deployment = resolve_local_deployment(
+            data_directory, node_count=member_count, metadata="etcd", base_port=base_port
+        )
         self.deployment = replace(deployment, roles=("etcd",))
+        write_quorum_file(deployment, deployment.read_quorum())
         self.settings = self.deployment.list_processes()
         self._threads: dict[int, tuple[threading.Thread, threading.Event, Supervisor]] = {}
 
@@ -61,7 +64,7 @@ class EtcdCluster:
             await asyncio.wait([task])
             assert task.cancelled(), task.exception()
 
-        for index in indexes or range(3):
+        for index in indexes or range(len(self.settings)):
             deployment = replace(self.deployment, node_name=f"node-{index}", trusts_disk=trusts_disk)
             supervisor, stop = Supervisor(deployment), threading.Event()
             thread = threading.Thread(target=asyncio.run, args=(supervise_node(supervisor, stop),), daemon=True)
@@ -108,5 +111,5 @@ class EtcdCluster:
                     await asyncio.sleep(0.1)
 
     async def find_leader_index(self) -> int:
-        statuses = [await self.read_status(index) for index in range(3)]
+        statuses = [await self.read_status(index) for index in range(len(self.settings))]
         return [status.header.member_id for status in statuses].index(statuses[-1].leader)

@@ -9,8 +9,11 @@ import ssl
 import subprocess
 import urllib.error
 import urllib.request
-from contextlib import ExitStack
+from collections.abc import Sequence
+from contextlib import ExitStack, suppress
 from pathlib import Path
+
+import psutil
 
 from expunge import Client
 from expunge.cluster.credentials import read_secrets
@@ -41,18 +44,21 @@ class MachineCluster:
         cluster_keys: str = "",
         extra_tables: str = "",
         build_directory: Path = REPOSITORY_DIRECTORY,
+        node_names: Sequence[str] = NODE_NAMES,
     ) -> None:
         self.directory = directory
         self.build_directory = build_directory
         self._resources = ExitStack()
-        base_port = reserve_ports(len(NODE_NAMES), self._resources)
+        base_port = reserve_ports(len(node_names), self._resources)
         self.nodes = {
             name: NodeConfig(name, base_port=base_port + index * PORTS_PER_NODE)
-            for index, name in enumerate(NODE_NAMES)
+            for index, name in enumerate(node_names)
         }
         self.supervisors: dict[str, subprocess.Popen] = {}
         self._group = self._resources.enter_context(ProcessGroup())
-        self._write_files(cluster_keys, extra_tables)
+        self._cluster_keys, self._extra_tables = cluster_keys, extra_tables
+        get_json_output("init-secrets", "--output", directory / "secrets.json", environment=self._get_environment())
+        self._write_files(node_names)
         self.secrets = read_secrets(directory / "secrets.json")
         self.ca_file = directory / "certificates" / "a" / "ca.pem"
         self.tls_context = ssl.create_default_context(cafile=self.ca_file)
@@ -67,8 +73,16 @@ class MachineCluster:
 
     def start_nodes(self, *names: str) -> None:
         """Start `names`, by default all, and return when their processes are listening."""
+        self.launch_nodes(*(names or self.nodes))
+        self.wait_until_listening(*(names or self.nodes))
+
+    def wait_until_listening(self, *names: str) -> None:
+        for name in names:
+            wait_until(lambda name=name: self._is_listening(name), 400)
+
+    def launch_nodes(self, *names: str) -> None:
         (exec_start,) = re.findall(rf"^ExecStart={INSTALLED_COMMAND} (.*)", UNIT_PATH.read_text(), re.MULTILINE)
-        for name in names or NODE_NAMES:
+        for name in names:
             replacements = {"%i": name, "/etc/expunge": self.directory / name / "etc"}
             arguments = shlex.split(exec_start)
             for old, new in (replacements | {"/var/lib/expunge": self.get_data_directory(name)}).items():
@@ -81,8 +95,22 @@ class MachineCluster:
                     stderr=journal,
                     process_group=self._group.id,
                 )
-        for name in names or NODE_NAMES:
-            wait_until(lambda name=name: self._is_listening(name), 400)
+
+    def install_node(self, name: str) -> None:
+        """Set up an empty machine at a new address. Only that machine gets the configuration that lists it."""
+        shutil.rmtree(self.directory / name, ignore_errors=True)
+        self.nodes[name] = NodeConfig(name, base_port=reserve_ports(1, self._resources))
+        self._write_files([name])
+
+    def kill_nodes(self, *names: str) -> None:
+        supervisors = [psutil.Process(self.supervisors[name].pid) for name in names]
+        processes = [process for supervisor in supervisors for process in (supervisor, *supervisor.children())]
+        for process in processes:
+            with suppress(psutil.NoSuchProcess):
+                process.kill()
+        for name in names:
+            self.supervisors[name].wait()
+            (self.get_data_directory(name) / "cluster.json").unlink(missing_ok=True)
 
     def stop_node(self, name: str) -> None:
         self.supervisors[name].terminate()
@@ -98,11 +126,15 @@ class MachineCluster:
         return f"https://127.0.0.1:{self.nodes[name].get_port(role)}"
 
     def create_client(self) -> Client:
-        return Client([self.get_url(name) for name in NODE_NAMES], token=self.secrets.token, ca_file=self.ca_file)
+        return Client([self.get_url(name) for name in self.nodes], token=self.secrets.token, ca_file=self.ca_file)
 
-    def send_request(self, url: str, token: str | None = None, body: object = None) -> HttpReply:
+    def send_request(
+        self, url: str, token: str | None = None, body: object = None, method: str | None = None
+    ) -> HttpReply:
         headers = {"Authorization": f"Bearer {token}"} if token else {}
-        request = urllib.request.Request(url, None if body is None else json.dumps(body).encode(), headers)
+        request = urllib.request.Request(
+            url, None if body is None else json.dumps(body).encode(), headers, method=method
+        )
         opener = urllib.request.build_opener(
             urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=self.tls_context)
         )
@@ -120,19 +152,22 @@ class MachineCluster:
         assert self.supervisors[name].poll() is None, self.get_journal_path(name).read_text()
         return (self.get_data_directory(name) / "cluster.json").exists()
 
-    def _write_files(self, cluster_keys: str, extra_tables: str) -> None:
+    def _write_files(self, names: Sequence[str]) -> None:
+        cluster_keys, extra_tables = self._cluster_keys, self._extra_tables
         text = (self.build_directory / "deploy" / "expunge.toml").read_text()
-        for name, node in self.nodes.items():
-            text = text.replace(f'"{name}.example.com"', f'"127.0.0.1", base_port = {node.base_port}')
+        nodes = [
+            f'{{ name = "{name}", host = "{node.host}", base_port = {node.base_port} }}'
+            for name, node in self.nodes.items()
+        ]
+        text = re.sub(r"(?s)nodes = \[.*?\]", f"nodes = [{', '.join(nodes)}]", text)
         text = re.sub(r"shard_count = \d+", f"shard_count = {SHARD_COUNT}", text)
         archive_key = "" if "ledger_archive" in extra_tables else f'ledger_archive = "{self.directory / "archive"}"'
         text = re.sub(r"ledger_archive = .*", archive_key, text)
         text = text.replace("[cluster]\n", f"[cluster]\n{cluster_keys}\n")
         config_path, secrets_path = self.directory / "expunge.toml", self.directory / "secrets.json"
         config_path.write_text(f"{text}\n[training]\nslots_per_node = 1\n{extra_tables}")
-        get_json_output("init-secrets", "--output", secrets_path, environment=self._get_environment())
         get_json_output("init-certificates", "--config", config_path, "--output", self.directory / "certificates")
-        for name in NODE_NAMES:
+        for name in names:
             shutil.copytree(self.directory / "certificates" / name, self.directory / name / "etc" / "tls")
             for path in (config_path, secrets_path):
                 shutil.copy(path, self.directory / name / "etc")

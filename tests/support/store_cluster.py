@@ -137,7 +137,7 @@ class StoreCluster:
             role="store",
             node=self.nodes[index],
             node_directory=str(self.get_directory(index)),
-            config=Config(cluster=ClusterConfig(nodes=tuple(self.nodes), s3=self.s3)),
+            config=Config(cluster=ClusterConfig(nodes=tuple(self.nodes), s3=self.s3, quorum_size=3)),
             secrets=self._secrets,
             start_id=self.start_id,
             trusts_disk=self.trusts_disk,

@@ -38,6 +38,7 @@ COMMANDS = (
     ("restore", "restore", "Restore a stopped cluster from a backup, and keep its erasures."),
     ("adopt-prefix", "adopt_prefix", "Transfer a prefix of the S3 bucket to a cluster that has moved."),
     ("remove-node", "remove_node", "Declare a node's disk destroyed."),
+    ("quorum", "quorum", "Add or remove a member of the quorum, or resume it with one absent."),
 )
 USAGE_EXIT_STATUS = 2
 

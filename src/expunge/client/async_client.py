@@ -17,6 +17,7 @@ from expunge.api import (
     ErasureInfo,
     IngestResult,
     Prediction,
+    QuorumStatus,
     VersionInfo,
 )
 from expunge.client.bodies import (
@@ -37,7 +38,7 @@ from expunge.client.predictors import Predictors
 from expunge.client.session import JSON_HEADERS, HttpRequest, HttpSession, decode_reply
 from expunge.client.version_order import VersionOrder
 from expunge.config import TrainingSpecification
-from expunge.errors import InvalidInputError, NotFoundError, RequestTooLargeError
+from expunge.errors import InvalidInputError, NotFoundError, RequestTooLargeError, UnavailableError
 from expunge.formats import ERASURE_STATES, ErasureState
 from expunge.privacy.bodies import (
     DamagedId,
@@ -355,6 +356,28 @@ class AsyncClient:
     async def remove_node(self, name: str) -> None:
         """Declare the disk of the node `name` destroyed."""
         await self._gateways.call_long_running(HttpRequest("DELETE", f"/v1/nodes/{quote(name, safe='')}"))
+
+    async def add_quorum_member(self, name: str, timeout_seconds: float = 120) -> QuorumStatus:
+        """Make the running node `name` a member of the quorum. After UnavailableError, the change may continue."""
+        return await self._change_quorum("PUT", name, timeout_seconds)
+
+    async def remove_quorum_member(self, name: str, timeout_seconds: float = 120) -> QuorumStatus:
+        """Remove the node `name` from the quorum. After UnavailableError, the change may continue."""
+        return await self._change_quorum("DELETE", name, timeout_seconds)
+
+    async def _change_quorum(self, method: str, name: str, timeout_seconds: float) -> QuorumStatus:
+        if name in ("", ".", ".."):
+            raise InvalidInputError(f"{name=} is not the name of a node")
+        request, loop = HttpRequest(method, f"/v1/quorum/{quote(name, safe='')}"), asyncio.get_running_loop()
+        deadline = loop.time() + timeout_seconds
+        while (status := decode_reply(await self._gateways.call_long_running(request), QuorumStatus)).change:
+            if loop.time() > deadline:
+                raise UnavailableError(
+                    f"`quorum {status.change}` is still in progress after {timeout_seconds:g} s:"
+                    f" {status.wait_reason or 'it has just advanced'}"
+                )
+            await asyncio.sleep(MAX_STATUS_INTERVAL_SECONDS)
+        return status
 
     async def close(self) -> None:
         await self._predictors.close()

@@ -220,6 +220,8 @@ class Client:
     export_user = create_blocking_method(AsyncClient.export_user)
     download_backup_archive = create_blocking_method(AsyncClient.download_backup_archive)
     remove_node = create_blocking_method(AsyncClient.remove_node)
+    add_quorum_member = create_blocking_method(AsyncClient.add_quorum_member)
+    remove_quorum_member = create_blocking_method(AsyncClient.remove_quorum_member)
     _predict_encoded = create_blocking_method(AsyncClient._predict_encoded)
     _ingest_chunk = create_blocking_method(AsyncClient._ingest_chunk)
     _erase_encoded = create_blocking_method(AsyncClient._erase_encoded)

@@ -41,5 +41,5 @@ def check_archive_location(settings: ProcessSettings, is_new_directory: bool) ->
 
 
 async def _has_running_peer(settings: ProcessSettings) -> bool:
-    peers = [node for node in settings.config.cluster.get_quorum_nodes() if node != settings.node]
+    peers = [node for node in settings.config.cluster.nodes if node != settings.node]
     return any(await asyncio.gather(*(is_listening(node, "store") for node in peers)))

@@ -19,13 +19,15 @@ from expunge.cluster.founding import fill_omitted_keys, list_omitted_keys
 from expunge.cluster.validation import check_cluster_config
 from expunge.config import (
     DEFAULT_BASE_PORT,
+    FIRST_QUORUM_GENERATION,
+    MIN_QUORUM_SIZE,
     PORTS_PER_NODE,
-    QUORUM_NODE_COUNT,
     BucketPrefix,
     Config,
     NodeConfig,
     ProcessRole,
     ProcessSettings,
+    Quorum,
     Role,
     S3Config,
     Secrets,
@@ -33,8 +35,10 @@ from expunge.config import (
     TrainingSpecification,
     load_config,
 )
+from expunge.control.quorum import compute_majority_size
 from expunge.errors import InvalidInputError
-from expunge.format_versions import CLUSTER_FILE_FORMAT
+from expunge.format_versions import CLUSTER_FILE_FORMAT, QUORUM_FILE_FORMAT
+from expunge.storage.quorum_view import QUORUM_FILE_NAME, QuorumFile, read_quorum_file
 
 if TYPE_CHECKING:
     from expunge.cluster.bucket_binding import BucketBinder
@@ -56,6 +60,8 @@ class StoredCluster(msgspec.Struct, frozen=True):
     omitted_keys: tuple[str, ...] = ()
     # The TOML file with the S3 keys, which `config` omits.
     config_file: str | None = None
+    # False for a directory of release 0.1, whose quorum is its first three nodes.
+    has_quorum_file: bool = False
 
 
 @dataclass(frozen=True)
@@ -94,7 +100,29 @@ class Deployment:
         is_embedded = self.config.cluster.metadata == "sqlite"
         return self.data_directory / "metadata" / "metadata.sqlite3" if is_embedded else None
 
-    def list_processes(self) -> list[ProcessSettings]:
+    def read_quorum(self) -> Quorum:
+        """Return the record in the data directory, or else the one with which a new cluster would be founded."""
+        cluster, stored = self.config.cluster, read_stored_cluster(self.data_directory)
+        content = read_quorum_file(self.data_directory / QUORUM_FILE_NAME)
+        if content and content.quorum.is_founded():
+            quorum = content.quorum
+        elif stored and not stored.has_quorum_file:
+            quorum = Quorum(FIRST_QUORUM_GENERATION, stored.config.cluster.nodes[:MIN_QUORUM_SIZE])
+        else:
+            # One machine of several cannot tell a new cluster from a lost disk, so it must ask its peers.
+            is_only_machine = self.node_name is None or len(cluster.nodes) == 1
+            return Quorum(FIRST_QUORUM_GENERATION if is_only_machine else 0, cluster.get_quorum_nodes())
+        if stored is None or cluster.has_managed_etcd():
+            return quorum
+        # Only managed etcd ties a member to its address. Otherwise an edit of the configuration moves the member.
+        edited_nodes = {node.name: node for node in cluster.nodes if node not in stored.config.cluster.nodes}
+        moved = replace(quorum, members=tuple(edited_nodes.get(node.name, node) for node in quorum.members))
+        if change := quorum.change:
+            moved = replace(moved, change=replace(change, node=edited_nodes.get(change.node.name, change.node)))
+        return quorum if moved == quorum else replace(moved, generation=quorum.generation + 1)
+
+    def list_processes(self, quorum: Quorum | None = None) -> list[ProcessSettings]:
+        quorum = quorum or self.read_quorum()
         sqlite_path, stored = self.get_sqlite_path(), read_stored_cluster(self.data_directory)
         default_archive = None if self.node_name else str(get_default_archive_directory(self.data_directory))
         return [
@@ -110,6 +138,7 @@ class Deployment:
                 is_restoring=self.is_restoring,
                 start_id=self.start_id,
                 node_roles=self.roles,
+                quorum=quorum,
                 bucket_prefix=self.bucket_prefix,
                 is_local_cluster=self.node_name is None,
                 default_ledger_archive=default_archive,
@@ -120,15 +149,14 @@ class Deployment:
             for node in self.config.cluster.nodes
             if self.node_name in (None, node.name)
             for role in self._list_process_roles()
-            for process_index in range(self._count_processes(node, role))
+            for process_index in range(self._count_processes(role, is_quorum_node=node in quorum.list_nodes()))
         ]
 
     def _list_process_roles(self) -> tuple[ProcessRole, ...]:
         return (*self.roles, "ledger") if "store" in self.roles else self.roles
 
-    def _count_processes(self, node: NodeConfig, role: ProcessRole) -> int:
+    def _count_processes(self, role: ProcessRole, is_quorum_node: bool) -> int:
         cluster = self.config.cluster
-        is_quorum_node = node in cluster.get_quorum_nodes()
         return {
             "gateway": 1,
             "store": 1,
@@ -171,7 +199,7 @@ def resolve_local_deployment(
     if metadata is None:
         metadata = stored.config.cluster.metadata if stored else "etcd" if config.cluster.etcd_endpoints else "sqlite"
     if node_count is None:
-        node_count = len(stored_nodes) or QUORUM_NODE_COUNT
+        node_count = len(stored_nodes) or MIN_QUORUM_SIZE
     if base_port is None:
         base_port = stored_nodes[0].base_port if stored_nodes else DEFAULT_BASE_PORT
     if node_count < 1 or base_port < 1 or base_port + node_count * PORTS_PER_NODE > 65536:
@@ -222,15 +250,22 @@ def store_deployment(deployment: Deployment, model_version: str) -> None:
     current = StoredCluster(
         CLUSTER_FILE_FORMAT.version, model_version, key_digest, deployment.node_name, deployment.config
     )
-    current = replace(current, omitted_keys=deployment.omitted_keys)
+    current = replace(current, omitted_keys=deployment.omitted_keys, has_quorum_file=True)
     # A directory of release 0.1 that is resumed without --config has no other copy of its keys.
     if deployment.config_file and _list_s3_sections(deployment.config):
         current = replace(current, config=_remove_s3_keys(deployment.config), config_file=deployment.config_file)
     # The prefix is bound first, because a stored cluster without a binding counts as one of release 0.1.
     _ = deployment.bucket_prefix
     if current != stored:
+        # The quorum comes first, because `read_quorum` derives it from the configuration that is replaced next.
+        write_quorum_file(deployment, deployment.read_quorum())
         data = msgspec.json.format(msgspec.json.encode(current))
         write_private_file(deployment.data_directory / STORED_CLUSTER_FILE_NAME, data)
+
+
+def write_quorum_file(deployment: Deployment, quorum: Quorum, is_disk_declared_current: bool = False) -> None:
+    content = QuorumFile(QUORUM_FILE_FORMAT.version, quorum, deployment.start_id if is_disk_declared_current else None)
+    write_private_file(deployment.data_directory / QUORUM_FILE_NAME, msgspec.json.format(msgspec.json.encode(content)))
 
 
 def load_cluster_config(path: Path) -> Config:
@@ -285,18 +320,12 @@ def _compute_key_digest(secrets: Secrets) -> str:
 
 def _list_fixed_values(config: Config) -> dict[str, object]:
     specification, cluster = config.get_specification(), config.cluster
-    # etcd stores the addresses of its members.
-    is_managed_etcd = cluster.has_managed_etcd()
     return {
         **{f"[ensemble] {name}": value for name, value in asdict(specification.ensemble).items()},
         **{f"[model] {name}": value for name, value in asdict(specification.model).items()},
-        "metadata": "managed etcd" if is_managed_etcd else cluster.metadata,
+        "metadata": "managed etcd" if cluster.has_managed_etcd() else cluster.metadata,
         "[cluster] etcd_prefix": cluster.etcd_prefix,
         "[cluster] object_store": cluster.object_store,
-        f"the first {QUORUM_NODE_COUNT} nodes": [
-            f"{node.name} at {node.host}:{node.base_port}" if is_managed_etcd else node.name
-            for node in cluster.get_quorum_nodes()
-        ],
     }
 
 
@@ -326,4 +355,25 @@ def _check_deployment(deployment: Deployment, stored: StoredCluster | None) -> D
     ]
     if changes:
         raise InvalidInputError(f"the cluster in {directory} cannot change {', or '.join(changes)}")
+    _check_node_changes(deployment, stored.config.cluster.nodes)
     return deployment
+
+
+def _check_node_changes(deployment: Deployment, stored_nodes: tuple[NodeConfig, ...]) -> None:
+    nodes, directory = deployment.config.cluster.nodes, deployment.data_directory
+    stored_names, names = [node.name for node in stored_nodes], [node.name for node in nodes]
+    if len(stored_nodes) < MIN_QUORUM_SIZE and names != stored_names:
+        raise InvalidInputError(
+            f"the cluster in {directory} has fewer than {MIN_QUORUM_SIZE} nodes, and cannot change them from"
+            f" {stored_names} to {names}"
+        )
+    local_nodes = {node for node in nodes if deployment.node_name in (None, node.name)}
+    has_moved = any(node.name in stored_names and node not in stored_nodes for node in local_nodes)
+    members = deployment.read_quorum().members
+    # A node that keeps its address may only have missed the changes, and learns them from its peers.
+    if has_moved and len(set(members) & set(nodes)) < compute_majority_size(len(members)):
+        addresses = [f"{node.name} at {node.host}:{node.base_port}" for node in members]
+        raise InvalidInputError(
+            f"the cluster in {directory} cannot change the addresses of its quorum, {addresses}, because etcd stores"
+            " them: move one member at a time, with `expunge quorum add`"
+        )

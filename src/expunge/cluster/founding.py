@@ -20,6 +20,7 @@ from expunge.formats import ClusterIdentity
 from expunge.protocol import ProbeLeader
 from expunge.services.identity import IDENTITY_KEY
 from expunge.storage.metadata_backends import open_metadata_store
+from expunge.storage.quorum_view import open_quorum_view
 from expunge.transport.rpc import RpcPool
 
 PROBE_TIMEOUT_SECONDS = 1.0
@@ -66,7 +67,7 @@ async def fetch_leader_specification(settings: ProcessSettings) -> TrainingSpeci
     cluster = settings.config.cluster
     pool = RpcPool(settings.secrets.internal_token, cluster.tls)
     try:
-        for node in cluster.get_quorum_nodes():
+        for node in open_quorum_view(settings).get_quorum().members:
             with suppress(ExpungeError):
                 identity = await pool.call(
                     node.host, node.get_port("controller"), ProbeLeader(PROTOCOL.version), PROBE_TIMEOUT_SECONDS
@@ -80,7 +81,7 @@ async def fetch_leader_specification(settings: ProcessSettings) -> TrainingSpeci
 async def wait_for_cluster_specification(settings: ProcessSettings) -> TrainingSpecification:
     """Return the specification that the first leader, or the last restore, recorded."""
     # No controller with another specification can lead, so a quorum node cannot rely on a leader's answer.
-    store = open_metadata_store(settings) if settings.node in settings.config.cluster.get_quorum_nodes() else None
+    store = open_metadata_store(settings) if settings.node in settings.get_initial_quorum().members else None
     try:
         while not (specification := await fetch_leader_specification(settings)):
             with suppress(ExpungeError):

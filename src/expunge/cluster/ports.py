@@ -15,7 +15,7 @@ _ROLE_SERVICES: dict[ProcessRole, tuple[Service, ...]] = {
     "gateway": ("gateway",),
     "predictor": ("predictor",),
     "controller": ("controller",),
-    "store": ("store",),
+    "store": ("store", "supervisor"),
     "ledger": ("ledger",),
     "etcd": ("etcd", "etcd_peer", "supervisor"),
     "trainer": (),

@@ -6,7 +6,7 @@ also advances while the member runs and when it exits, so that a copy from the c
 """
 
 import asyncio
-from contextlib import suppress
+from collections.abc import Iterable
 from pathlib import Path
 from typing import TypeVar
 
@@ -14,14 +14,14 @@ import msgspec
 from msgspec.structs import replace
 
 from expunge.cluster.files import write_private_file
-from expunge.config import ProcessSettings
-from expunge.errors import ExpungeError
+from expunge.cluster.quorum_keeper import PEER_TIMEOUT_SECONDS, QuorumKeeper
+from expunge.config import NodeConfig, ProcessSettings
+from expunge.control.start_rule import MemberState
 from expunge.format_versions import START_COUNTERS_FORMAT
 from expunge.protocol import Request
 from expunge.storage.durability import sync_descriptor
-from expunge.transport.rpc import RpcPool
+from expunge.transport.quorum import gather_replies
 
-PEER_TIMEOUT_SECONDS = 1.0
 # One disk sector, which is overwritten atomically.
 _FILE_BYTES = 512
 
@@ -35,6 +35,10 @@ class ExchangeCounter(Request[int], frozen=True):
     counter: int
 
 
+class GetMemberState(Request[MemberState], frozen=True):
+    pass
+
+
 class CounterFile(msgspec.Struct, frozen=True):
     format_version: int = START_COUNTERS_FORMAT.version
     counters: dict[str, int] = {}
@@ -45,12 +49,14 @@ class CounterFile(msgspec.Struct, frozen=True):
 class StartCounters:
     """The counter file of one member, and the calls to the supervisors of its peers."""
 
-    def __init__(self, settings: ProcessSettings, etcd_directory: Path, pool: RpcPool) -> None:
-        self.peers = [node for node in settings.config.cluster.get_quorum_nodes() if node != settings.node]
+    def __init__(self, settings: ProcessSettings, etcd_directory: Path, keeper: QuorumKeeper) -> None:
         self._node = settings.node
         self._path = etcd_directory / "start-counters.json"
-        self._pool = pool
+        self._keeper = keeper
         self._file_lock = asyncio.Lock()
+
+    def list_peers(self) -> list[NodeConfig]:
+        return [node for node in self._keeper.quorum.list_nodes() if node != self._node]
 
     def read_file(self) -> CounterFile:
         try:
@@ -61,27 +67,26 @@ class StartCounters:
     def read_counter(self) -> int:
         return self.read_file().counters.get(self._node.name, 0)
 
-    async def exchange_counter(self, counter: int) -> list[int]:
+    async def exchange_counter(self, counter: int) -> dict[NodeConfig, int]:
         """Report `counter`, and return the highest counter of this member that each reachable peer knows."""
-        return await self.call_peers(ExchangeCounter(self._node.name, counter), PEER_TIMEOUT_SECONDS)
+        return await self.call_peers(self.list_peers(), ExchangeCounter(self._node.name, counter), PEER_TIMEOUT_SECONDS)
 
-    async def call_peers(self, request: Request[Reply], timeout_seconds: float) -> list[Reply]:
-        """Return the replies of the reachable peers."""
-
-        async def call_peer(host: str, port: int) -> Reply | None:
-            with suppress(ExpungeError):
-                return await self._pool.call(host, port, request, timeout_seconds)
-            return None
-
-        replies = await asyncio.gather(*(call_peer(peer.host, peer.get_port("supervisor")) for peer in self.peers))
-        return [reply for reply in replies if reply is not None]
+    async def call_peers(
+        self, peers: Iterable[NodeConfig], request: Request[Reply], timeout_seconds: float
+    ) -> dict[NodeConfig, Reply]:
+        """Return the replies of those of `peers` that are reachable."""
+        return await gather_replies(
+            lambda peer: self._keeper.pool.call(peer.host, peer.get_port("supervisor"), request, timeout_seconds), peers
+        )
 
     async def write_counter(self, counter: int, has_rejoined: bool = False) -> None:
         """Store `counter`, creating the file if necessary."""
         async with self._file_lock:
             content = self.read_file()
             content = replace(content, has_rejoined=content.has_rejoined or has_rejoined)
-            await asyncio.to_thread(write_private_file, self._path, _encode_file(content, self._node.name, counter))
+            await asyncio.to_thread(
+                write_private_file, self._path, self._encode_file(content, self._node.name, counter)
+            )
 
     async def advance_counter(self, counter: int) -> int:
         """Store and report `counter + 1` and return it, unless the file was replaced since it held `counter`."""
@@ -94,7 +99,7 @@ class StartCounters:
     async def handle_exchange(self, request: ExchangeCounter) -> int:
         async with self._file_lock:
             known_counter = self.read_file().counters.get(request.node_name, 0)
-            if request.counter > known_counter and any(peer.name == request.node_name for peer in self.peers):
+            if request.counter > known_counter and request.node_name in (peer.name for peer in self.list_peers()):
                 await self._overwrite_counter(request.node_name, request.counter)
         return known_counter
 
@@ -102,12 +107,14 @@ class StartCounters:
         """Write in place, which works on a full disk and creates nothing in a directory that is being replaced."""
         try:
             with self._path.open("r+b", buffering=0) as file:
-                file.write(_encode_file(self.read_file(), node_name, counter))
+                file.write(self._encode_file(self.read_file(), node_name, counter))
                 await asyncio.to_thread(sync_descriptor, file.fileno())
         except OSError:
             return False
         return True
 
-
-def _encode_file(content: CounterFile, node_name: str, counter: int) -> bytes:
-    return msgspec.json.encode(replace(content, counters=content.counters | {node_name: counter})).ljust(_FILE_BYTES)
+    def _encode_file(self, content: CounterFile, node_name: str, counter: int) -> bytes:
+        """Former members are left out, so that the file stays within one sector."""
+        names = {self._node.name, *(peer.name for peer in self.list_peers())}
+        counters = {name: value for name, value in content.counters.items() if name in names} | {node_name: counter}
+        return msgspec.json.encode(replace(content, counters=counters)).ljust(_FILE_BYTES)

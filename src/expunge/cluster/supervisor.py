@@ -6,8 +6,9 @@ import resource
 import signal
 import time
 from collections.abc import AsyncIterator, Callable
-from contextlib import asynccontextmanager
+from contextlib import AsyncExitStack, asynccontextmanager
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 import msgspec
 
@@ -19,10 +20,15 @@ from expunge.cluster.founding import fetch_leader_specification, wait_for_cluste
 from expunge.cluster.preparation import prepare_model
 from expunge.cluster.process_group import ProcessGroup
 from expunge.cluster.processes import SupervisedProcess
+from expunge.cluster.quorum_keeper import QuorumKeeper
 from expunge.cluster.sqlite_lock import watch_write_lock
+from expunge.cluster.supervisor_server import serve_supervisor_port
 from expunge.cluster.validation import check_machine
-from expunge.config import ProcessSettings, Role
+from expunge.config import NodeConfig, ProcessSettings, Role
 from expunge.errors import ExpungeError
+
+if TYPE_CHECKING:
+    from expunge.cluster.managed_etcd import ManagedEtcd
 
 logger = logging.getLogger(__name__)
 
@@ -39,32 +45,42 @@ class Supervisor:
 
     def __init__(self, deployment: Deployment) -> None:
         self._deployment = deployment
-        self._processes: list[SupervisedProcess] = []
+        # Each process, with the task that restarts it.
+        self._processes: dict[SupervisedProcess, asyncio.Task[None]] = {}
+        self._etcd_members: dict[NodeConfig, ManagedEtcd] = {}
+        self._keeper = QuorumKeeper(deployment)
         self._pid_changed = asyncio.Event()
 
     @asynccontextmanager
     async def run_processes(self) -> AsyncIterator[None]:
         """Run the processes for the duration of the block, which starts when they are listening."""
-        group = ProcessGroup()
+        group, servers = ProcessGroup(), AsyncExitStack()
         try:
-            self._processes = [self._create_process(settings, group) for settings in self._deployment.list_processes()]
-            jobs = [process.run_with_restarts() for process in self._processes] + [self._rotate_logs()]
+            servers.push_async_callback(self._keeper.pool.close)
+            for node in self._list_served_nodes():
+                server = serve_supervisor_port(self._deployment, node, self._keeper, self._etcd_members.get)
+                await servers.enter_async_context(server)
+            jobs = [self._rotate_logs()]
+            if self._deployment.node_name is not None:
+                jobs.append(self._keeper.follow_peers())
             sqlite_path = self._deployment.get_sqlite_path()
             if sqlite_path and "controller" in self._deployment.roles:
                 jobs.append(self._kill_stuck_writers(sqlite_path))
             async with asyncio.TaskGroup() as task_group:
-                tasks = [task_group.create_task(job) for job in jobs]
+                self._start_missing_processes(task_group, group)
+                tasks = [task_group.create_task(job) for job in (*jobs, self._follow_quorum(task_group, group))]
                 await self._wait_until_listening()
                 yield
-                for task in tasks:
+                for task in (*tasks, *self._processes.values()):
                     task.cancel()
         except ExceptionGroup as errors:
             raise errors.exceptions[0] from errors
         finally:
             try:
-                await self._stop_processes()
+                await self._stop_processes(list(self._processes))
             finally:
                 group.kill_members()
+                await servers.aclose()
 
     async def maintain_description(self, on_ready: Callable[[ClusterDescription], None]) -> None:
         """Keep `cluster.json` current until this task is cancelled."""
@@ -105,19 +121,52 @@ class Supervisor:
             ],
         )
 
+    def _list_served_nodes(self) -> list[NodeConfig]:
+        deployment = self._deployment
+        # A restore under `expunge up` has one supervisor for the stores and one for etcd, which needs the ports.
+        if deployment.node_name is None and "etcd" not in deployment.roles:
+            return []
+        return [node for node in deployment.config.cluster.nodes if deployment.node_name in (None, node.name)]
+
+    def _start_missing_processes(self, task_group: asyncio.TaskGroup, group: ProcessGroup) -> None:
+        running_roles = {(process.settings.node, process.settings.role) for process in self._processes}
+        for settings in self._deployment.list_processes(self._keeper.quorum):
+            if (settings.node, settings.role) not in running_roles:
+                process = self._create_process(settings, group)
+                self._processes[process] = task_group.create_task(process.run_with_restarts())
+
+    async def _follow_quorum(self, task_group: asyncio.TaskGroup, group: ProcessGroup) -> None:
+        """Start the quorum's processes on a node that joins it, and stop them on one that has left it."""
+        while True:
+            await self._keeper.has_changed.wait()
+            self._keeper.has_changed.clear()
+            roles = {
+                (settings.node, settings.role) for settings in self._deployment.list_processes(self._keeper.quorum)
+            }
+            obsolete = [item for item in self._processes if (item.settings.node, item.settings.role) not in roles]
+            for process in obsolete:
+                self._processes[process].cancel()
+                self._etcd_members.pop(process.settings.node, None)
+            await self._stop_processes(obsolete)
+            for process in obsolete:
+                del self._processes[process]
+                self._pid_changed.set()
+            self._start_missing_processes(task_group, group)
+
     def _create_process(self, settings: ProcessSettings, group: ProcessGroup) -> SupervisedProcess:
         if settings.role != "etcd":
             return SupervisedProcess(settings, group.id, self._pid_changed.set)
         from expunge.cluster.managed_etcd import ManagedEtcd  # gRPC takes about 0.3 s to import.
 
-        return ManagedEtcd(settings, group.id, self._pid_changed.set)
+        self._etcd_members[settings.node] = ManagedEtcd(settings, group.id, self._pid_changed.set, self._keeper)
+        return self._etcd_members[settings.node]
 
     async def _wait_until_listening(self) -> None:
         # One machine of several waits without a timeout for its peers, without which its etcd member cannot start.
         is_whole_cluster = self._deployment.node_name is None
         deadline = time.monotonic() + START_TIMEOUT_SECONDS + len(self._processes)
-        for process in self._processes:
-            while not await process.is_listening():
+        for process in list(self._processes):
+            while self._must_listen(process) and not await process.is_listening():
                 failed = [other for other in self._processes if other.failure_count >= MAX_START_FAILURES]
                 if failed or (is_whole_cluster and time.monotonic() > deadline):
                     failed_process = failed[0] if failed else process
@@ -127,13 +176,18 @@ class Supervisor:
                     )
                 await asyncio.sleep(0.05)
 
-    async def _stop_processes(self) -> None:
+    def _must_listen(self, process: SupervisedProcess) -> bool:
+        # The etcd member of a node that is joining or leaving may never start.
+        is_optional = process.settings.role == "etcd" and process.settings.node not in self._keeper.quorum.members
+        return process in self._processes and not is_optional
+
+    async def _stop_processes(self, processes: list[SupervisedProcess]) -> None:
         for roles in STOP_STAGES:
             await asyncio.gather(
-                *(process.stop() for process in self._processes if process.settings.get_public_role() in roles)
+                *(process.stop() for process in processes if process.settings.get_public_role() in roles)
             )
         # One at a time: a leader that stops hands over to a peer, and would wait for one that is stopping too.
-        for process in self._processes:
+        for process in processes:
             if process.settings.role == "etcd":
                 await process.stop()
 

@@ -3,7 +3,6 @@
 import errno
 import ipaddress
 import itertools
-import shutil
 import socket
 import ssl
 import time
@@ -11,6 +10,7 @@ from collections.abc import Sequence
 from typing import get_args
 from urllib.parse import urlsplit
 
+from expunge.cluster.etcd_version import read_etcd_version
 from expunge.cluster.files import RELEASE_TIMEOUT_SECONDS
 from expunge.cluster.ports import find_bind_error, list_services
 from expunge.config import (
@@ -31,6 +31,10 @@ def check_cluster_config(cluster: ClusterConfig) -> None:
             raise InvalidInputError(f"[cluster] nodes has the name {node.name} twice")
         if node.host == other_node.host and abs(node.base_port - other_node.base_port) < len(get_args(Service)):
             raise InvalidInputError(f"the ports of {node.name} and {other_node.name} overlap: change a base_port")
+    if cluster.quorum_size and cluster.quorum_size > len(cluster.nodes):
+        raise InvalidInputError(
+            f"[cluster] quorum_size = {cluster.quorum_size} needs that many nodes, and there are {len(cluster.nodes)}"
+        )
     plaintext_hosts = [] if cluster.tls else [node.host for node in cluster.nodes]
     for section, s3 in (("s3", cluster.s3), ("ledger_archive", cluster.ledger_archive)):
         if not isinstance(s3, S3Config):
@@ -78,11 +82,8 @@ def check_s3_config(section: str, config: S3Config) -> None:
 
 def check_machine(processes: Sequence[ProcessSettings]) -> None:
     """Raise InvalidInputError if this machine lacks a program or a port that `processes` need."""
-    if any(process.role == "etcd" for process in processes) and shutil.which("etcd") is None:
-        raise InvalidInputError(
-            "`etcd` is not on PATH: install it (Debian: etcd-server; Homebrew: etcd), "
-            "or use --metadata sqlite or [cluster] etcd_endpoints"
-        )
+    if any(process.role == "etcd" for process in processes):
+        read_etcd_version()
     if processes:
         check_host_address(processes[0].node, processes[0].config.cluster.nodes)
     deadline = time.monotonic() + RELEASE_TIMEOUT_SECONDS

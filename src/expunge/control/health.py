@@ -41,6 +41,7 @@ PROBLEM_SEVERITIES: dict[str, Severity] = {
     "jobs_failing": "degraded",
     "earlier_deadline_miss": "notice",
     "node_draining": "notice",
+    "quorum_changing": "notice",
     "no_records": "notice",
 }
 # A process that has not polled the leader for this long counts as down.
@@ -98,6 +99,9 @@ def _list_process_problems(status: ClusterStatus) -> Iterator[Problem]:
         yield create_problem("store_down", f"No answer from the store on {', '.join(names)}. Purges wait for it.")
     if status.unreachable_services:
         yield create_problem("quorum_member_down", f"No answer from: {', '.join(status.unreachable_services)}.")
+    if (quorum := status.quorum) and quorum.change:
+        reason = f", and waits: {quorum.wait_reason}" if quorum.wait_reason else ""
+        yield create_problem("quorum_changing", f"`quorum {quorum.change}` is in progress{reason}.")
     if status.leader_uptime_seconds is not None and status.leader_uptime_seconds < CONTACT_TIMEOUT_SECONDS:
         # Until one timeout has passed, a missing report proves neither that a process is up nor that it is down.
         yield create_problem("new_leader", f"{status.leader_node} has just become the leader, and awaits reports.")

@@ -5,7 +5,7 @@
 | Holds copies         | The members: each node whose store has joined, until `remove-node`.                |
 | Must sweep           | The members, the draining stores and the previous directories.                     |
 | Serves predictions   | The nodes with a registered predictor, whether or not they are members.            |
-| Forms the quorum     | The configured quorum nodes. `remove-node` does not change them.                   |
+| Forms the quorum     | Those of `control/quorum.py`. `remove-node` does not change them.                  |
 
 A *draining* store runs on a removed disk. It hands its copies over and deletes them, and sweeps until it has none.
 A *previous directory* is one that a member has left for another path or host, so that no store sweeps it.
@@ -89,7 +89,6 @@ class Membership:
         now: float,
     ) -> None:
         self._journal = journal
-        self._cluster = cluster
         self._predictors = predictors
         self._start_time = now
         self._removed_disk_ids = set(load_values(stored, _REMOVED_DISK_PREFIX, str))
@@ -116,9 +115,6 @@ class Membership:
 
     def list_serving_node_names(self) -> list[str]:
         return sorted({registration.record.node_name for registration in self._predictors.list_registered()})
-
-    def list_quorum_nodes(self) -> list[NodeConfig]:
-        return list(self._cluster.get_quorum_nodes())
 
     def list_local_previous_directories(self, node: NodeConfig) -> list[MemberRecord]:
         """Return the previous directories that the store of `node` can inspect."""

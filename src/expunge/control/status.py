@@ -5,7 +5,7 @@ from collections.abc import Iterable, Iterator
 
 from msgspec.structs import replace
 
-from expunge.api import ClusterStatus, NodeStatus, Problem, ShardStatus, WaveProgress, convert_time
+from expunge.api import ClusterStatus, NodeStatus, Problem, QuorumStatus, ShardStatus, WaveProgress, convert_time
 from expunge.control.archive_progress import MAX_ACKNOWLEDGMENT_DELAY_SECONDS
 from expunge.control.health import CONTACT_TIMEOUT_SECONDS, add_verdict, create_problem
 from expunge.control.machine import ControlMachine
@@ -23,7 +23,11 @@ DEADLINE_MISS_NOTICE_SECONDS = 86_400
 
 
 def create_status(
-    machine: ControlMachine, leader_node: str, median_commit_seconds: float, unreachable_services: Iterable[str] = ()
+    machine: ControlMachine,
+    leader_node: str,
+    median_commit_seconds: float,
+    unreachable_services: Iterable[str] = (),
+    quorum: QuorumStatus | None = None,
 ) -> ClusterStatus:
     erasures = machine.erasures
     batch_numbers = [number for shard in machine.shards if (number := shard.get_untrained_batch_number()) is not None]
@@ -53,6 +57,7 @@ def create_status(
         shards=[_create_shard_status(shard, queue_positions.get(shard), machine.now) for shard in machine.shards],
         predictions_per_second=machine.predictors.get_prediction_rate(machine.now),
         unreachable_services=tuple(unreachable_services),
+        quorum=quorum,
         leader_uptime_seconds=machine.now - machine.start_time,
         wave=_create_wave_progress(erasures.wave),
         estimated_recovery_seconds=estimate_recovery_seconds(work, len(machine.trainers.trainers)),

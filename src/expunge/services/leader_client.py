@@ -8,6 +8,7 @@ from expunge.errors import NotLeaderError, RolledBackError, UnavailableError
 from expunge.format_versions import PROTOCOL
 from expunge.protocol import ProbeLeader, Reply, Request
 from expunge.services.identity import check_identity, create_identity
+from expunge.storage.quorum_view import open_quorum_view
 from expunge.transport.rpc import RpcPool
 
 # A call that is unanswered for this long makes the client ask whether another controller has taken over.
@@ -21,7 +22,7 @@ class LeaderClient:
 
     def __init__(self, pool: RpcPool, settings: ProcessSettings) -> None:
         self._pool = pool
-        self._nodes = settings.config.cluster.get_quorum_nodes()
+        self._view = open_quorum_view(settings)
         self._identity = create_identity(settings)
         self._leader: NodeConfig | None = None
         self._search: asyncio.Task[NodeConfig | UnavailableError] | None = None
@@ -86,7 +87,8 @@ class LeaderClient:
 
     async def _search_leader(self) -> NodeConfig | UnavailableError:
         """Return the first controller that claims to lead, or else the most informative error."""
-        pending_nodes = set(self._nodes)
+        nodes = self._view.get_quorum().list_nodes()
+        pending_nodes = set(nodes)
 
         async def repeat_probe(node: NodeConfig) -> NodeConfig | UnavailableError:
             """A standby may take over while the probe of a frozen controller waits for its timeout."""
@@ -98,7 +100,7 @@ class LeaderClient:
                     break
             return result
 
-        probes = [asyncio.create_task(repeat_probe(node)) for node in self._nodes]
+        probes = [asyncio.create_task(repeat_probe(node)) for node in nodes]
         errors: list[UnavailableError] = []
         try:
             for probe in asyncio.as_completed(probes):

@@ -5,6 +5,8 @@ So an idempotent call is hedged over the members, and any other call has a short
 """
 
 import asyncio
+import functools
+import itertools
 import time
 from collections.abc import Awaitable, Callable, Sequence
 from pathlib import Path
@@ -14,8 +16,9 @@ from urllib.parse import urlsplit
 import grpc
 from aetcd import rpc
 
-from expunge.config import ClusterConfig, NodeConfig, Secrets
+from expunge.config import NodeConfig, ProcessSettings, Secrets
 from expunge.errors import UnavailableError
+from expunge.storage.quorum_view import open_quorum_view
 from expunge.transport.certificates import CertificateAuthority, Credentials
 
 HEDGED_TIMEOUT_SECONDS = 3.0
@@ -55,6 +58,7 @@ class EtcdMember:
         self.url = url
         self.kv = rpc.KVStub(self.channel)
         self.cluster = rpc.ClusterStub(self.channel)
+        self.maintenance = rpc.MaintenanceStub(self.channel)
 
 
 # Starts one gRPC call on the member, with the given timeout in seconds.
@@ -74,14 +78,17 @@ def create_consensus_read(range_requests: Sequence[Any]) -> EtcdCall:
 
 
 class EtcdConnection:
-    """Sends each call to the member that answered last, and returns to the first of `urls` when that is healthy."""
+    """Sends each call to the member that answered last, and returns to the first member when that is healthy."""
 
-    def __init__(self, urls: Sequence[str], credentials: Credentials | None, probe_key: bytes = b"\0") -> None:
-        self._urls = urls
+    def __init__(
+        self, list_urls: Callable[[], Sequence[str]], credentials: Credentials | None, probe_key: bytes = b"\0"
+    ) -> None:
+        """`list_urls` returns the current members, in the order of preference."""
+        self.list_urls = list_urls
         self._credentials = credentials
         self._probe = create_consensus_read([rpc.RangeRequest(key=probe_key)])
-        self._members: dict[int, EtcdMember] = {}
-        self._current_index = 0
+        self._members: dict[str, EtcdMember] = {}
+        self._current_url = ""
         self._is_current_healthy = False
         self._write_timeout_seconds = MIN_WRITE_TIMEOUT_SECONDS
         self._mean_latency_seconds = 0.0
@@ -92,23 +99,23 @@ class EtcdConnection:
         deadline = time.monotonic() + HEDGED_TIMEOUT_SECONDS
         # The delay follows the usual latency, so that a slow cluster does not get every request twice.
         delay_seconds = min(max(MIN_HEDGE_DELAY_SECONDS, 4 * self._mean_latency_seconds), MAX_HEDGE_DELAY_SECONDS)
-        attempts: dict[asyncio.Task[Any], tuple[int, float]] = {}
-        errors: dict[int, str] = {}
-        next_index = self._current_index
+        attempts: dict[asyncio.Task[Any], tuple[str, float]] = {}
+        errors: dict[str, str] = {}
+        urls = self._list_urls_from_current()
+        next_urls = itertools.cycle(urls)
         try:
             while (now := time.monotonic()) < deadline:
-                task = asyncio.create_task(self._call_member(next_index, call, deadline - now))
-                attempts[task] = (next_index, now)
-                next_index = (next_index + 1) % len(self._urls)
+                url = next(next_urls)
+                attempts[asyncio.create_task(self._call_member(url, call, deadline - now))] = (url, now)
                 finished, _ = await asyncio.wait(attempts, timeout=delay_seconds, return_when=asyncio.FIRST_COMPLETED)
                 for task in finished:
-                    index, start_time = attempts.pop(task)
+                    url, start_time = attempts.pop(task)
                     if not isinstance(reply := task.result(), UnavailableError):
                         self._mean_latency_seconds += (time.monotonic() - start_time - self._mean_latency_seconds) / 16
-                        self._select_member(index)
+                        self._select_member(url)
                         return reply
-                    errors[index] = str(reply)
-                if finished and len(errors) == len(self._urls):
+                    errors[url] = str(reply)
+                if finished and len(errors) == len(urls):
                     await asyncio.sleep(delay_seconds)
                 delay_seconds = min(2 * delay_seconds, MAX_HEDGE_DELAY_SECONDS)
         finally:
@@ -119,27 +126,38 @@ class EtcdConnection:
 
     async def call_once(self, call: EtcdCall) -> Any:
         """Send `call` to one member. After UnavailableError it may have been applied."""
-        is_connected = self._get_member(self._current_index).channel.get_state() == grpc.ChannelConnectivity.READY
-        if not (is_connected and self._is_current_healthy):
-            await self.call_hedged(self._probe)
-        index = self._current_index
-        reply = await self._call_member(index, call, self._write_timeout_seconds)
+        channel = self._get_member(self._list_urls_from_current()[0]).channel
+        if channel.get_state() != grpc.ChannelConnectivity.READY or not self._is_current_healthy:
+            await self.probe_cluster()
+        url, *other_urls = self._list_urls_from_current()
+        reply = await self._call_member(url, call, self._write_timeout_seconds)
         if isinstance(reply, UnavailableError):
-            self._current_index = (index + 1) % len(self._urls)
+            self._current_url = other_urls[0] if other_urls else url
             self._is_current_healthy = False
             # The timeout grows, so that a cluster with slow disks still commits.
             self._write_timeout_seconds = min(2 * self._write_timeout_seconds, MAX_WRITE_TIMEOUT_SECONDS)
             raise reply
         self._write_timeout_seconds = max(0.9 * self._write_timeout_seconds, MIN_WRITE_TIMEOUT_SECONDS)
-        self._select_member(index)
+        self._select_member(url)
         return reply
 
-    def list_urls(self) -> Sequence[str]:
-        return self._urls
+    async def probe_cluster(self) -> None:
+        """Select a member that has caught up and belongs to a quorum, or raise UnavailableError."""
+        await self.call_hedged(self._probe)
+
+    async def read_version(self, url: str, timeout_seconds: float) -> str:
+        reply = await self._call_member(
+            url,
+            lambda member, timeout: member.maintenance.Status(rpc.StatusRequest(), timeout=timeout),
+            timeout_seconds,
+        )
+        if isinstance(reply, UnavailableError):
+            raise reply
+        return str(reply.version)
 
     async def probe_member(self, url: str, timeout_seconds: float) -> None:
         """Raise UnavailableError unless the member at `url` has caught up and belongs to a quorum."""
-        reply = await self._call_member(self._urls.index(url), self._probe, timeout_seconds)
+        reply = await self._call_member(url, self._probe, timeout_seconds)
         if isinstance(reply, UnavailableError):
             raise reply
 
@@ -149,28 +167,36 @@ class EtcdConnection:
         for member in self._members.values():
             await member.channel.close()
 
-    def _get_member(self, index: int) -> EtcdMember:
-        if index not in self._members:
-            self._members[index] = EtcdMember(self._urls[index], self._credentials)
-        return self._members[index]
+    def _list_urls_from_current(self) -> list[str]:
+        urls = list(self.list_urls())
+        if self._current_url not in urls:
+            self._current_url, self._is_current_healthy = urls[0], False
+        index = urls.index(self._current_url)
+        return urls[index:] + urls[:index]
 
-    async def _call_member(self, index: int, call: EtcdCall, timeout_seconds: float) -> Any:
+    def _get_member(self, url: str) -> EtcdMember:
+        if url not in self._members:
+            self._members[url] = EtcdMember(url, self._credentials)
+        return self._members[url]
+
+    async def _call_member(self, url: str, call: EtcdCall, timeout_seconds: float) -> Any:
         """Return the reply or an UnavailableError, so that an abandoned attempt leaves no unread exception."""
         try:
-            return await call(self._get_member(index), timeout_seconds)
+            return await call(self._get_member(url), timeout_seconds)
         except grpc.aio.AioRpcError as error:
-            return UnavailableError(f"etcd at {self._urls[index]}: {error.code().name}: {error.details()}")
+            return UnavailableError(f"etcd at {url}: {error.code().name}: {error.details()}")
 
-    def _select_member(self, index: int) -> None:
-        self._current_index = index
+    def _select_member(self, url: str) -> None:
+        self._current_url = url
         self._is_current_healthy = True
-        if index != 0 and self._preferred_probe is None:
+        if self._preferred_probe is None and url != self.list_urls()[0]:
             self._preferred_probe = asyncio.create_task(self._probe_preferred_member())
 
     async def _probe_preferred_member(self) -> None:
         await asyncio.sleep(PREFERRED_PROBE_INTERVAL_SECONDS)
-        if not isinstance(await self._call_member(0, self._probe, MAX_HEDGE_DELAY_SECONDS), UnavailableError):
-            self._current_index = 0
+        url = self.list_urls()[0]
+        if not isinstance(await self._call_member(url, self._probe, MAX_HEDGE_DELAY_SECONDS), UnavailableError):
+            self._current_url = url
         self._preferred_probe = None
 
 
@@ -189,16 +215,26 @@ def issue_managed_credentials(node: NodeConfig, secrets: Secrets) -> Credentials
     return credentials[0]._replace(ca_certificate=b"".join(item.ca_certificate for item in credentials))
 
 
-def connect_to_etcd(cluster: ClusterConfig, node: NodeConfig, secrets: Secrets) -> EtcdConnection:
-    """Return a lazy connection that prefers the member on `node`. Other nodes spread over the members."""
-    credentials = None
-    if not cluster.etcd_endpoints:
-        urls = [get_managed_url(member_node) for member_node in cluster.get_quorum_nodes()]
-        credentials = issue_managed_credentials(node, secrets)
-    else:
-        urls = list(cluster.etcd_endpoints)
+def connect_to_etcd(settings: ProcessSettings) -> EtcdConnection:
+    """Return a lazy connection that prefers the member on `settings.node`. Other nodes spread over the members."""
+    cluster, node = settings.config.cluster, settings.node
+    probe_key = cluster.etcd_prefix.encode() or b"\0"
+
+    def order_urls(urls: Sequence[str]) -> list[str]:
+        own_url = get_managed_url(node)
+        index = urls.index(own_url) if own_url in urls else cluster.nodes.index(node) % len(urls)
+        return [*urls[index:], *urls[:index]]
+
+    if cluster.etcd_endpoints:
+        credentials, urls = None, order_urls(cluster.etcd_endpoints)
         if tls := cluster.etcd_tls:
             paths = (tls.ca_file, tls.certificate_file, tls.key_file)
             credentials = Credentials(*(Path(path).read_bytes() for path in paths))
-    first_index = cluster.nodes.index(node) % len(urls)
-    return EtcdConnection(urls[first_index:] + urls[:first_index], credentials, cluster.etcd_prefix.encode() or b"\0")
+        return EtcdConnection(lambda: urls, credentials, probe_key)
+
+    @functools.lru_cache(maxsize=1)
+    def list_managed_urls(members: tuple[NodeConfig, ...]) -> list[str]:
+        return order_urls([get_managed_url(member) for member in members])
+
+    view, credentials = open_quorum_view(settings), issue_managed_credentials(node, settings.secrets)
+    return EtcdConnection(lambda: list_managed_urls(view.get_quorum().members), credentials, probe_key)

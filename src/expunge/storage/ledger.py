@@ -1,4 +1,4 @@
-"""The quorum client of the ledger (I4): a grow-only set on the first three nodes, confirmed by a majority.
+"""The quorum client of the ledger (I4): a grow-only set on the quorum's members, confirmed by a majority.
 
 Every call goes to all nodes and returns with the first majority, so one frozen node costs no latency. Entries are
 verified by their hash chain, so one node is enough to read them.
@@ -8,13 +8,14 @@ import asyncio
 import functools
 import random
 from collections.abc import AsyncIterator, Callable, Coroutine, Iterable, Iterator, Sequence
-from typing import Any, TypeVar
+from typing import Any, Literal, NamedTuple, TypeVar
 
 from msgspec import msgpack
+from msgspec.structs import replace
 
-from expunge.config import NodeConfig
-from expunge.control.replicas import compute_quorum_size
-from expunge.errors import InvariantError, UnavailableError
+from expunge.config import NodeConfig, Quorum
+from expunge.control.quorum import compute_majority_size
+from expunge.errors import InvariantError, QuorumChangedError, UnavailableError
 from expunge.formats import (
     EPOCH_SHIFT,
     ERASURE_STATES,
@@ -29,6 +30,7 @@ from expunge.storage.ledger_protocol import (
     MAX_PAGE_BYTES,
     MAX_PAGE_ITEMS,
     VERSION_PREFIX,
+    GetQuorum,
     LedgerItem,
     ReadItemRange,
     ReadItems,
@@ -37,7 +39,8 @@ from expunge.storage.ledger_protocol import (
     get_prefix_end,
 )
 from expunge.storage.objects import compute_digest
-from expunge.transport.quorum import gather_quorum
+from expunge.storage.quorum_view import QuorumView
+from expunge.transport.quorum import QuorumError, gather_quorum
 from expunge.transport.rpc import RpcPool
 
 Result = TypeVar("Result")
@@ -128,13 +131,34 @@ def paginate_erasures(erasures: Sequence[ErasureDetails]) -> Iterator[list[Ledge
             page, page_bytes = [], 0
 
 
+class _MemberConnection(NamedTuple):
+    """Calls one member on behalf of one generation of the quorum."""
+
+    node: NodeConfig
+    generation: int | None
+    pool: RpcPool
+    view: QuorumView
+
+    async def call(self, request: Request[Result]) -> Result:
+        host, port = self.node.host, self.node.get_port("ledger")
+        try:
+            request = replace(request, quorum_generation=self.generation)
+            return await self.pool.call(host, port, request, _TIMEOUT_SECONDS)
+        except QuorumChangedError:
+            self.view.adopt_quorum(await self.pool.call(host, port, GetQuorum(), _TIMEOUT_SECONDS))
+            raise
+
+
 class Ledger:
     """Every method raises UnavailableError if too few nodes answer. A write may then have landed; a retry is safe."""
 
-    def __init__(self, pool: RpcPool, nodes: Sequence[NodeConfig]) -> None:
+    def __init__(self, pool: RpcPool, members: QuorumView | Sequence[NodeConfig]) -> None:
+        """With a sequence of `members`, the client uses only those nodes, whatever the quorum is."""
         self._pool = pool
-        # The first node is the one that last returned entries.
-        self._nodes = random.sample(nodes, len(nodes))
+        self._follows_quorum = isinstance(members, QuorumView)
+        self._view = members if isinstance(members, QuorumView) else QuorumView(Quorum(0, tuple(members)))
+        # The node that last returned entries.
+        self._preferred_node = random.choice(self._view.get_quorum().members)
         self._background_writes: set[asyncio.Task[Any]] = set()
 
     async def append_entry(self, entry: LedgerEntry) -> LedgerHead:
@@ -178,11 +202,11 @@ class Ledger:
     async def list_erasure_statuses(self, start_time: float, end_time: float) -> list[ErasureStatus]:
         """Return the finished erasures with `start_time` <= received_at < `end_time`, oldest first."""
 
-        async def read_node(node: NodeConfig) -> list[LedgerItem]:
+        async def read_node(member: _MemberConnection) -> list[LedgerItem]:
             items: list[LedgerItem] = []
             start, end = _get_status_prefix(start_time), get_prefix_end(_get_status_prefix(end_time))
             while True:
-                page = await self._call(node, ReadItemRange(start, end))
+                page = await member.call(ReadItemRange(start, end))
                 items += page.items
                 if not page.is_truncated:
                     return items
@@ -199,20 +223,19 @@ class Ledger:
     async def get_versions(self, version: int) -> VersionHistory | None:
         """Return the stored history with the lowest `.version` that is at least `version`."""
 
-        async def read_node(node: NodeConfig) -> list[LedgerItem]:
+        async def read_node(member: _MemberConnection) -> list[LedgerItem]:
             request = ReadItemRange(_get_version_key(version), get_prefix_end(VERSION_PREFIX), max_count=1)
-            return (await self._call(node, request)).items
+            return (await member.call(request)).items
 
         items = await self._read_majority(read_node)
         return msgpack.decode(items[0].value, type=VersionHistory) if items else None
 
     async def iterate_items(self, prefix: str, *, reads_all_nodes: bool = False) -> AsyncIterator[list[LedgerItem]]:
         """Yield non-empty pages of the items whose key starts with `prefix`, merged from a majority or all nodes."""
-        start, node_count = prefix, len(self._nodes)
-        required_count = node_count if reads_all_nodes else compute_quorum_size(node_count)
+        start = prefix
         while True:
-            read_node = functools.partial(self._call, request=ReadItemRange(start, get_prefix_end(prefix)))
-            pages = await gather_quorum(read_node, self._nodes, required_count=required_count, initial_count=node_count)
+            read_node = functools.partial(_MemberConnection.call, request=ReadItemRange(start, get_prefix_end(prefix)))
+            pages = await self._call_members(read_node, "all" if reads_all_nodes else "majority")
             last_key = min((page.items[-1].key for page in pages if page.is_truncated), default=None)
             items = _merge_items(page.items for page in pages)
             if items:
@@ -223,42 +246,34 @@ class Ledger:
 
     async def merge_items(self, items: list[LedgerItem]) -> None:
         """Make `items` durable on a majority."""
-        await gather_quorum(
-            lambda node: self._call(node, WriteItems(items)),
-            self._nodes,
-            required_count=compute_quorum_size(len(self._nodes)),
-            initial_count=len(self._nodes),
-            detach_task=self._track_background_write,
+        await self._call_members(
+            lambda member: member.call(WriteItems(items)), "majority", self._track_background_write
         )
 
     async def read_ancestors(self, after_sequence: int, head: LedgerHead) -> list[LedgerItem]:
         """Return one page of the chain, in descending order from `head`."""
         start, end = _get_entry_prefix(after_sequence + 1), get_prefix_end(_get_entry_key(head))
 
-        async def read_node(node: NodeConfig) -> tuple[NodeConfig, list[LedgerItem]]:
+        async def read_node(member: _MemberConnection) -> tuple[NodeConfig, list[LedgerItem]]:
             entries: list[LedgerItem] = []
             expected = head
-            for item in (await self._call(node, ReadItemRange(start, end, is_descending=True))).items:
+            for item in (await member.call(ReadItemRange(start, end, is_descending=True))).items:
                 if item.key == _get_entry_key(expected) and compute_digest(item.value) == expected.digest:
                     entries.append(item)
                     expected = get_parent_head(item)
             if not entries:
-                raise UnavailableError(f"{node.name} lacks the ledger entry with sequence={head.sequence}")
-            return node, entries
+                raise UnavailableError(f"{member.node.name} lacks the ledger entry with sequence={head.sequence}")
+            return member.node, entries
 
-        replies = await gather_quorum(
-            read_node, self._nodes, required_count=1, initial_count=1, hedge_seconds=_HEDGE_SECONDS
-        )
-        fastest_node, entries = replies[0]
-        self._nodes = sorted(self._nodes, key=lambda node: node != fastest_node)
+        self._preferred_node, entries = (await self._call_members(read_node, "one"))[0]
         return entries
 
     async def read_items(self, keys: list[str]) -> list[LedgerItem]:
-        async def read_node(node: NodeConfig) -> list[LedgerItem]:
+        async def read_node(member: _MemberConnection) -> list[LedgerItem]:
             items: list[LedgerItem] = []
             index = 0
             while index < len(keys):
-                page = await self._call(node, ReadItems(keys[index : index + MAX_PAGE_ITEMS]))
+                page = await member.call(ReadItems(keys[index : index + MAX_PAGE_ITEMS]))
                 items += page.items
                 index = keys.index(items[-1].key, index) + 1 if page.is_truncated else index + MAX_PAGE_ITEMS
             return items
@@ -266,18 +281,36 @@ class Ledger:
         return await self._read_majority(read_node)
 
     async def _read_majority(
-        self, read_node: Callable[[NodeConfig], Coroutine[Any, Any, list[LedgerItem]]]
+        self, read_node: Callable[[_MemberConnection], Coroutine[Any, Any, list[LedgerItem]]]
     ) -> list[LedgerItem]:
-        node_count = len(self._nodes)
-        return _merge_items(
-            await gather_quorum(
-                read_node, self._nodes, required_count=compute_quorum_size(node_count), initial_count=node_count
-            )
-        )
+        return _merge_items(await self._call_members(read_node, "majority"))
+
+    async def _call_members(
+        self,
+        call: Callable[[_MemberConnection], Coroutine[Any, Any, Result]],
+        required: Literal["one", "majority", "all"],
+        detach_task: Callable[[asyncio.Task[Any]], object] = asyncio.Task.cancel,
+    ) -> list[Result]:
+        """Return the results of the `required` members of one generation. A change of the quorum repeats the calls."""
+        while True:
+            quorum = self._view.get_quorum()
+            generation = quorum.generation if self._follows_quorum else None
+            nodes = sorted(quorum.members, key=lambda node: node != self._preferred_node)
+            try:
+                return await gather_quorum(
+                    call,
+                    [_MemberConnection(node, generation, self._pool, self._view) for node in nodes],
+                    required_count={"one": 1, "majority": compute_majority_size(len(nodes)), "all": len(nodes)}[
+                        required
+                    ],
+                    initial_count=1 if required == "one" else len(nodes),
+                    hedge_seconds=_HEDGE_SECONDS,
+                    detach_task=detach_task,
+                )
+            except QuorumError:
+                if self._view.get_quorum().generation == quorum.generation:
+                    raise
 
     def _track_background_write(self, task: asyncio.Task[Any]) -> None:
         self._background_writes.add(task)
         task.add_done_callback(self._background_writes.discard)
-
-    async def _call(self, node: NodeConfig, request: Request[Result]) -> Result:
-        return await self._pool.call(node.host, node.get_port("ledger"), request, _TIMEOUT_SECONDS)

@@ -2,12 +2,17 @@
 
 A node holds an ordered set of items. Of two items with one key, the one with the higher (rank, checksum) wins, so
 merging is commutative and idempotent, and is always safe.
+
+A client states the `quorum_generation` by which it counts its majority, and a node that knows a later one raises
+QuorumChangedError. None is for a caller that names the nodes itself, and for release 0.1.0.
 """
 
 from collections.abc import Iterable, Iterator
 
 from blake3 import blake3
 
+from expunge.config import Quorum
+from expunge.control.quorum import LedgerReport
 from expunge.formats import Message
 from expunge.protocol import Request
 from expunge.transport.rpc import BulkRequest
@@ -68,12 +73,14 @@ class WriteItems(Request[None], frozen=True):
     """Merge `items` and fsync."""
 
     items: list[LedgerItem]
+    quorum_generation: int | None = None
 
 
 class ReadItems(BulkRequest[ItemPage], frozen=True):
     """Return the items that exist, in the order of `keys`."""
 
     keys: list[str]
+    quorum_generation: int | None = None
 
 
 class ReadItemRange(BulkRequest[ItemPage], frozen=True):
@@ -83,6 +90,15 @@ class ReadItemRange(BulkRequest[ItemPage], frozen=True):
     end: str
     is_descending: bool = False
     max_count: int = MAX_PAGE_ITEMS
+    quorum_generation: int | None = None
+
+
+class GetQuorum(Request[Quorum], frozen=True):
+    pass
+
+
+class GetLedgerReport(Request[LedgerReport], frozen=True):
+    """Raises UnavailableError at once unless the node has caught up."""
 
 
 class ChangeCursor(Message, frozen=True):
@@ -104,6 +120,9 @@ class ChangePage(Message, frozen=True):
     is_truncated: bool
     # False until a new or damaged database has merged those of all its peers.
     is_initialized: bool
+    # The node's generation when it listed the changes, and whether it then held every write that it had confirmed.
+    quorum_generation: int = 0
+    is_caught_up: bool = False
 
 
 class ListChanges(BulkRequest[ChangePage], frozen=True):

@@ -17,5 +17,5 @@ def open_metadata_store(settings: ProcessSettings) -> MetadataStore:
     from expunge.storage.etcd_metadata import EtcdMetadataStore
 
     cluster = settings.config.cluster
-    connection = connect_to_etcd(cluster, settings.node, settings.secrets)
+    connection = connect_to_etcd(settings)
     return EtcdMetadataStore(connection, cluster.etcd_prefix, is_managed=not cluster.etcd_endpoints)

@@ -35,11 +35,11 @@ def run_node(
     data_directory
         Holds this node's data and logs.
     roles
-        The roles to run, separated by spaces; store is required. Only the first three nodes run controller and etcd.
+        The roles to run, separated by spaces; store is required. Only the quorum's members run controller and etcd.
     restore
         Run only the store and etcd, for `expunge restore --config`. Restart without this flag afterwards.
     trust_disk
-        Start although another of the first three nodes is down. Use it once, and only if this disk was not rolled back.
+        Start although too few members of the quorum answer. Use it once, and only if this disk was not rolled back.
     skip_archive_check
         Start although the ledger archive is unreachable or lost. Use it once, and only if no disk was rolled back.
     json

@@ -47,6 +47,7 @@ def format_summary(status: ClusterStatus) -> str:
             ("Health", status.health),
             ("Version", f"{status.version} ({'settled' if status.is_settled else 'not settled'})"),
             ("Leader", status.leader_node),
+            *([("Quorum", ", ".join(status.quorum.members))] if status.quorum else []),
             ("Voting", f"{status.voting_shards:,} of {status.total_shards:,} shards"),
             ("Predictions", f"{status.predictions_per_second:,.0f} a second"),
             ("Records", f"{status.record_count:,}"),

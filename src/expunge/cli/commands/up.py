@@ -33,7 +33,7 @@ def run_up(
     nodes
         The number of nodes, 3 at first. A larger number adds nodes to a cluster that has at least 3.
     metadata
-        The metadata store, sqlite at first. etcd starts three members from the `etcd` on PATH.
+        The metadata store, sqlite at first. etcd starts the quorum's members from the `etcd` on PATH.
     base_port
         The first port, 8700 at first. Each node has a block of 50.
     skip_archive_check

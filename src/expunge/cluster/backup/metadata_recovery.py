@@ -98,7 +98,7 @@ def _is_sqlite_corrupt(path: Path) -> bool:
 def _list_metadata_directories(deployment: Deployment) -> list[Path]:
     if sqlite_path := deployment.get_sqlite_path():
         return [sqlite_path.parent]
-    return [deployment.data_directory / node.name / "etcd" for node in deployment.config.cluster.get_quorum_nodes()]
+    return [deployment.data_directory / node.name / "etcd" for node in deployment.read_quorum().members]
 
 
 def _is_metadata_lost(deployment: Deployment) -> bool:

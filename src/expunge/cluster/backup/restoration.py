@@ -30,6 +30,7 @@ from expunge.cluster.backup.surviving_disks import SurvivingDisks
 from expunge.config import NodeConfig, ProcessSettings, Service, TrainingSpecification
 from expunge.control import restore
 from expunge.control.acknowledgment import MAX_CLOCK_DRIFT
+from expunge.control.quorum import compute_majority_size
 from expunge.control.replicas import compute_quorum_size
 from expunge.control.restore_plan import (
     LOST_LEDGER_ADVICE,
@@ -38,6 +39,7 @@ from expunge.control.restore_plan import (
     plan_restore,
     select_unread_data,
 )
+from expunge.control.start_rule import count_tolerated_absences
 from expunge.errors import DiskFullError, InvalidInputError, InvariantError, UnavailableError
 from expunge.formats import EPOCH_SHIFT, ClusterIdentity
 from expunge.protocol import Request, UnreadData
@@ -112,7 +114,8 @@ class Restoration:
         self._pool = pool
         self._backup = backup
         self._options = options
-        self._ledger = Ledger(pool, self._cluster.get_quorum_nodes())
+        self._quorum_nodes = settings.get_initial_quorum().members
+        self._ledger = Ledger(pool, self._quorum_nodes)
 
     async def read_sources(self, stored_specification: TrainingSpecification | None = None) -> None:
         """Read the ledgers and list the disks. Raise InvalidInputError for any fault that shows without the metadata.
@@ -198,10 +201,11 @@ class Restoration:
         )
 
     async def _read_node_ledger(self) -> LedgerSource:
-        quorum_nodes = self._cluster.get_quorum_nodes()
+        quorum_nodes = self._quorum_nodes
         nodes = list(await self._call_nodes(quorum_nodes, "ledger", ReadItems([MARK_KEY])))
-        if absent_names := [node.name for node in quorum_nodes if node not in nodes]:
-            has_majority = len(nodes) >= compute_quorum_size(len(quorum_nodes))
+        absent_names = [node.name for node in quorum_nodes if node not in nodes]
+        if len(absent_names) > count_tolerated_absences(len(quorum_nodes)):
+            has_majority = len(nodes) >= compute_majority_size(len(quorum_nodes))
             if not has_majority or self._options.accepted_loss == "none":
                 raise InvalidInputError(
                     f"the ledger does not answer on {absent_names}: start `expunge node --restore` there"

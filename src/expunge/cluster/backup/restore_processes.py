@@ -11,11 +11,13 @@ from expunge.cluster.backup.record_merge import ReportProgress
 from expunge.cluster.backup.restoration import LedgerLoss, Restoration, RestoreOptions, RestoreResult
 from expunge.cluster.deployment import Deployment, read_stored_cluster, store_deployment
 from expunge.cluster.ports import is_listening
+from expunge.cluster.quorum_keeper import fetch_current_quorum
 from expunge.cluster.supervisor import Supervisor
 from expunge.cluster.validation import check_machine
 from expunge.config import ProcessSettings, Service
-from expunge.control.replicas import compute_quorum_size
+from expunge.control.quorum import compute_majority_size
 from expunge.control.restore_plan import LOST_LEDGER_ADVICE
+from expunge.control.start_rule import count_tolerated_absences
 from expunge.data.keys import compute_key_fingerprint
 from expunge.errors import InvalidInputError, UnavailableError
 from expunge.formats import ClusterIdentity
@@ -59,13 +61,13 @@ def _check_backup_identity(backup: ClusterIdentity, cluster: ClusterIdentity) ->
 
 def _check_ledger_directories(deployment: Deployment, accepted_loss: LedgerLoss) -> None:
     """An empty ledger node copies its peers when it starts, and could then no longer be told from a complete one."""
-    nodes = deployment.config.cluster.get_quorum_nodes()
+    nodes = deployment.read_quorum().members
     names = [node.name for node in nodes if not any((deployment.data_directory / node.name).glob("ledger/*.sqlite"))]
-    if accepted_loss != "all_nodes" and len(nodes) - len(names) < compute_quorum_size(len(nodes)):
+    if accepted_loss != "all_nodes" and len(nodes) - len(names) < compute_majority_size(len(nodes)):
         raise InvalidInputError(f"the ledger is missing on {names}, so {LOST_LEDGER_ADVICE}")
-    if accepted_loss == "none" and names:
+    if accepted_loss == "none" and len(names) > count_tolerated_absences(len(nodes)):
         raise InvalidInputError(
-            f"the ledger is missing on {names}: pass --allow-two-ledgers if neither other node was rolled back"
+            f"the ledger is missing on {names}: pass --allow-two-ledgers if no other node was rolled back"
         )
 
 
@@ -94,7 +96,7 @@ async def _restore_with_running_processes(
     options: RestoreOptions,
     report_progress: ReportProgress,
 ) -> RestoreResult:
-    settings = deployment.list_processes()[0]
+    settings = deployment.list_processes(await fetch_current_quorum(deployment))[0]
     await _check_cluster_is_stopped(settings)
     async with contextlib.AsyncExitStack() as stack:
         restoration = Restoration(
@@ -105,7 +107,7 @@ async def _restore_with_running_processes(
             store = await stack.enter_async_context(connect_to_metadata(settings))
         except UnavailableError as error:
             raise UnavailableError(
-                f"{error}. If managed etcd has lost its majority, stop the first three nodes, rename the `etcd`"
+                f"{error}. If managed etcd has lost its majority, stop the quorum's members, rename the `etcd`"
                 " directory of each, and start them again with --restore"
             ) from error
         return await restoration.restore_cluster(store, settings.config.serving.lease_seconds, report_progress)

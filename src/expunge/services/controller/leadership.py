@@ -5,7 +5,7 @@ import contextlib
 import statistics
 import time
 from collections import deque
-from collections.abc import Coroutine
+from collections.abc import Awaitable, Coroutine
 from typing import Any
 
 import msgspec
@@ -16,12 +16,14 @@ from expunge.control import events
 from expunge.control.leader import Leader
 from expunge.control.loading import LoadedState
 from expunge.control.machine import ControlMachine
+from expunge.control.quorum import create_quorum_status
 from expunge.control.status import create_status
 from expunge.errors import ExpungeError, NotLeaderError, UnavailableError
 from expunge.services.clock import read_clock
 from expunge.services.controller.activity import ActivityMonitor
 from expunge.services.controller.archive_client import ArchiveSession
 from expunge.services.controller.ledger_commands import execute_ledger_command
+from expunge.services.controller.quorum_driver import QuorumDriver
 from expunge.services.controller.quorum_probe import QuorumProbe
 from expunge.services.controller.rollback_guard import RollbackGuard
 from expunge.services.identity import create_identity
@@ -42,10 +44,12 @@ class Leadership:
         ledger: Ledger,
         probe: QuorumProbe,
         guard: RollbackGuard,
+        quorum_driver: QuorumDriver,
     ) -> None:
         self._guard = guard
         self._archive = ArchiveSession(guard.archive_client) if guard.archive_client else None
         self._probe = probe
+        self._quorum_driver = quorum_driver
         self._node_name = settings.node.name
         self._ledger = ledger
         self._log = log
@@ -70,6 +74,7 @@ class Leadership:
         for coroutine in (self._send_ticks(), self._compact_metadata(), self._sample_activity()):
             self._start_task(coroutine)
         self._start_task(self._guard.watch_ledger(self._log, lambda: self.leader.machine.header.ledger_head))
+        self._start_task(self._quorum_driver.run_steps(self.leader.machine))
         if self._archive is not None:
             self._start_task(self._archive.compact_blocks())
         try:
@@ -81,9 +86,11 @@ class Leadership:
                 _send_reply(reply)
             await asyncio.gather(*self._tasks, return_exceptions=True)
 
-    def handle_request(self, request: protocol.Request[Any]) -> asyncio.Future[Any]:
+    def handle_request(self, request: protocol.Request[Any]) -> Awaitable[Any]:
         if self._term_end.done():
             raise NotLeaderError("this controller has stopped leading")
+        if isinstance(request, protocol.ChangeQuorum):
+            return self._quorum_driver.handle_request(request, self.leader.machine)
         reply = asyncio.get_running_loop().create_future()
         if isinstance(request, protocol.GetClusterStatus):
             self._handle_event(events.QueryReceived(self._encode_status, reply, is_linearizable=True))
@@ -147,8 +154,9 @@ class Leadership:
     def _encode_status(self) -> bytes:
         median_commit_seconds = statistics.median(self._commit_durations)
         unreachable_services = self._probe.list_unreachable_services()
+        quorum = create_quorum_status(self._quorum_driver.get_progress())
         return msgspec.json.encode(
-            create_status(self.leader.machine, self._node_name, median_commit_seconds, unreachable_services)
+            create_status(self.leader.machine, self._node_name, median_commit_seconds, unreachable_services, quorum)
         )
 
     def _start_task(self, coroutine: Coroutine[Any, Any, None]) -> None:

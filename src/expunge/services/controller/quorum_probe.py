@@ -9,13 +9,18 @@ import contextlib
 import logging
 from collections.abc import Awaitable, Callable
 from functools import partial
+from typing import TYPE_CHECKING
 
 from expunge.config import NodeConfig, ProcessSettings
 from expunge.errors import ExpungeError, NotLeaderError
 from expunge.format_versions import PROTOCOL
 from expunge.protocol import ProbeLeader
 from expunge.storage.ledger_protocol import ReadItems
+from expunge.storage.quorum_view import open_quorum_view
 from expunge.transport.rpc import RpcPool
+
+if TYPE_CHECKING:
+    from expunge.storage.etcd_connection import EtcdConnection
 
 logger = logging.getLogger(__name__)
 
@@ -31,22 +36,37 @@ class QuorumProbe:
         self._is_reachable: dict[str, bool] = {}
 
     def list_unreachable_services(self) -> list[str]:
-        return [name for name, is_reachable in self._is_reachable.items() if not is_reachable]
+        return sorted(name for name, is_reachable in self._is_reachable.items() if not is_reachable)
 
     async def run_probes(self) -> None:
-        settings, cluster = self._settings, self._settings.config.cluster
-        probes: dict[str, Callable[[], Awaitable[object]]] = {}
-        for node in cluster.get_quorum_nodes():
-            probes[f"controller on {node.name}"] = partial(self._probe_controller, node)
-            probes[f"ledger on {node.name}"] = partial(self._probe_ledger, node)
-        if cluster.metadata == "etcd":
+        view, connection = open_quorum_view(self._settings), None
+        if self._settings.config.cluster.metadata == "etcd":
             from expunge.storage.etcd_connection import connect_to_etcd  # gRPC takes about 0.3 s to import.
 
-            connection = connect_to_etcd(cluster, settings.node, settings.secrets)
+            connection = connect_to_etcd(self._settings)
+        while True:
+            members = view.get_quorum().members
+            urls = connection.list_urls() if connection else ()
+            probes = self._create_probes(members, connection)
+            self._is_reachable = {name: self._is_reachable.get(name, False) for name in probes}
+            async with asyncio.TaskGroup() as task_group:
+                tasks = [task_group.create_task(self._repeat_probe(name, probe)) for name, probe in probes.items()]
+                while view.get_quorum().members == members and (not connection or connection.list_urls() == urls):
+                    await asyncio.sleep(PROBE_INTERVAL_SECONDS)
+                for task in tasks:
+                    task.cancel()
+
+    def _create_probes(
+        self, members: tuple[NodeConfig, ...], connection: "EtcdConnection | None"
+    ) -> dict[str, Callable[[], Awaitable[object]]]:
+        probes: dict[str, Callable[[], Awaitable[object]]] = {}
+        for node in members:
+            probes[f"controller on {node.name}"] = partial(self._probe_controller, node)
+            probes[f"ledger on {node.name}"] = partial(self._probe_ledger, node)
+        if connection is not None:
             for url in connection.list_urls():
                 probes[f"etcd at {url}"] = partial(connection.probe_member, url, PROBE_TIMEOUT_SECONDS)
-        self._is_reachable = dict.fromkeys(sorted(probes), False)
-        await asyncio.gather(*(self._repeat_probe(name, probe) for name, probe in probes.items()))
+        return probes
 
     async def _repeat_probe(self, name: str, probe: Callable[[], Awaitable[object]]) -> None:
         while True:

@@ -5,6 +5,7 @@ import contextlib
 import logging
 import secrets
 import time
+from collections.abc import Awaitable
 from typing import Any
 
 import msgspec
@@ -15,6 +16,7 @@ from expunge.control.leader_lease import MIN_TAKEOVER_SECONDS
 from expunge.errors import ExpungeError, InvariantError, NotLeaderError, RolledBackError, UnavailableError
 from expunge.services.controller.archive_client import RollbackSuspectedError
 from expunge.services.controller.leadership import Leadership
+from expunge.services.controller.quorum_driver import QuorumDriver
 from expunge.services.controller.quorum_probe import QuorumProbe
 from expunge.services.controller.rollback_guard import RollbackGuard
 from expunge.services.controller.standby import POLL_SECONDS, TAKEOVER_SECONDS, Standby
@@ -22,6 +24,7 @@ from expunge.services.identity import IDENTITY_KEY, check_identity, create_ident
 from expunge.storage.commit_log import CommitLog, LeadershipLostError, Position, read_position
 from expunge.storage.ledger import Ledger
 from expunge.storage.metadata_backends import open_metadata_store
+from expunge.storage.quorum_view import open_quorum_view
 from expunge.transport.rpc import Handler, RpcPool, RpcServer
 
 logger = logging.getLogger(__name__)
@@ -34,7 +37,8 @@ class Controller:
         self._settings = settings
         self._identity = create_identity(settings)
         self._store = open_metadata_store(settings)
-        self._ledger = Ledger(pool, settings.config.cluster.get_quorum_nodes())
+        self._ledger = Ledger(pool, open_quorum_view(settings))
+        self._quorum_driver = QuorumDriver(settings, self._store)
         self._leader_prefix = f"{settings.node.name}/".encode()
         self.probe = QuorumProbe(settings)
         self._is_first_election = True
@@ -44,7 +48,7 @@ class Controller:
         # Why this controller last refused to lead. Callers get it in place of NotLeaderError.
         self._refusal: RolledBackError | None = None
 
-    def handle_request(self, request: protocol.Request[Any]) -> asyncio.Future[Any]:
+    def handle_request(self, request: protocol.Request[Any]) -> Awaitable[Any]:
         return self._get_leadership().handle_request(request)
 
     async def answer_probe(self, request: protocol.ProbeLeader) -> formats.ClusterIdentity:
@@ -89,7 +93,9 @@ class Controller:
         position = await self._check_state(await self._wait_for_vacancy(standby))
         state = await standby.take_over(position, self._create_leader_id())
         self._log = standby.log
-        self._leadership = Leadership(self._settings, self._log, state, self._ledger, self.probe, self._guard)
+        self._leadership = Leadership(
+            self._settings, self._log, state, self._ledger, self.probe, self._guard, self._quorum_driver
+        )
         logger.info("leading", extra={"leader_term": self._log.position.commit_number})
         await self._leadership.run_term()
 
@@ -143,6 +149,7 @@ class Controller:
         if self._log is not None and (self._log.position.leader_id or b"").startswith(self._leader_prefix):
             with contextlib.suppress(UnavailableError, TimeoutError):
                 await asyncio.wait_for(self._log.resign(), RESIGN_TIMEOUT_SECONDS)
+        await self._quorum_driver.close()
         await self._store.close()
 
 

@@ -21,6 +21,7 @@ from expunge.services.gateway.erasures import ErasureService
 from expunge.services.gateway.http import Endpoint, create_json_response, decode_body, decode_query, read_body
 from expunge.services.gateway.ingest import MIN_THREAD_BYTES, Ingestor
 from expunge.services.gateway.privacy_routes import PrivacyRoutes
+from expunge.services.gateway.quorum_routes import QuorumRoutes
 from expunge.services.gateway.shards import ShardService
 from expunge.services.gateway.status import StatusQuery, create_status_response
 from expunge.services.gateway.versions import read_voters
@@ -68,6 +69,7 @@ class CoreRoutes:
             ),
             Endpoint("POST", "/v1/shards/{index:int}/audit", "admin", self.audit_shard, Contract(api.AuditResult)),
             Endpoint("DELETE", "/v1/nodes/{name}", "admin", self.remove_node, Contract(api.RemovedNode)),
+            *QuorumRoutes(self._context.leader).list_endpoints(),
             *PrivacyRoutes(self._context, self.shards).list_endpoints(),
             # A stalled download keeps its pin, so backups do not share their pins with exports and previews.
             *BackupRoutes(self._context, ShardService(self._context)).list_endpoints(),

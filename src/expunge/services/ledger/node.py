@@ -1,28 +1,34 @@
 """Serves one copy of the ledger, and keeps it merged with its peers' copies.
 
 A node answers only after it has caught up. An empty, damaged or old database has lost writes that it confirmed, and
-any one peer may lack them, so it first merges every peer. One initialized peer is enough only for a trusted disk: one
-that has caught up since its supervisor started, or that the operator vouches for.
+any one peer may lack them, so it first merges as many peers as `control/start_rule.py` requires.
 """
 
 import asyncio
 import contextlib
 import logging
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 from typing import Any, TypeVar
 
-from expunge.config import NodeConfig
-from expunge.errors import ExpungeError, InvalidInputError, InvariantError
+from msgspec.structs import replace
+
+from expunge.config import NodeConfig, Quorum
+from expunge.control.quorum import LedgerReport
+from expunge.control.start_rule import is_disk_current
+from expunge.errors import ExpungeError, InvalidInputError, InvariantError, QuorumChangedError, UnavailableError
 from expunge.protocol import Request
 from expunge.services.ledger.database import DamagedLedgerError, LedgerDatabase, translate_errors
 from expunge.services.ledger.snapshot import SnapshotSource, download_snapshot
 from expunge.services.readiness import Readiness
 from expunge.storage.ledger_protocol import (
     ChangeCursor,
+    ChangePage,
     CopyItems,
+    GetLedgerReport,
+    GetQuorum,
     LedgerItem,
     ListChanges,
     OpenSnapshot,
@@ -31,6 +37,7 @@ from expunge.storage.ledger_protocol import (
     ReadSnapshot,
     WriteItems,
 )
+from expunge.storage.quorum_view import QuorumView
 from expunge.transport.rpc import Handler, RpcPool
 
 logger = logging.getLogger(__name__)
@@ -40,7 +47,7 @@ Result = TypeVar("Result")
 _PEER_TIMEOUT_SECONDS = 5
 _MERGE_INTERVAL_SECONDS = 0.5
 _CATCH_UP_INTERVAL_SECONDS = 0.05
-# Even a trusted disk waits this long for every peer before it accepts one.
+# Even a trusted disk waits this long for every peer before it accepts a majority.
 _CATCH_UP_GRACE_SECONDS = 0.5
 _CATCH_UP_WARNING_SECONDS = 10
 
@@ -49,28 +56,31 @@ class LedgerNode:
     """Calls SQLite directly, which blocks the event loop, so the node needs a loop of its own."""
 
     def __init__(
-        self, directory: Path, pool: RpcPool, peers: Sequence[NodeConfig], start_id: str, trusts_disk: bool
+        self, directory: Path, pool: RpcPool, name: str, view: QuorumView, start_id: str, trusts_disk: bool
     ) -> None:
-        self._start_id = start_id.encode()
+        self._start_id = start_id
         self._start_id_path = directory / "start-id"
         self._trusts_disk = trusts_disk
         self._database = LedgerDatabase(directory)
         self._snapshots = SnapshotSource(self._database)
         self._pool = pool
-        self._peers = peers
+        self._name = name
+        self._view = view
         self._is_open = Readiness("the ledger database is not open")
         self._is_caught_up = Readiness("the ledger node is catching up with its peers")
         self._damage: DamagedLedgerError | None = None
-        # For each peer merged since the database was opened, whether that peer was initialized.
-        self._merged_peers: dict[str, bool] = {}
+        # For each peer merged since the database was opened, the last page of its latest merge.
+        self._merged_peers: dict[NodeConfig, ChangePage] = {}
 
     def get_handlers(self) -> dict[type[Request[Any]], Handler]:
-        database, is_open, is_caught_up = self._database, self._is_open, self._is_caught_up
+        database, is_open = self._database, self._is_open
         return {
-            WriteItems: lambda request: self._answer(is_caught_up, self._write_intact_items, request.items),
-            ReadItems: lambda request: self._answer(is_caught_up, database.read_items, request.keys),
-            ReadItemRange: lambda request: self._answer(is_caught_up, database.read_range, request),
-            ListChanges: lambda request: self._answer(is_open, database.list_changes, request),
+            WriteItems: lambda request: self._answer_client(request, self._write_intact_items, request.items),
+            ReadItems: lambda request: self._answer_client(request, database.read_items, request.keys),
+            ReadItemRange: lambda request: self._answer_client(request, database.read_range, request),
+            GetQuorum: self._get_quorum,
+            GetLedgerReport: self._create_report,
+            ListChanges: lambda request: self._answer(is_open, self._list_changes, request),
             OpenSnapshot: lambda request: self._answer(is_open, self._snapshots.open_snapshot, request),
             ReadSnapshot: self._snapshots.read_snapshot,
             CopyItems: lambda request: self._answer(is_open, database.read_items, request.keys),
@@ -106,16 +116,12 @@ class LedgerNode:
 
     async def _catch_up(self) -> None:
         start_time = warning_time = time.monotonic()
-        is_trusted = self._database.is_initialized and (self._trusts_disk or self._has_caught_up_before())
-        while missing_names := [peer.name for peer in self._peers if peer.name not in self._merged_peers]:
-            has_one_peer = is_trusted and any(self._merged_peers.values())
-            if has_one_peer and time.monotonic() - start_time >= _CATCH_UP_GRACE_SECONDS:
-                break
+        while not self._has_merged_enough_peers(time.monotonic() - start_time >= _CATCH_UP_GRACE_SECONDS):
             if time.monotonic() - warning_time >= _CATCH_UP_WARNING_SECONDS:
                 logger.warning(
-                    "the ledger does not answer until it has merged its peers %s; start them, or restart with"
-                    " `expunge node --trust-disk` if one is down and this disk was not emptied or rolled back",
-                    missing_names,
+                    "the ledger does not answer until it has merged more of its peers %s; start them, or run"
+                    " `expunge quorum resume` if no running member's disk was emptied or rolled back",
+                    [peer.name for peer in self._list_peers() if peer not in self._merged_peers],
                 )
                 warning_time = time.monotonic()
             await asyncio.sleep(_CATCH_UP_INTERVAL_SECONDS)
@@ -124,17 +130,31 @@ class LedgerNode:
         self._call_database(self._database.set_initialized)
         with contextlib.suppress(OSError):  # Without the file, the next process only waits for every peer again.
             self._start_id_path.touch(0o600)
-            self._start_id_path.write_bytes(self._start_id)
+            self._start_id_path.write_bytes(self._start_id.encode())
         self._is_caught_up.set()
+
+    def _has_merged_enough_peers(self, accepts_majority: bool) -> bool:
+        quorum = self._view.get_quorum()
+        # A peer with a later generation may know of other members. This node's supervisor will learn of them shortly.
+        if any(page.quorum_generation > quorum.generation for page in self._merged_peers.values()):
+            return False
+        is_declared_current = self._trusts_disk or self._view.is_disk_declared_current(self._start_id)
+        is_trusted = self._database.is_initialized and (is_declared_current or self._has_caught_up_before())
+        names = {peer.name for peer in self._merged_peers}
+        empty_names = {peer.name for peer, page in self._merged_peers.items() if not page.is_initialized}
+        return is_disk_current(quorum, self._name, names, empty_names, is_trusted and accepts_majority)
+
+    def _list_peers(self) -> list[NodeConfig]:
+        return [node for node in self._view.get_quorum().list_nodes() if node.name != self._name]
 
     def _has_caught_up_before(self) -> bool:
         try:
-            return bool(self._start_id) and self._start_id_path.read_bytes() == self._start_id
+            return bool(self._start_id) and self._start_id_path.read_bytes() == self._start_id.encode()
         except OSError:
             return False
 
     def _discard_damage(self) -> None:
-        if not self._peers:
+        if not self._list_peers():
             raise InvariantError(f"{self._database.path}: {self._damage}, and no other node has a copy")
         logger.error("rebuilding the ledger from its peers: %s", self._damage)
         try:
@@ -143,15 +163,21 @@ class LedgerNode:
             self._call_database(self._database.discard_damage, None)
 
     async def _follow_peers(self, tasks: asyncio.TaskGroup) -> None:
-        while self._peers and self._database.is_new() and not await self._try_copy_file():
+        while self._list_peers() and self._database.is_new() and not await self._try_copy_file():
             await asyncio.sleep(_CATCH_UP_INTERVAL_SECONDS)
-        for peer in self._peers:
-            tasks.create_task(self._follow_peer(peer))
+        followers: dict[NodeConfig, asyncio.Task[None]] = {}
+        while True:
+            peers = self._list_peers()
+            for peer in followers.keys() - peers:
+                followers.pop(peer).cancel()
+                self._merged_peers.pop(peer, None)
+            followers |= {peer: tasks.create_task(self._follow_peer(peer)) for peer in peers if peer not in followers}
+            await asyncio.sleep(_MERGE_INTERVAL_SECONDS)
 
     async def _try_copy_file(self) -> bool:
         """Copy the file of the first peer that offers one. Return False if every peer has failed."""
         has_answer = False
-        for peer in self._peers:
+        for peer in self._list_peers():
             try:
                 if snapshot := await self._call_peer(peer, OpenSnapshot()):
                     logger.info("copying the ledger of %s: %d bytes", peer.name, snapshot.size)
@@ -170,13 +196,16 @@ class LedgerNode:
     async def _follow_peer(self, peer: NodeConfig) -> None:
         while True:
             try:
-                self._merged_peers[peer.name] = await self._merge_peer(peer)
+                self._merged_peers[peer] = await self._merge_peer(peer)
             except ExpungeError as error:
+                # The peer may return with an old disk, and accept clients of an earlier generation again.
+                if page := self._merged_peers.get(peer):
+                    self._merged_peers[peer] = replace(page, is_caught_up=False)
                 logger.debug("cannot merge the ledger of %s: %s", peer.name, error)
             await asyncio.sleep(_MERGE_INTERVAL_SECONDS if self._is_caught_up.is_set() else _CATCH_UP_INTERVAL_SECONDS)
 
-    async def _merge_peer(self, peer: NodeConfig) -> bool:
-        """Copy every item that `peer` had at the start of this call, and return whether `peer` is initialized."""
+    async def _merge_peer(self, peer: NodeConfig) -> ChangePage:
+        """Copy every item that `peer` had at the start of this call, and return its last page of changes."""
         database = self._database
         while True:
             other_cursors = (database.get_position(), *database.peer_cursors.values())
@@ -189,7 +218,31 @@ class LedgerNode:
                 keys = keys[keys.index(page.items[-1].key) + 1 :] if page.is_truncated else []
             database.peer_cursors[peer.name] = changes.cursor
             if not changes.is_truncated:
-                return changes.is_initialized
+                return replace(changes, headers=[])
+
+    def _list_changes(self, request: ListChanges) -> ChangePage:
+        generation, is_caught_up = self._view.get_quorum().generation, self._is_caught_up.is_set()
+        return replace(self._database.list_changes(request), quorum_generation=generation, is_caught_up=is_caught_up)
+
+    async def _get_quorum(self, request: GetQuorum) -> Quorum:
+        return self._view.get_quorum()
+
+    async def _create_report(self, request: GetLedgerReport) -> LedgerReport:
+        if not self._is_caught_up.is_set():
+            raise UnavailableError("the ledger node has not caught up with its peers")
+        generation, pages = self._view.get_quorum().generation, self._merged_peers.items()
+        names = (peer.name for peer, page in pages if page.is_caught_up and page.quorum_generation >= generation)
+        return LedgerReport(generation, frozenset(names))
+
+    async def _answer_client(
+        self, request: WriteItems | ReadItems | ReadItemRange, function: Callable[[Any], Result], argument: object
+    ) -> Result:
+        await self._is_caught_up.wait()
+        # No await follows this check, so a peer that has seen this generation has seen every write of an earlier one.
+        generation = self._view.get_quorum().generation
+        if request.quorum_generation is not None and request.quorum_generation < generation:
+            raise QuorumChangedError(f"the quorum has {generation=}, and the caller {request.quorum_generation}")
+        return self._call_database(function, argument)
 
     def _write_intact_items(self, items: list[LedgerItem]) -> None:
         if not all(item.is_intact() for item in items):

@@ -9,15 +9,16 @@ from pathlib import Path
 
 from expunge.config import ProcessSettings
 from expunge.services.ledger.node import LedgerNode
+from expunge.storage.quorum_view import open_quorum_view
 from expunge.transport.rpc import RpcPool, RpcServer
 
 
 async def run_ledger(settings: ProcessSettings, stop: asyncio.Event) -> None:
     node, cluster, token = settings.node, settings.config.cluster, settings.secrets.internal_token
     pool = RpcPool(token, cluster.tls)
-    peers = [peer for peer in cluster.get_quorum_nodes() if peer.name != node.name]
+    directory = Path(settings.node_directory, "ledger")
     ledger_node = LedgerNode(
-        Path(settings.node_directory, "ledger"), pool, peers, settings.start_id, settings.trusts_disk
+        directory, pool, node.name, open_quorum_view(settings), settings.start_id, settings.trusts_disk
     )
     server = RpcServer(settings.secrets.list_accepted_values("internal_token"), cluster.tls, ledger_node.get_handlers())
     try:

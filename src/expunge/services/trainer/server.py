@@ -31,6 +31,7 @@ from expunge.storage.ledger import Ledger
 from expunge.storage.local_objects import LocalObjects
 from expunge.storage.object_backends import open_object_store
 from expunge.storage.objects import ObjectStore
+from expunge.storage.quorum_view import open_quorum_view
 from expunge.training.batch_reader import BatchIndexCache
 from expunge.training.compilation import compile_kernels
 from expunge.training.context import JobContext
@@ -185,7 +186,7 @@ async def run_trainer(settings: ProcessSettings, stop: asyncio.Event) -> None:
     cluster = settings.config.cluster
     pool = RpcPool(settings.secrets.internal_token, cluster.tls)
     object_store = open_object_store(settings, pool)
-    ledger = Ledger(pool, cluster.get_quorum_nodes())
+    ledger = Ledger(pool, open_quorum_view(settings))
     follower = TombstoneFollower(ledger, bytes.fromhex(settings.secrets.tombstone_key), settings.node_directory)
     try:
         leader = LeaderClient(pool, settings)

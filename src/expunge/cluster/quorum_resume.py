@@ -1,0 +1,37 @@
+"""The operator's override of the start rule, for all running members at once."""
+
+from pathlib import Path
+
+from expunge.cluster.credentials import read_secrets
+from expunge.cluster.deployment import SECRETS_FILE_NAME, Deployment, read_stored_cluster
+from expunge.cluster.quorum_keeper import fetch_current_quorum
+from expunge.control.quorum import compute_majority_size
+from expunge.errors import InvalidInputError, UnavailableError
+from expunge.storage.quorum_view import DeclareDiskCurrent, ExchangeQuorum
+from expunge.transport.quorum import gather_replies
+from expunge.transport.rpc import RpcPool
+
+CALL_TIMEOUT_SECONDS = 3
+
+
+async def declare_running_disks_current(data_directory: Path) -> list[str]:
+    """Return the names of the members that run. Nothing is declared unless they are a majority."""
+    if (stored := read_stored_cluster(data_directory)) is None:
+        raise InvalidInputError(f"{data_directory} holds no cluster: pass the --data-directory of `expunge node`")
+    secrets = read_secrets(Path(stored.config.cluster.secrets_file or data_directory / SECRETS_FILE_NAME))
+    quorum = await fetch_current_quorum(Deployment(data_directory, stored.config, secrets, stored.node_name))
+    pool = RpcPool(secrets.internal_token, stored.config.cluster.tls)
+    try:
+        request = ExchangeQuorum(quorum)
+        nodes = await gather_replies(
+            lambda node: pool.call(node.host, node.get_port("supervisor"), request, CALL_TIMEOUT_SECONDS),
+            quorum.members,
+        )
+        if len(nodes) < compute_majority_size(len(quorum.members)):
+            absent_names = [node.name for node in quorum.members if node not in nodes]
+            raise UnavailableError(f"a majority of the members must run, and {absent_names} do not answer")
+        for node in nodes:
+            await pool.call(node.host, node.get_port("supervisor"), DeclareDiskCurrent(), CALL_TIMEOUT_SECONDS)
+        return [node.name for node in nodes]
+    finally:
+        await pool.close()

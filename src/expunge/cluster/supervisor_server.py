@@ -1,0 +1,50 @@
+"""The calls that a supervisor answers on a node's `supervisor` port."""
+
+from collections.abc import AsyncIterator, Callable
+from contextlib import asynccontextmanager
+from typing import TYPE_CHECKING
+
+from expunge.cluster.deployment import Deployment
+from expunge.cluster.quorum_keeper import QuorumKeeper
+from expunge.cluster.start_counters import ExchangeCounter, GetMemberState
+from expunge.config import NodeConfig
+from expunge.errors import UnavailableError
+from expunge.storage.quorum_view import DeclareDiskCurrent, ExchangeQuorum, SupervisorReport
+from expunge.transport.rpc import RpcServer
+
+if TYPE_CHECKING:
+    from expunge.cluster.managed_etcd import ManagedEtcd
+
+
+@asynccontextmanager
+async def serve_supervisor_port(
+    deployment: Deployment,
+    node: NodeConfig,
+    keeper: QuorumKeeper,
+    find_etcd: Callable[[NodeConfig], "ManagedEtcd | None"],
+) -> AsyncIterator[None]:
+    def get_etcd() -> "ManagedEtcd":
+        if (etcd := find_etcd(node)) is None:
+            raise UnavailableError(f"{node.name} runs no etcd member")
+        return etcd
+
+    async def exchange_quorum(request: ExchangeQuorum) -> SupervisorReport:
+        await keeper.adopt_quorum(request.quorum)
+        etcd = find_etcd(node)
+        return SupervisorReport(keeper.quorum, etcd.wait_reason if etcd else None)
+
+    server = RpcServer(
+        deployment.secrets.list_accepted_values("internal_token"),
+        deployment.config.cluster.tls,
+        {
+            ExchangeQuorum: exchange_quorum,
+            DeclareDiskCurrent: keeper.declare_disk_current,
+            ExchangeCounter: lambda request: get_etcd().counters.handle_exchange(request),
+            GetMemberState: lambda _: get_etcd().read_member_state(),
+        },
+    )
+    try:
+        await server.start(node.host, node.get_port("supervisor"))
+        yield
+    finally:
+        await server.close()

@@ -1,0 +1,169 @@
+"""The leader's I/O for the quorum changes of `control/quorum.py`.
+
+The driver keeps no state. Each step starts from the committed record, and commits the next by comparing with it, so a
+crash or a deposed leader can only delay a change.
+"""
+
+import asyncio
+import contextlib
+import logging
+from collections.abc import Iterable
+from typing import TYPE_CHECKING
+
+import msgspec
+
+from expunge.config import FIRST_QUORUM_GENERATION, NodeConfig, ProcessSettings, Quorum, QuorumChange, Service
+from expunge.control.machine import ControlMachine
+from expunge.control.quorum import advance_change, find_ledger_blocker, plan_request
+from expunge.errors import ExpungeError, InvalidInputError, UnavailableError
+from expunge.protocol import ChangeQuorum, QuorumProgress, Reply, Request
+from expunge.storage.ledger_protocol import GetLedgerReport
+from expunge.storage.metadata import MetadataStore
+from expunge.storage.quorum_view import QUORUM_KEY, ExchangeQuorum, SupervisorReport, open_quorum_view
+from expunge.transport.quorum import gather_replies
+from expunge.transport.rpc import RpcPool
+
+if TYPE_CHECKING:
+    from expunge.storage.etcd_connection import EtcdConnection
+
+logger = logging.getLogger(__name__)
+
+# The first protocol version whose processes follow the quorum record.
+QUORUM_PROTOCOL_VERSION = 2
+CALL_TIMEOUT_SECONDS = 2
+STEP_INTERVAL_SECONDS = 0.1
+IDLE_INTERVAL_SECONDS = 5
+
+
+class QuorumDriver:
+    def __init__(self, settings: ProcessSettings, store: MetadataStore) -> None:
+        self._cluster = settings.config.cluster
+        self._store = store
+        self._view = open_quorum_view(settings)
+        # Connections of its own, so that a timeout here cannot affect one that carries a commit.
+        self._pool = RpcPool(settings.secrets.internal_token, self._cluster.tls)
+        self._etcd: EtcdConnection | None = None
+        if self._cluster.has_managed_etcd() and settings.sqlite_path is None:
+            from expunge.storage.etcd_connection import connect_to_etcd  # gRPC takes about 0.3 s to import.
+
+            self._etcd = connect_to_etcd(settings)
+        self._published_generation = FIRST_QUORUM_GENERATION
+        self._wait_reason: str | None = None
+        self._has_work = asyncio.Event()
+
+    def get_progress(self) -> QuorumProgress:
+        quorum = self._view.get_quorum()
+        return QuorumProgress(quorum, self._wait_reason if quorum.change else None)
+
+    async def handle_request(self, request: ChangeQuorum, machine: ControlMachine) -> QuorumProgress:
+        if machine.header.protocol_version < QUORUM_PROTOCOL_VERSION:
+            raise InvalidInputError(
+                "the quorum can change only after every node runs this release: upgrade the others, and run"
+                " `expunge remove-node` for any that is lost"
+            )
+        stored_data, quorum = await self._read_quorum()
+        nodes = {node.name: node for node in (*self._cluster.nodes, *quorum.members)}
+        nodes |= {node.name: node for node in machine.membership.list_storage_nodes()}
+        # During a change, a request only waits for it or reverts it, whichever nodes answer.
+        reachable_nodes = {} if quorum.change else await self._publish_quorum(quorum, nodes.values())
+        next_quorum = plan_request(quorum, request.action, request.name, nodes, reachable_nodes)
+        if next_quorum != quorum:
+            await self._commit_quorum(stored_data, next_quorum)
+        return QuorumProgress(next_quorum, self._wait_reason if next_quorum.change else None)
+
+    async def run_steps(self, machine: ControlMachine) -> None:
+        """Run for one term."""
+        while True:
+            self._has_work.clear()
+            try:
+                self._wait_reason = await self._run_step(machine.membership.list_storage_nodes())
+            except ExpungeError as error:
+                self._wait_reason = str(error)
+            is_idle = self._wait_reason is None
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(IDLE_INTERVAL_SECONDS if is_idle else STEP_INTERVAL_SECONDS):
+                    await self._has_work.wait()
+
+    async def close(self) -> None:
+        await self._pool.close()
+        if self._etcd is not None:
+            await self._etcd.close()
+
+    async def _run_step(self, nodes: list[NodeConfig]) -> str | None:
+        """Commit the next stage of the current change, or return what it waits for."""
+        stored_data, quorum = await self._read_quorum()
+        if quorum.generation <= FIRST_QUORUM_GENERATION:
+            return None
+        if quorum.generation > self._published_generation:
+            await self._publish_quorum(quorum, nodes)
+        if (change := quorum.change) is None:
+            return await self._reconcile_etcd()
+        reports = await self._call_nodes(quorum.list_nodes(), "ledger", GetLedgerReport())
+        if reason := find_ledger_blocker(quorum, {node.name: report for node, report in reports.items()}):
+            return reason
+        if reason := await self._reconcile_etcd():
+            report = (await self._call_nodes([change.node], "supervisor", ExchangeQuorum(quorum))).get(change.node)
+            return f"{reason}: {report.etcd_wait_reason}" if report and report.etcd_wait_reason else reason
+        await self._commit_quorum(stored_data, advance_change(quorum))
+        return None
+
+    async def _reconcile_etcd(self) -> str | None:
+        """Make the members of managed etcd match the record, or return what that waits for. A node adds itself."""
+        if self._etcd is None:
+            return None
+        from expunge.storage import etcd_members
+        from expunge.storage.etcd_connection import get_managed_url
+
+        # The record is read after the list, so not even a deposed leader takes a newly added member for a removed one.
+        members = {member.peer_url: member for member in await etcd_members.list_etcd_members(self._etcd)}
+        _, quorum = await self._read_quorum()
+        reason = None
+        for node in quorum.list_nodes():
+            is_voter, is_joining = node in quorum.members, quorum.change == QuorumChange("add", node)
+            member = members.pop(get_managed_url(node, "etcd_peer"), None) if is_voter or is_joining else None
+            if is_voter and member and member.is_learner:
+                await self._promote_learner(node, member.id)
+            elif is_joining and not is_voter and not (member and member.has_started):
+                reason = f"etcd has not started on {node.name}"
+        for member in members.values():
+            await etcd_members.remove_etcd_member(self._etcd, member.id)
+        return reason
+
+    async def _promote_learner(self, node: NodeConfig, member_id: int) -> None:
+        from expunge.storage import etcd_members
+
+        assert self._etcd is not None
+        try:
+            await etcd_members.promote_etcd_member(self._etcd, member_id)
+        except UnavailableError:
+            if await self._call_nodes([node], "supervisor", ExchangeQuorum(self._view.get_quorum())):
+                raise
+            # A lost learner never catches up, and would block its own removal. If it returns, it rejoins as a voter.
+            await etcd_members.remove_etcd_member(self._etcd, member_id)
+
+    async def _read_quorum(self) -> tuple[bytes | None, Quorum]:
+        """Return the stored value and the current record. After a restore, only the nodes may still have that."""
+        (data,) = await self._store.read([QUORUM_KEY])
+        if data is not None:
+            self._view.adopt_quorum(msgspec.json.decode(data, type=Quorum))
+        return data, self._view.get_quorum()
+
+    async def _commit_quorum(self, stored_data: bytes | None, quorum: Quorum) -> None:
+        writes = {QUORUM_KEY: msgspec.json.encode(quorum)}
+        if not await self._store.compare_and_write({QUORUM_KEY: stored_data}, writes):
+            raise UnavailableError("the quorum was changed concurrently")
+        logger.info("committed a quorum record", extra={"quorum": quorum})
+        self._view.adopt_quorum(quorum)
+        self._has_work.set()
+
+    async def _publish_quorum(self, quorum: Quorum, nodes: Iterable[NodeConfig]) -> dict[NodeConfig, SupervisorReport]:
+        reports = await self._call_nodes({*nodes, *quorum.list_nodes()}, "supervisor", ExchangeQuorum(quorum))
+        self._published_generation = max(self._published_generation, quorum.generation)
+        return reports
+
+    async def _call_nodes(
+        self, nodes: Iterable[NodeConfig], service: Service, request: Request[Reply]
+    ) -> dict[NodeConfig, Reply]:
+        return await gather_replies(
+            lambda node: self._pool.call(node.host, node.get_port(service), request, CALL_TIMEOUT_SECONDS), nodes
+        )

@@ -1,0 +1,85 @@
+"""How a process learns the current quorum: its supervisor keeps the newest record that it has seen in a file."""
+
+import math
+import time
+from pathlib import Path
+
+import msgspec
+
+from expunge.config import ProcessSettings, Quorum
+from expunge.format_versions import QUORUM_FILE_FORMAT
+from expunge.formats import Message
+from expunge.protocol import Request
+
+QUORUM_FILE_NAME = "quorum.json"
+# The key in the metadata store. It is absent until the first change, and after a restore that replaced the store.
+QUORUM_KEY = "quorum"
+# The quorum is needed for every call to the ledger or to etcd, which must not each cost a read of the file.
+_READ_INTERVAL_SECONDS = 0.1
+
+
+class QuorumFile(msgspec.Struct, frozen=True):
+    format_version: int
+    quorum: Quorum
+    # The `start_id` of the supervisor under which `expunge quorum resume` declared this disk current.
+    trusted_start_id: str | None = None
+
+
+class SupervisorReport(Message, frozen=True):
+    quorum: Quorum
+    # Why the node's managed etcd member has not started.
+    etcd_wait_reason: str | None = None
+
+
+class ExchangeQuorum(Request[SupervisorReport], frozen=True):
+    """A supervisor stores `quorum` durably if it is newer than its own."""
+
+    quorum: Quorum
+
+
+class DeclareDiskCurrent(Request[None], frozen=True):
+    """Has the effect of `--trust-disk` on a running supervisor."""
+
+
+def read_quorum_file(path: Path) -> QuorumFile | None:
+    """Return None if the file is absent or damaged. The node then learns the quorum from its peers."""
+    try:
+        content = msgspec.json.decode(path.read_bytes(), type=QuorumFile)
+    except (OSError, msgspec.DecodeError):
+        return None
+    QUORUM_FILE_FORMAT.check_version(content.format_version, path)
+    return content
+
+
+class QuorumView:
+    """The newest of `quorum`, the record in the file at `path`, and the records passed to `adopt_quorum`."""
+
+    def __init__(self, quorum: Quorum, path: Path | None = None) -> None:
+        self._quorum = quorum
+        self._path = path
+        self._trusted_start_id: str | None = None
+        self._read_time = -math.inf
+
+    def get_quorum(self) -> Quorum:
+        self._read_file()
+        return self._quorum
+
+    def adopt_quorum(self, quorum: Quorum) -> None:
+        if quorum.generation > self._quorum.generation:
+            self._quorum = quorum
+
+    def is_disk_declared_current(self, start_id: str) -> bool:
+        self._read_file()
+        return start_id == self._trusted_start_id
+
+    def _read_file(self) -> None:
+        if self._path is None or time.monotonic() < self._read_time + _READ_INTERVAL_SECONDS:
+            return
+        self._read_time = time.monotonic()
+        if content := read_quorum_file(self._path):
+            self.adopt_quorum(content.quorum)
+            self._trusted_start_id = content.trusted_start_id
+
+
+def open_quorum_view(settings: ProcessSettings) -> QuorumView:
+    return QuorumView(settings.get_initial_quorum(), Path(settings.node_directory).parent / QUORUM_FILE_NAME)

@@ -1,0 +1,132 @@
+"""Quorums of five, and changes of the quorum, with one supervisor for each machine."""
+
+import json
+import os
+import shutil
+from contextlib import ExitStack
+
+import pytest
+
+from tests.support.commands import get_json_output, run_expunge
+from tests.support.machines import MachineCluster
+from tests.support.restores import start_etcd
+from tests.support.system import compute_expected_digests, create_records, get_settled_digests, remove_users
+from tests.support.traffic import run_checked_traffic
+from tests.support.waiting import WAIT_SECONDS, wait_until
+
+
+def run_command(cluster: MachineCluster, node_name: str, *arguments: object):
+    return get_json_output(*arguments, "--data-directory", cluster.get_data_directory(node_name))
+
+
+def list_roles(cluster: MachineCluster, name: str) -> set[str]:
+    description = json.loads((cluster.get_data_directory(name) / "cluster.json").read_text())
+    return {process["role"] for process in description["processes"]}
+
+
+def ingest_records(cluster: MachineCluster) -> None:
+    with cluster.create_client() as client:
+        client.ingest(create_records())
+        client.wait_until_settled(WAIT_SECONDS)
+
+
+def test_three_grow_to_five_while_serving_and_then_resume_without_two_founders(tmp_path):
+    with MachineCluster(tmp_path) as cluster:
+        cluster.start_nodes()
+        ingest_records(cluster)
+        for name in "de":
+            cluster.install_node(name)
+        # The configuration of e lists five nodes, so e would found a quorum of five if its peers had none.
+        cluster.start_nodes("d", "e")
+        wait_until(lambda: len(run_command(cluster, "a", "status", "--wait-healthy")["nodes"]) == 5)
+        assert "controller" not in list_roles(cluster, "e")
+        with run_checked_traffic(cluster, create_records()):
+            assert run_command(cluster, "a", "quorum", "add", "d")["members"] == list("abcd")
+            assert run_command(cluster, "a", "quorum", "add", "e")["members"] == list("abcde")
+        with cluster.create_client() as client:
+            erasure = client.erase(["u239"], wait="retrained")
+            expected_digests = get_settled_digests(client)
+            cluster.kill_nodes(*"abcde")
+            cluster.start_nodes(*"bcde")
+            wait_until(lambda: len(client.get_status().unreachable_services) == 3)
+            cluster.kill_nodes("b")
+            assert client.get_erasure(erasure.id).state in ("retrained", "purged")
+            assert [shard.model_digest for shard in client.get_status().shards] == expected_digests
+            assert client.erase(["u238"]).state != "queued"
+
+
+@pytest.mark.parametrize("has_managed_etcd", [True, False])
+def test_lost_member_is_replaced_at_a_new_address_and_one_command_resumes_two_of_three(tmp_path, has_managed_etcd):
+    with ExitStack() as resources:
+        keys = "" if has_managed_etcd else f"etcd_endpoints = [{start_etcd(tmp_path / 'etcd', resources)!r}]"
+        cluster = resources.enter_context(MachineCluster(tmp_path, keys))
+        cluster.start_nodes()
+        ingest_records(cluster)
+        result = run_expunge("quorum", "remove", "c", "--data-directory", cluster.get_data_directory("a"))
+        assert result.returncode == 1 and "fewer than 3 members" in result.stderr
+        with cluster.create_client() as client:
+            erasure = client.erase(["u0"], wait="purged")
+        cluster.kill_nodes("c")
+        cluster.install_node("c")
+        cluster.start_nodes("c")
+        with cluster.create_client() as client:
+            predictors_url = f"{cluster.get_url('a')}/v1/predictors"
+            new_url = cluster.get_url("c", "predictor")
+            wait_until(lambda: new_url in cluster.send_request(predictors_url, cluster.secrets.token).body)
+            assert run_command(cluster, "a", "quorum", "add", "c")["members"] == list("abc")
+            run_command(cluster, "a", "status", "--wait-healthy")
+
+            cluster.kill_nodes(*"abc")
+            shutil.copy(tmp_path / "expunge.toml", tmp_path / "b" / "etc")
+            cluster.launch_nodes("b", "c")
+            arguments = ("quorum", "resume", "--data-directory", cluster.get_data_directory("c"))
+            wait_until(lambda: run_expunge(*arguments).returncode == 0)
+            cluster.wait_until_listening("b", "c")
+            assert client.get_erasure(erasure.id).state == "purged"
+            client.erase(["u1"])
+            assert get_settled_digests(client) == compute_expected_digests(remove_users(create_records(), ["u0", "u1"]))
+
+
+def test_changes_continue_after_every_machine_is_killed_in_each_stage(tmp_path):
+    def read_generation():
+        paths = (cluster.get_data_directory(name) / "quorum.json" for name in cluster.nodes)
+        return max(json.loads(path.read_text())["quorum"]["generation"] for path in paths)
+
+    with MachineCluster(tmp_path, node_names="abcd") as cluster:
+        cluster.start_nodes()
+        ingest_records(cluster)
+        with cluster.create_client() as client:
+            client.erase(["u0"])
+            for method, name, expected_names in (("PUT", "d", "abcd"), ("DELETE", "a", "bcd")):
+                first_generation = read_generation()
+                assert (
+                    cluster.send_request(
+                        f"{cluster.get_url('b')}/v1/quorum/{name}", cluster.secrets.token, method=method
+                    ).status
+                    == 202
+                )
+                for generation in (first_generation + 1, first_generation + 2):
+                    wait_until(lambda generation=generation: read_generation() >= generation)
+                    cluster.kill_nodes(*"abcd")
+                    cluster.launch_nodes(*"abcd")
+                wait_until(lambda generation=first_generation + 3: read_generation() == generation)
+                cluster.wait_until_listening(*"abcd")
+                assert client.get_status().quorum.members == list(expected_names)
+            wait_until(lambda: not client.get_status().unreachable_services)
+            wait_until(lambda: list_roles(cluster, "a") == {"gateway", "predictor", "store", "trainer"})
+            cluster.kill_nodes("b")
+            client.erase(["u1"])
+            assert get_settled_digests(client) == compute_expected_digests(remove_users(create_records(), ["u0", "u1"]))
+
+
+def test_wiped_member_with_an_incompatible_etcd_is_refused(tmp_path, monkeypatch):
+    with MachineCluster(tmp_path) as cluster:
+        cluster.start_nodes()
+        cluster.stop_node("c")
+        shutil.rmtree(cluster.get_data_directory("c"))
+        (tmp_path / "etcd").write_text("#!/bin/sh\necho 'etcd Version: 3.99.0'\n")
+        (tmp_path / "etcd").chmod(0o700)
+        monkeypatch.setenv("PATH", str(tmp_path), prepend=os.pathsep)
+        cluster.launch_nodes("c")
+        assert cluster.supervisors["c"].wait(WAIT_SECONDS) == 1
+        assert "etcd 3.99 cannot join members that run etcd 3." in cluster.get_journal_path("c").read_text()
