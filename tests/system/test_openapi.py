@@ -34,7 +34,7 @@ EXAMPLE_BODIES = {
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
-    with TemporaryCluster(tmp_path_factory.mktemp("openapi"), create_config()) as cluster:
+    with TemporaryCluster(tmp_path_factory.mktemp("openapi"), create_config(), node_count=4) as cluster:
         yield cluster
 
 
@@ -81,7 +81,9 @@ def test_every_operation_answers_as_documented(cluster, document):
     values = {"id": erasure.id, "index": 0, "version": version, "model": "expunge", "name": "status.js"}
     # Removing a node comes last.
     for method, path, item in sorted(list_operations(document), key=lambda operation: operation[0] == "DELETE"):
-        target = path.format(**values | ({"name": "node-2"} if method == "DELETE" else {}))
+        target = path.format(**values | ({"name": "node-2"} if method in ("PUT", "DELETE") else {}))
+        if (method, path) == ("DELETE", "/v1/quorum/{name}"):
+            target = path.format(name="node-3")  # It is no member, so the request is complete at once.
         body = EXAMPLE_BODIES[item["operationId"]] if "requestBody" in item else None
         if body is not None:
             validate_body(document, item["requestBody"]["content"], body)
