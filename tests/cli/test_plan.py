@@ -63,3 +63,14 @@ def test_training_cost_is_measured_and_the_deadline_is_read_from_the_configurati
 @pytest.mark.parametrize("option", ["--shards 0", "--slots 5000", "--users 0", "--slice-days 0", "--wave-seconds nan"])
 def test_invalid_value_is_refused(capsys, option):
     assert run_plan(capsys, f"--training-hours 1 {option}", expected_status=1)["code"] == "invalid_input"
+
+
+def test_workers_hold_the_vote_floor_even_if_a_third_is_lost(capsys):
+    options = f"{SMALL_WORKLOAD} --shape uniform --training-hours 4.5 --shards 64 --slots 4"
+    alone, scaled, damaged = (
+        run_plan(capsys, f"{options} {flags}")["waves"]["uniform"]
+        for flags in ("", "--worker-slots 64", "--worker-slots 64 --lost-worker-share 0.33")
+    )
+    assert alone["desired_worker_slots"] == 60
+    assert alone["lowest_voting_share"] < 0.75 <= min(scaled["lowest_voting_share"], damaged["lowest_voting_share"])
+    assert 60 + 253 < scaled["recovery_seconds"] < 420 < damaged["recovery_seconds"] < 900

@@ -30,6 +30,7 @@ def format_seconds(seconds: float | None) -> str:
 
 def format_plan(plan: Plan) -> str:
     layout, day = plan.layout, plan.ordinary_day
+    max_worker_count = layout.workers.max_slot_count
     settings = [
         ("shard_count", f"{layout.shard_count}"),
         ("slice_days", f"{plan.slice_days} ({layout.slice_count} slices)"),
@@ -40,7 +41,14 @@ def format_plan(plan: Plan) -> str:
         ("Disk", f"{plan.disk_bytes_per_copy / 1e9:,.2f} GB for each of three copies"),
     ]
     waves = [
-        (f"Wave of {plan.workload.wave_size:,}", "Longest acknowledgment", "99% retrained", "Recovery", "Lowest vote")
+        (
+            f"Wave of {plan.workload.wave_size:,}",
+            "Longest acknowledgment",
+            "99% retrained",
+            "Recovery",
+            "Lowest vote",
+            "Worker slots",
+        )
     ]
     waves += [
         (
@@ -49,6 +57,7 @@ def format_plan(plan: Plan) -> str:
             format_seconds(wave.recovery_p99_seconds),
             format_seconds(wave.recovery_seconds),
             f"{wave.lowest_voting_share:.1%}",
+            f"{min(wave.desired_worker_slots, max_worker_count):,} of {wave.desired_worker_slots:,} desired",
         )
         for shape, wave in plan.waves.items()
     ]

@@ -11,7 +11,14 @@ from expunge.cli.plan_report import SHAPE_DESCRIPTIONS, Plan, format_plan
 from expunge.cluster.founding import load_founding_config
 from expunge.control.planning import prediction, recommendation
 from expunge.control.planning.chart import draw_wave
-from expunge.control.planning.workload import WAVE_SHAPES, Layout, Placement, Population, WaveShape, Workload
+from expunge.control.planning.workload import (
+    WAVE_SHAPES,
+    Layout,
+    Placement,
+    Population,
+    WaveShape,
+    Workload,
+)
 from expunge.errors import InvalidInputError
 
 Values = TypeVar("Values")
@@ -34,6 +41,10 @@ def run_plan(
     placement: Placement | None = None,
     id_block_size: int | None = None,
     slots: int | None = None,
+    worker_slots: int = 0,
+    worker_start_seconds: float = 60,
+    lost_worker_share: float = 0,
+    worker_loss_seconds: float = 180,
     paced: bool = False,
     record_bytes: int = 82,
     state_bytes: int | None = None,
@@ -78,6 +89,14 @@ def run_plan(
         Use this block size instead of the recommended one.
     slots
         Use this number of trainer slots, over all nodes, instead of the recommended one.
+    worker_slots
+        In a wave, an autoscaler adds up to this many slots of `expunge worker`.
+    worker_start_seconds
+        The time from the metric's request for a worker until it has joined.
+    lost_worker_share
+        This share of the workers vanishes during a wave, and is not replaced.
+    worker_loss_seconds
+        The time from the start of a wave until that loss.
     paced
         Every slice takes equally long, as in a rehearsal with min_slice_seconds.
     record_bytes
@@ -127,6 +146,12 @@ def run_plan(
         if id_block_size is None
         else id_block_size,
         slot_count=slots,
+        workers={
+            "max_slot_count": worker_slots,
+            "start_seconds": worker_start_seconds,
+            "lost_share": lost_worker_share,
+            "loss_seconds": worker_loss_seconds,
+        },
     )
     if shards is None:
         layout = recommendation.split_large_shards(workload, layout, seed)

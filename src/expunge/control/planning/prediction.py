@@ -26,6 +26,8 @@ class WavePrediction(Struct, frozen=True):
     lowest_voter_count: int
     lowest_voting_share: float
     refused_batch_count: int
+    # The peak of `expunge_desired_trainer_slots`, less the nodes' slots.
+    desired_worker_slots: int = 0
 
 
 class OrdinaryPrediction(Struct, frozen=True):
@@ -57,6 +59,7 @@ def predict_wave(
         lowest_voter_count,
         round(lowest_voter_count / simulation.nonempty_count, 4),
         simulation.refused_batch_count,
+        max(0, simulation.workers.max_desired_count - layout.slot_count),
     )
     return prediction, simulation.create_timeline()
 
@@ -107,6 +110,10 @@ def list_warnings(population: Population, waves: dict[WaveShape, WavePrediction]
     for shape, wave in waves.items():
         if 0 < wave.lowest_voting_share < population.workload.min_voting_share:
             advice = "Use more slots." if wave.lowest_voting_share < MIN_WAVE_VOTING_SHARE else ""
+            if wave.desired_worker_slots > population.layout.workers.max_slot_count:
+                advice = (
+                    f"{advice} To see the effect of workers, pass --worker-slots {wave.desired_worker_slots}.".lstrip()
+                )
             warnings.append(
                 f"The deadline forces the vote down to {wave.lowest_voting_share:.1%} in the {shape} wave."
                 f" Check the model's recall with that share of the shards. {advice}".rstrip()

@@ -20,6 +20,7 @@ from expunge.control import admission, events
 from expunge.control.leader import Leader
 from expunge.control.machine import ControlMachine
 from expunge.control.planning.trainers import REFERENCE, SimulatedTrainers
+from expunge.control.planning.workers import SimulatedWorkers
 from expunge.control.planning.workload import SECONDS_PER_DAY, Population, Request
 from expunge.control.state import encode_shard_indexes
 from expunge.errors import InvariantError, OverloadedError
@@ -74,6 +75,7 @@ class Simulation:
         workload, layout = population.workload, population.layout
         self.population = population
         self.trainers = SimulatedTrainers(population)
+        self.workers = SimulatedWorkers(layout, self.trainers)
         self.now = 0.0
         self.wave, self.lone = RequestLog(), RequestLog()
         self.refused_batch_count = 0
@@ -120,6 +122,8 @@ class Simulation:
         """Advance to the next event, and run one turn of the leader."""
         machine = self.machine
         self.now = self._get_next_turn_time()
+        if self._wave_request_count:
+            self.workers.update_slots(machine, self.now)
         # Heartbeats change nothing durable, and holding a long poll for each slot would dominate the run time.
         for poll in self.trainers.polls.values():
             machine.trainers.record_poll(poll, self.now)

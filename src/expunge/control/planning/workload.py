@@ -40,12 +40,22 @@ class Workload(Struct, frozen=True, kw_only=True):
     min_voting_share: Share = 0.75
 
 
+class WorkerSupply(Struct, frozen=True, kw_only=True):
+    max_slot_count: Annotated[int, Meta(ge=0, le=4096)] = 0
+    # From the metric's request for a slot until the slot joins.
+    start_seconds: NonNegativeSeconds = 60
+    # This share of the workers vanishes `loss_seconds` into a wave, and is not replaced.
+    lost_share: Share = 0
+    loss_seconds: NonNegativeSeconds = 180
+
+
 class Layout(Struct, frozen=True, kw_only=True):
     shard_count: Annotated[int, Meta(ge=1, le=4096)] = 1024
     slice_count: Annotated[int, Meta(ge=1, le=4096)] = 36
     placement: Placement = "hash"
     id_block_size: Annotated[int, Meta(ge=1, le=2**40)] = 8192
     slot_count: Annotated[int, Meta(ge=1, le=4096)] = 64
+    workers: WorkerSupply = WorkerSupply()
 
 
 class ShardCost(NamedTuple):
