@@ -99,6 +99,7 @@ def run_campaign(
             sys.exit(f"{scenario} needs root, loop devices, ip and nft")
         node_count = max(node_count, selected_scenario.min_node_count)
     has_short_deadline = operator_fault_count and "outlast_deadline" in kinds
+    kinds = tuple(kind for kind in kinds if node_count >= ALL_KINDS[kind].min_node_count)
     if node_count == 1:
         kinds = tuple(kind for kind in kinds if not (ALL_KINDS[kind].needs_peers or ALL_KINDS[kind].is_disk_fault))
     if skipped_kinds := [kind for kind in kinds if ALL_KINDS[kind].needs_namespaces and not has_namespaces]:

@@ -18,6 +18,7 @@ from faults.disk_search import DiskSearcher
 from faults.history import BUCKET_NAME, Fault, History
 from faults.injection import FAULT_KINDS, FaultMissedError, Target
 from faults.operator_actions import OPERATOR_KINDS
+from faults.quorum_faults import QUORUM_KINDS
 from faults.records import ID_BLOCK_SIZE
 from faults.replication import list_durable_keys, wait_until_replicated
 from faults.scenarios import DEFAULT_LEASE_SECONDS, Scenario
@@ -25,7 +26,8 @@ from faults.workload import RecoveryError, Workload
 
 logger = logging.getLogger(__name__)
 
-ALL_KINDS = FAULT_KINDS | OPERATOR_KINDS
+ORDINARY_KINDS = FAULT_KINDS | QUORUM_KINDS
+ALL_KINDS = ORDINARY_KINDS | OPERATOR_KINDS
 # A backup then reads the ledger in several pages, between which it changes.
 _EXTRA_ERASURE_COUNT = MAX_PAGE_ITEMS
 _SEARCH_INTERVAL_SECONDS = 2
@@ -166,10 +168,10 @@ class Campaign:
         return self._undealt_operator_kinds.pop()
 
     def _draw_kinds(self, count: int) -> list[str]:
-        names = [name for name in self._options.kinds if name in FAULT_KINDS]
-        kinds = self._random.choices(names, [FAULT_KINDS[name].weight for name in names], k=count) if count else []
-        disk_kinds = [kind for kind in kinds if FAULT_KINDS[kind].is_disk_fault]
-        if exclusive_kinds := [kind for kind in kinds if FAULT_KINDS[kind].is_exclusive]:
+        names = [name for name in self._options.kinds if name in ORDINARY_KINDS]
+        kinds = self._random.choices(names, [ORDINARY_KINDS[name].weight for name in names], k=count) if count else []
+        disk_kinds = [kind for kind in kinds if ORDINARY_KINDS[kind].is_disk_fault]
+        if exclusive_kinds := [kind for kind in kinds if ORDINARY_KINDS[kind].is_exclusive]:
             return exclusive_kinds[:1]
         if "fill_disk" in disk_kinds:  # It may fill every disk, and a power loss unmounts one.
             kinds = [kind for kind in kinds if kind != "cut_node_power"]
@@ -191,7 +193,7 @@ class Campaign:
         started_at, unix_time = time.monotonic(), time.time()
         with contextlib.suppress(FaultMissedError):
             async with ALL_KINDS[kind].inject(target) as detail:
-                self._ordinary_count += kind in FAULT_KINDS
+                self._ordinary_count += kind in ORDINARY_KINDS
                 self._operator_count += kind in OPERATOR_KINDS
                 detail = detail if "crash_point" in kind or kind in OPERATOR_KINDS else f"{label} {detail}".strip()
                 number = self._ordinary_count + self._operator_count

@@ -26,6 +26,7 @@ from expunge.config import PORTS_PER_NODE, NodeConfig, Service, load_config
 from expunge.errors import ExpungeError
 from expunge.protocol import GetErasures
 from expunge.storage.ledger_protocol import ReadItems
+from expunge.storage.quorum_view import QUORUM_FILE_NAME, read_quorum_file
 from expunge.transport.rpc import RpcPool
 from faults import namespaces
 from faults.backends import Backend, Bucket, ExistingEtcd
@@ -220,7 +221,11 @@ class Cluster:
         return keys
 
     def list_quorum_nodes(self) -> list[Node]:
-        return [node for node in self.nodes if node.config in self.config.cluster.get_quorum_nodes()]
+        """Return the members by the newest record on any disk."""
+        contents = (read_quorum_file(node.disk_directory / QUORUM_FILE_NAME) for node in self.nodes)
+        quorum = max((item.quorum for item in contents if item), key=lambda quorum: quorum.generation, default=None)
+        members = quorum.members if quorum else self.config.cluster.get_quorum_nodes()
+        return [node for node in self.nodes if node.config in members]
 
     def list_processes(self, role: str | None = None) -> list[psutil.Process]:
         return [process for node in self.nodes for process in node.list_processes(role)]
@@ -298,7 +303,7 @@ class Cluster:
         """Wait until the leader no longer holds the erasure. A standby refuses the call."""
         pool = RpcPool(self.secrets.internal_token, None)
         try:
-            for node in itertools.cycle(self.config.cluster.get_quorum_nodes()):
+            for node in itertools.cycle(node.config for node in self.list_quorum_nodes()):
                 with contextlib.suppress(ExpungeError):
                     if not await pool.call(node.host, node.get_port("controller"), GetErasures([erasure_id]), 2):
                         return

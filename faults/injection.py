@@ -100,15 +100,19 @@ async def kill_cluster(target: Target) -> AsyncIterator[str]:
     target.cluster.start_nodes(target.cluster.nodes)
 
 
-@asynccontextmanager
-async def cut_power(is_whole_cluster: bool, target: Target) -> AsyncIterator[str]:
-    nodes = target.cluster.nodes if is_whole_cluster else [target.node]
-    await asyncio.gather(*(node.kill() for node in nodes))
+async def discard_unsynced_writes(nodes: list[Node]) -> None:
     for node in nodes:
         node.archive_logs()
     await asyncio.gather(
         *(asyncio.to_thread(namespaces.discard_unsynced_writes, node.name, node.disk_directory) for node in nodes)
     )
+
+
+@asynccontextmanager
+async def cut_power(is_whole_cluster: bool, target: Target) -> AsyncIterator[str]:
+    nodes = target.cluster.nodes if is_whole_cluster else [target.node]
+    await asyncio.gather(*(node.kill() for node in nodes))
+    await discard_unsynced_writes(nodes)
     yield ""
     target.cluster.start_nodes(nodes)
 
@@ -227,12 +231,18 @@ async def copy_tree(source: Path, destination: Path) -> None:
     await asyncio.to_thread(subprocess.run, ["cp", "-a", f"{source}/.", destination], check=True)
 
 
-async def _create_snapshot(node: Node) -> None:
+async def create_snapshot(node: Node) -> None:
     shutil.rmtree(node.snapshot_directory, ignore_errors=True)
     async with freeze_processes(node.list_processes()):
         await asyncio.sleep(0.1)  # A thread stops only after its system call has ended.
         await copy_tree(node.disk_directory, node.snapshot_directory)
     shutil.rmtree(node.snapshot_directory / node.name / "logs")
+
+
+async def restore_snapshot(node: Node) -> None:
+    node.wipe_disk()
+    await copy_tree(node.snapshot_directory, node.disk_directory)
+    node.flush_disk()
 
 
 @asynccontextmanager
@@ -242,15 +252,13 @@ async def roll_back_node(target: Target) -> AsyncIterator[str]:
     is_recent = target.generator.random() < 0.5 or not node.snapshot_directory.exists()
     if is_recent:
         try:
-            await _create_snapshot(node)
+            await create_snapshot(node)
         except subprocess.CalledProcessError:
             # The end of an overlapping freeze resumed a process, which removed a file during the copy.
-            await _create_snapshot(node)
+            await create_snapshot(node)
         await asyncio.sleep(target.generator.uniform(0.5, 4))
     await node.kill()
-    node.wipe_disk()
-    await copy_tree(node.snapshot_directory, node.disk_directory)
-    node.flush_disk()
+    await restore_snapshot(node)
     is_removed = node.read_disk_id() in node.removed_disk_ids
     yield "recent copy" if is_recent else "old copy" + " of a removed disk" * is_removed
     target.cluster.start_nodes([node])
@@ -328,6 +336,7 @@ class FaultKind(NamedTuple):
     is_disk_fault: bool = False
     # No other fault overlaps it.
     is_exclusive: bool = False
+    min_node_count: int = 1
 
 
 FAULT_KINDS = {
