@@ -1,0 +1,24 @@
+"""Makes each controller append its leader's events and commands to $LEADER_TRACE, for `resumed_wave.py`."""
+
+import os
+import sys
+import time
+
+if sys.orig_argv[-1].endswith("/controller"):
+    from expunge.control.leader import Leader
+
+    handle_event, trace_file = Leader.handle_event, open(os.environ["LEADER_TRACE"], "a", buffering=1)  # noqa: SIM115
+
+    def trace_event(leader, event, clock):
+        commands = handle_event(leader, event, clock)
+        names = {type(item).__name__ for item in commands}
+        if any(getattr(getattr(item, "result", None), "statuses", None) for item in commands):
+            names.add("Statuses")
+        request, erasures = getattr(event, "request", event), leader.machine.erasures
+        if 0 < erasures.get_awaited_version() <= getattr(request, "confirmed_version", 0):
+            names.add("Confirmed")
+        seconds = time.monotonic() - clock.monotonic_time
+        print(clock.monotonic_time, seconds, type(request).__name__, *names, file=trace_file)
+        return commands
+
+    Leader.handle_event = trace_event
