@@ -164,16 +164,15 @@ async def test_cut_off_predictor_stops_and_returns_under_a_new_id(tmp_path: Path
         assert (await running.predict_texts(min_version=0)).parse_json()["version"] == version
 
 
-async def test_removed_registration_is_released_and_replaced(tmp_path: Path) -> None:
+async def test_deleted_registration_is_repeated_without_ending_the_lease(tmp_path: Path) -> None:
     async with start_predictor(tmp_path) as running:
         plane = running.plane
         first_id = plane.list_requests(RegisterPredictor)[0].registration_id
         del plane.values[get_registration_key(first_id)]
-        await running.predict_texts()
-        await wait_until_async(
-            lambda: len(plane.list_requests(RegisterPredictor)) == 2 and running.predictor.is_serving()
-        )
-        assert plane.list_requests(ReleasePredictor) == [ReleasePredictor(first_id)]
+        assert (await running.predict_texts()).status == 200
+        await wait_until_async(lambda: get_registration_key(first_id) in plane.values)
+        assert running.predictor.is_serving()
+        assert plane.list_requests(ReleasePredictor) == []
 
 
 async def test_rolled_back_store_ends_the_lease(tmp_path: Path) -> None:

@@ -31,6 +31,7 @@ sweep_objects = Sweeper.sweep
 merge_entries = restore_plan.merge_entries
 finish_check = Lease.finish_check
 renew_lease = LeaderLease.renew_lease
+advance_filtered_sequence = IngestTracker._advance_filtered_sequence
 add_pin = PurgeTracker.add_pin
 stage_view = PurgeTracker.stage_view
 initialize_registry = PredictorRegistry.__init__
@@ -163,6 +164,12 @@ PLANTED_BUGS = {
         IngestTracker,
         "get_filtered_sequence",
         lambda tracker: min((batch.record.filtered_sequence for batch in tracker.batches.values()), default=math.inf),
+    ),
+    "purge_ignores_users_of_batches": PlantedBug(
+        "P8",
+        IngestTracker,
+        "_advance_filtered_sequence",
+        lambda tracker, batch, _: advance_filtered_sequence(tracker, batch, frozenset()),
     ),
     "acknowledgment_ignores_archive": PlantedBug(
         "P2", ArchiveProgress, "delays_acknowledgment", lambda *arguments: False

@@ -1,7 +1,7 @@
 """A predictor around the real Lease.
 
 It does all that services/predictor/ does and more, because the Lease must be safe by itself: it syncs while it is not
-registered, and may keep an id that a sync did not find.
+registered, and may release an id that a sync did not find, or keep it without registering it again.
 """
 
 from dataclasses import dataclass
@@ -90,6 +90,10 @@ class Predictor(LeaderCaller):
             self.checker.counters["lease limited by a countdown"] = 1
         if registration_value is None and sync.number >= self._first_registered_sync_number:
             self._is_key_missing = self._should_release_missing_id
+            if not self._is_key_missing and self.random.random() < 0.8:
+                request = protocol.RegisterPredictor(sync.registration_id, self.name, "", self.lease.applied_version)
+                self.start_task(self.call_leader, request, 2)
+                self.checker.counters["repeated registration"] += 1
         if version > self._known_version:
             self._load_version(version, self.checker.versions[version].pages)
         if self._requests:

@@ -28,6 +28,7 @@ EXPECTED_PATHS = {
     "lease limited by a countdown",
     "lost ledger disk",
     "purged",
+    "repeated registration",
     "restore",
     "restore with an uncommitted entry",
     "recovery from the archive",

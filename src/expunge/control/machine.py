@@ -244,6 +244,9 @@ class ControlMachine:
         self.transitions.remove_timed_out_trainers(self.now)
         self.transitions.fail_hung_jobs(self.now)
         self.predictors.remove_silent_predictors(self.now)
+        # A predictor of protocol version 1 stops answering when its key is missing.
+        if self.erasures.unacknowledged and self.header.protocol_version > 1:
+            self.predictors.suspend_unresponsive_predictors()
         self.ingest.close_expired_attempts(self.now)
         self.membership.remove_timed_out_draining_stores(self.now)
         self.trainers.set_storage_nodes(self.membership.list_storage_nodes())

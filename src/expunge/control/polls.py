@@ -67,8 +67,7 @@ def _answer_predictor(
     has_changes = header.version > request.known_version or prefetch_number > request.known_prefetch_number
     if not has_changes and not is_expired:
         return None
-    if registration := machine.predictors.registrations.get(request.registration_id):
-        registration.contact_time = now
+    machine.predictors.record_reply(request, now)
     prefetch = machine.publisher.list_announced_models(request.known_prefetch_number)
     pages = machine.versions.get_changed_pages(request.known_version)
     nodes = machine.membership.list_storage_nodes()

@@ -66,10 +66,10 @@ class Registration:
             is_registered = await self._send_registration(registration_id)
             if is_registered:
                 self._start_polling(registration_id)
-                await self._renew_until_lost()
+                await self._renew_until_lapsed(registration_id)
                 if self._lease.is_limited_by_countdown():
                     logger.error("an erasure is at its deadline, so predictions stop until a leader enforces it")
-                logger.warning("the lease lapsed or the registration was removed; registering again")
+                logger.warning("the lease lapsed; registering again")
             await self.release()
             if not is_registered:
                 await asyncio.sleep(RETRY_DELAY_SECONDS)
@@ -103,12 +103,17 @@ class Registration:
             return False
         return True
 
-    async def _renew_until_lost(self) -> None:
-        """Return when the lease lapses, or when a sync that started after the registration does not find it."""
+    async def _renew_until_lapsed(self, registration_id: str) -> None:
+        """If the leader has deleted the key, register again. The lease stays valid meanwhile (I5)."""
         lease = self._lease
         self._first_sync_number = lease.started_sync_number + 1
         self._key_missed.clear()
-        while not lease.has_lapsed(read_lease_clock()) and not self._key_missed.is_set():
+        while not lease.has_lapsed(read_lease_clock()):
+            if self._key_missed.is_set():
+                await asyncio.sleep(RETRY_DELAY_SECONDS)  # A leader of protocol version 1 ignores a known id.
+                await self._send_registration(registration_id)
+                self._first_sync_number = lease.started_sync_number + 1
+                self._key_missed.clear()
             self._synchronizer.request_sync()
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(lease.lease_seconds / RENEWALS_PER_LEASE):
