@@ -17,6 +17,7 @@ from faults.history import DiskSearch
 from faults.records import TOKEN_PATTERN
 
 _TOKEN_EXPRESSION = re.compile(TOKEN_PATTERN)
+_DELTA_MAGIC = b"EXPDELTA"
 _NO_INDEXES = np.empty(0, np.int64)
 
 
@@ -39,8 +40,8 @@ def decode_file(data: bytes) -> FileContents:
             for column in pq.ParquetFile(pa.BufferReader(data)).read(use_threads=False).columns:
                 if pa.types.is_string(column.type) or pa.types.is_large_string(column.type):
                     contents.tokens.update(_find_tokens(" ".join(column.drop_null().to_pylist()).encode()))
-        elif data[8:10] == b'{"':
-            return _decode_weights(data, contents.tokens)
+        elif data[8:10] == b'{"' or data.startswith(_DELTA_MAGIC):
+            return _decode_pack(memoryview(data), contents.tokens)
     return contents
 
 
@@ -48,24 +49,50 @@ def _find_tokens(data: bytes) -> set[str]:
     return {token.decode() for token in _TOKEN_EXPRESSION.findall(data)}
 
 
-def _decode_weights(data: bytes, tokens: set[str]) -> FileContents:
+def _decode_pack(data: memoryview, tokens: set[str]) -> FileContents:
+    """Decode a sequence of deltas and safetensors files, up to the first that is torn or damaged."""
+    checkpoint_weights, model_weights = [_NO_INDEXES], [_NO_INDEXES]
+    with contextlib.suppress(ValueError, LookupError):
+        while data:
+            size, indexes, is_model = _decode_delta(data) if data[:8] == _DELTA_MAGIC else _decode_safetensors(data)
+            (model_weights if is_model else checkpoint_weights).append(indexes)
+            data = data[max(size, 1) :]
+    return FileContents(tokens, *(np.unique(np.concatenate(items)) for items in (checkpoint_weights, model_weights)))
+
+
+def _decode_delta(data: memoryview) -> tuple[int, np.ndarray, bool]:
+    """The sections are those of `bias` and `parameters`. Each lists its rows in a bitmap or as 32-bit indexes."""
+    words, position = np.frombuffer(data, "<u8", len(data) // 8), 2
+    for _ in range(2):
+        row_bytes, row_count, bitmap_words = words[position : position + 3].tolist()
+        positions = words[position + 3 :][: bitmap_words or (row_count + 1) // 2]
+        position += 3 + len(positions) + (row_count * row_bytes + 7) // 8
+    if bitmap_words:
+        return int(words[1]), np.flatnonzero(np.unpackbits(positions.view("u1"), bitorder="little")), False
+    return int(words[1]), positions.view("<u4")[:row_count], False
+
+
+def _decode_safetensors(data: memoryview) -> tuple[int, np.ndarray, bool]:
     header_end = 8 + int.from_bytes(data[:8], "little")
-    header = json.loads(data[8:header_end])
+    header = json.loads(bytes(data[8:header_end]))
+    size = header_end + max(entry["data_offsets"][1] for name, entry in header.items() if name != "__metadata__")
 
     def read_array(name: str, dtype: str) -> np.ndarray:
         start, end = header[name]["data_offsets"]
-        return np.frombuffer(memoryview(data)[header_end + start : header_end + end], dtype)
+        return np.frombuffer(data[header_end + start : header_end + end], dtype)
 
     if "weights" in header:
-        return FileContents(tokens, model_weights=np.flatnonzero(read_array("weights", "<i2")))
-    # A checkpoint has 8 bytes for each weight. A delta marks the changed blocks of 64, then the weights in each block.
+        return size, np.flatnonzero(read_array("weights", "<i2")), True
+    if "weights/indexes" in header:
+        return size, read_array("weights/indexes", "<u4"), True
+    # A checkpoint has 8 bytes for each weight. A delta of format 1 marks the changed blocks of 64, then their weights.
     if "parameters" in header:
-        return FileContents(tokens, np.flatnonzero(read_array("parameters", "<u8")))
+        return size, np.flatnonzero(read_array("parameters", "<u8")), False
     blocks = np.flatnonzero(np.unpackbits(read_array("parameters/blocks", "u1")))
     positions = np.flatnonzero(np.unpackbits(read_array("parameters/masks", "u1"), bitorder="little"))
     # A truncated bitmap leaves masks without a block, and so without weight indexes.
     positions = positions[positions < 64 * len(blocks)]
-    return FileContents(tokens, blocks[positions // 64] * 64 + positions % 64)
+    return size, blocks[positions // 64] * 64 + positions % 64, False
 
 
 class DiskSearcher:

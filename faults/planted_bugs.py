@@ -4,6 +4,8 @@ import asyncio
 from collections.abc import Callable
 from typing import Any, NamedTuple
 
+import numpy as np
+
 Function = Callable[..., Any]
 
 
@@ -25,8 +27,13 @@ def _ignore_slice_digest(append_key: Function) -> Function:
     return lambda chain, slice_digest: append_key(chain, b"")
 
 
-def _reverse_rows(train_table: Function) -> Function:
-    return lambda model, state, table: train_table(model, state, table.take(list(range(table.num_rows))[::-1]))
+def _reverse_rows(train_parts: Function) -> Function:
+    def train_reversed(model: Any, state: Any, parts: Any, *arguments: Any) -> Any:
+        rows = [(part, row) for part in parts for start, end in part.ranges.tolist() for row in range(start, end)]
+        parts = [part._replace(ranges=np.array([[row, row + 1]]), record_count=1) for part, row in reversed(rows)]
+        return train_parts(model, state, parts, *arguments)
+
+    return train_reversed
 
 
 def _drop_last_row(write_batch: Function) -> Function:
@@ -59,7 +66,7 @@ PLANTED_BUGS = {
         "P3", "control.lease:Lease.has_synced_since", _return_true, "isolated_predictor"
     ),
     "ignored_token": PlantedBug("P3", "control.lease:Lease.has_reached", _return_true, "isolated_predictor"),
-    "reversed_slice": PlantedBug("P5", "training.slice_training:train_table", _reverse_rows),
+    "reversed_slice": PlantedBug("P5", "training.slice_training:train_parts", _reverse_rows),
     "checkpoint_by_position": PlantedBug("P7", "training.checkpoints:CheckpointChain.append_key", _ignore_slice_digest),
     "lost_record": PlantedBug("P7", "services.gateway.ingest:Ingestor._write_batch", _drop_last_row),
     "unswept_checkpoints": PlantedBug("P8", "services.store.directory:ObjectDirectory.delete", _keep_checkpoints),

@@ -34,7 +34,7 @@ PROTOCOL = Format(2)
 # Objects, which any node may read.
 BATCH_FORMAT = Format(1)
 SEGMENT_FORMAT = Format(1)
-MANIFEST_FORMAT = Format(1)
+MANIFEST_FORMAT = Format(2)
 
 LEDGER_ENTRY_FORMAT = Format(1)
 LEDGER_ARCHIVE_FORMAT = Format(1)

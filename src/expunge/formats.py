@@ -78,53 +78,6 @@ class ByteRange(Message, frozen=True):
     digest: bytes
 
 
-class Supplement(Message, frozen=True):
-    """A small second segment of a slice, so that a few new records do not rewrite the first. They share no record."""
-
-    segment: ObjectReference
-    user_filter: ByteRange
-    row_count: int
-
-
-class SliceEntry(Message, frozen=True):
-    index: int
-    segment: ObjectReference
-    # The digest and the count cover the records that remain at the manifest's `erasure_sequence`.
-    digest: bytes
-    record_count: int
-    has_erased_records: bool
-    # The part of the segment that lists its users.
-    user_filter: ByteRange = ByteRange(0, 0, b"")
-    supplement: Supplement | None = None
-
-    def list_segments(self) -> list[ObjectReference]:
-        return [segment for segment, _ in self.list_user_filters()]
-
-    def list_user_filters(self) -> list[tuple[ObjectReference, ByteRange]]:
-        return [(item.segment, item.user_filter) for item in (self, self.supplement) if item is not None]
-
-
-class CheckpointEntry(Message, frozen=True):
-    chain_key: bytes
-    reference: ObjectReference
-    # A full checkpoint loads by itself; any other is a delta from the preceding checkpoint.
-    is_full: bool
-
-
-class ShardManifest(Message, frozen=True):
-    """The objects of one shard, apart from its model. The manifest is itself an object."""
-
-    format_version: int
-    shard_index: int
-    erasure_sequence: int
-    slices: list[SliceEntry]
-    checkpoints: list[CheckpointEntry]
-
-    def list_references(self) -> list[ObjectReference]:
-        segments = [segment for entry in self.slices for segment in entry.list_segments()]
-        return segments + [entry.reference for entry in self.checkpoints]
-
-
 class ModelReference(Message, frozen=True):
     reference: ObjectReference
     weights_digest: bytes

@@ -3,7 +3,8 @@
 import numpy as np
 
 from expunge.models.weights import encode_weights
-from expunge.training.state_delta import compute_delta, copy_state
+from expunge.training.released_deltas import ReleasedDeltaEncoder
+from expunge.training.state_delta import DeltaEncoder, copy_state
 from faults.disk_search import decode_file
 
 WEIGHT_INDEXES = [3, 70, 1000, 1001, 4095]
@@ -13,6 +14,17 @@ def test_truncated_delta_yields_the_weights_of_its_remaining_blocks() -> None:
     base = {"parameters": np.zeros((4096, 2), np.float32)}
     state = copy_state(base)
     state["parameters"][WEIGHT_INDEXES] = 1
-    data = encode_weights(compute_delta(state, base))
+    data = ReleasedDeltaEncoder(base).encode_delta(state)
     results = {tuple(decode_file(data[:size]).checkpoint_weights.tolist()) for size in range(len(data) + 1)}
     assert results == {(), (3, 70), (3, 70, 1000, 1001), tuple(WEIGHT_INDEXES)}
+
+
+def test_pack_yields_the_weights_of_every_checkpoint_before_a_torn_one() -> None:
+    state = {"parameters": np.zeros((4096, 2), np.float32), "bias": np.zeros(2)}
+    encoder, pack, expected = DeltaEncoder(state), b"", set()
+    for indexes, is_full in [(WEIGHT_INDEXES, False), ([9], True), (range(2000, 3000), False), ([77], False)]:
+        state["parameters"][list(indexes)] = state["bias"][0] = len(pack) + 1
+        delta = encoder.encode_delta(state)
+        pack += encode_weights(state) if is_full else delta
+        expected.update(indexes)
+        assert decode_file(pack + pack[:20]).checkpoint_weights.tolist() == sorted(expected)

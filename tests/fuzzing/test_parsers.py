@@ -35,14 +35,14 @@ from expunge.data.user_id_mapping import UserIdMapping
 from expunge.errors import ExpungeError, InvalidInputError, InvariantError
 from expunge.models.base import pack_texts
 from expunge.models.registry import load_model
-from expunge.models.weights import decode_weights, encode_weights
 from expunge.privacy.receipt_page import verify_receipt
 from expunge.privacy.signing import InvalidReceiptError, ReceiptSigner
 from expunge.services.authorization import Authorizer
 from expunge.services.predictor.connections import HttpLimits, HttpServer
 from expunge.services.predictor.request_groups import ServedVersion
 from expunge.services.predictor.routes import Routes
-from expunge.training.state_delta import apply_delta, compute_delta, copy_state
+from expunge.training.released_deltas import ReleasedDeltaEncoder, apply_released_delta
+from expunge.training.state_delta import DeltaEncoder, apply_delta
 from expunge.transport.frames import FrameProtocol
 from tests.support.arrow_streams import encode_stream
 from tests.support.fake_serving import SECRETS, encode_request
@@ -274,18 +274,23 @@ def test_segment_index_with_a_value_out_of_range_is_refused(segment: bytes, fiel
 
 
 STATE = {"weights": np.arange(200, dtype=np.float32).reshape(100, 2), "step": np.zeros(3, np.uint8)}
-DELTA = encode_weights(
-    compute_delta({name: array + (array % 70 == 0) for name, array in STATE.items()}, copy_state(STATE))
-)
 
 
 @fuzz
-@given(mutate_bytes(DELTA, keeps_size=True))
-def test_checkpoint_delta_never_writes_outside_the_state(data: bytes) -> None:
+@pytest.mark.parametrize("stride", [7, 70])
+@pytest.mark.parametrize(
+    ("encoder_class", "apply"), [(DeltaEncoder, apply_delta), (ReleasedDeltaEncoder, apply_released_delta)]
+)
+@given(st.data())
+def test_checkpoint_delta_never_writes_outside_the_state(
+    encoder_class, apply, stride: int, data: st.DataObject
+) -> None:
+    delta = encoder_class(STATE).encode_delta({name: array + (array % stride == 0) for name, array in STATE.items()})
+    damaged_delta = data.draw(mutate_bytes(bytes(delta), keeps_size=True))
     memory = np.zeros((300, 2), np.float32)
     # Digests keep damage from this reader, so any Python exception is acceptable.
     with suppress(ExpungeError, ValueError, LookupError, TypeError, AttributeError):
-        apply_delta({"weights": memory[100:200], "step": np.zeros(3, np.uint8)}, decode_weights(data))
+        apply({"weights": memory[100:200], "step": np.zeros(3, np.uint8)}, damaged_delta)
     assert not memory[:100].view(np.uint32).any() and not memory[200:].view(np.uint32).any()
 
 

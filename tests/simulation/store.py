@@ -6,6 +6,7 @@ from collections import Counter, defaultdict
 from msgspec import msgpack
 
 from expunge import formats, protocol
+from expunge.data.shard_manifest import CheckpointEntry, ShardManifest
 from expunge.errors import AttemptClosedError, ExpungeError, ObjectUnavailableError, UnavailableError
 from expunge.format_versions import MANIFEST_FORMAT
 from expunge.services.store.references import References, get_group
@@ -95,8 +96,8 @@ class Store(LeaderCaller):
         if not is_local and (not self.cluster.has_copy(reference.key) or self._references.view.round % 3 == 0):
             raise ObjectUnavailableError(f"{reference.key} has no reachable copy")
         keys = self.cluster.catalog[reference.key].listed_keys.values()
-        entries = [formats.CheckpointEntry(b"", formats.ObjectReference(key, 1, b""), True) for key in keys]
-        return msgpack.encode(formats.ShardManifest(MANIFEST_FORMAT.version, 0, 0, [], entries))
+        entries = [CheckpointEntry(b"", formats.ObjectReference(key, 1, b""), True) for key in keys]
+        return msgpack.encode(ShardManifest(MANIFEST_FORMAT.version, 0, 0, [], entries, []))
 
 
 async def write_objects(process, references):

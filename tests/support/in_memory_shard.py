@@ -14,9 +14,10 @@ from blake3 import blake3
 from expunge.config import EnsembleConfig, TrainingSpecification
 from expunge.data.batches import encode_batch
 from expunge.data.records import get_record_schema, validate_records
+from expunge.data.shard_manifest import ShardManifest
 from expunge.data.tombstones import TombstoneIndex, compute_key_fingerprint, compute_tombstones
 from expunge.errors import DiskFullError, ExpungeError, ObjectUnavailableError
-from expunge.format_versions import LEDGER_ENTRY_FORMAT
+from expunge.format_versions import LEDGER_ENTRY_FORMAT, PROTOCOL
 from expunge.formats import (
     Batch,
     BatchObject,
@@ -26,7 +27,6 @@ from expunge.formats import (
     LedgerHead,
     ModelReference,
     ObjectReference,
-    ShardManifest,
 )
 from expunge.models.registry import load_model
 from expunge.models.weights import compute_weights_digest
@@ -35,6 +35,7 @@ from expunge.training.audit import train_records
 from expunge.training.context import JobContext
 from expunge.training.jobs import run_job
 from expunge.training.manifests import read_manifest
+from expunge.training.objects import ObjectAccess
 
 ONE_SHARD = TrainingSpecification(EnsembleConfig(shard_count=1))
 # The first day of a 30-day slice.
@@ -90,12 +91,13 @@ def _complete_future(operation: Callable[[], Any]) -> Future[Any]:
     return future
 
 
-class InMemoryObjects:
-    """An ObjectAccess that verifies digests, refuses a reused key, and records the keys of whole-object reads."""
+class InMemoryObjects(ObjectAccess):
+    """Verifies digests, refuses a reused key, and records the keys of whole-object reads and the ranges of others."""
 
     def __init__(self) -> None:
         self.data: dict[str, bytes] = {}
         self.read_keys: list[str] = []
+        self.read_ranges: list[tuple[ObjectReference, ByteRange]] = []
         self.should_fail_write: Callable[[str], bool] = lambda key: False
         self._written_keys: set[str] = set()
 
@@ -117,13 +119,11 @@ class InMemoryObjects:
         self.data[key] = bytes(data)
         return ObjectReference(key, len(data), blake3(self.data[key]).digest(), "" if is_durable else "node-0")
 
-    def reserve_keys(self, keys: list[str]) -> None:
-        pass
-
     def start_get(self, reference: ObjectReference) -> Future[Any]:
         return _complete_future(lambda: self.get(reference))
 
     def start_get_ranges(self, ranges: list[tuple[ObjectReference, ByteRange]]) -> Future[Any]:
+        self.read_ranges += ranges
         return _complete_future(lambda: [self.get_range(reference, part) for reference, part in ranges])
 
     def start_put(self, key: str, data: bytes | memoryview, *, is_durable: bool = True) -> Future[Any]:
@@ -139,6 +139,7 @@ class InMemoryShard:
         self.specification = specification
         self.shard_index = shard_index
         self.key = key
+        self.protocol_version = PROTOCOL.version
         self.objects = InMemoryObjects()
         self.tombstones = TombstoneIndex(key)
         self.ledger_entries: list[LedgerEntry] = []
@@ -171,7 +172,7 @@ class InMemoryShard:
         return ShardSnapshot(self.shard_index, self.manifest, batches, self.batch_number, sequence, head, self.model)
 
     def create_job(self, kind: JobKind, erasure_sequence: int | None = None) -> Job:
-        return Job(next(self._attempt_ids), kind, self.create_snapshot(erasure_sequence))
+        return Job(next(self._attempt_ids), kind, self.create_snapshot(erasure_sequence), self.protocol_version)
 
     def create_context(self, job: Job, **options: Any) -> JobContext:
         defaults = {"commit_checkpoints": self.commit_checkpoints, "model": load_model(self.specification)}
@@ -210,6 +211,7 @@ class InMemoryShard:
 
     def _run_and_commit(self, job: Job, **options: Any) -> FinishShardJob:
         self.objects.read_keys.clear()
+        self.objects.read_ranges.clear()
         report = run_job(self.create_context(job, **options))
         self.manifest, self.batches = report.manifest, []
         return report

@@ -13,9 +13,10 @@ from expunge.cluster.credentials import generate_secrets
 from expunge.cluster.ports import reserve_ports
 from expunge.config import PORTS_PER_NODE, BucketPrefix, ClusterConfig, Config, NodeConfig, ProcessSettings, S3Config
 from expunge.control.replicas import get_placement_group, rank_nodes
+from expunge.data.shard_manifest import CheckpointEntry, Partition, Segment, ShardManifest
 from expunge.errors import ForbiddenError, UnavailableError
 from expunge.format_versions import MANIFEST_FORMAT
-from expunge.formats import CheckpointEntry, ObjectReference, ShardManifest, SliceEntry
+from expunge.formats import ByteRange, ObjectReference
 from expunge.protocol import PollSweep, ShardReferences, SweepView
 from expunge.services.ledger.server import run_ledger
 from expunge.services.store.options import StoreOptions
@@ -197,8 +198,9 @@ async def put_shard(
         MANIFEST_FORMAT.version,
         0,
         0,
-        [SliceEntry(index, segment, b"", 1, False) for index, segment in enumerate(segments)],
+        [],
         [CheckpointEntry(b"", checkpoint, True) for checkpoint in checkpoints],
+        [Partition(Segment(segment, ByteRange(0, 0, b""), 1, [index], [0])) for index, segment in enumerate(segments)],
     )
     return ShardReferences(
         0, await objects.put(f"shard-0/{attempt_id}-manifest", msgspec.msgpack.encode(manifest)), model

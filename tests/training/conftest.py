@@ -1,5 +1,6 @@
 import pytest
 
+from expunge.training import segment_writer
 from tests.support.in_memory_shard import InMemoryShard, Record, create_record
 
 
@@ -12,6 +13,12 @@ def records() -> list[Record]:
         for user in range(10)
         for record_id in "ab"
     ]
+
+
+@pytest.fixture
+def unshared_segments(monkeypatch: pytest.MonkeyPatch) -> None:
+    """Give each slice a segment of its own, as if it were large."""
+    monkeypatch.setattr(segment_writer, "MAX_SHARED_BYTES", 0)
 
 
 @pytest.fixture

@@ -1,38 +1,74 @@
 import numpy as np
 import pytest
-import safetensors.numpy
 
-from expunge.models.weights import compute_weights_digest, decode_weights, encode_weights
-from expunge.training.state_delta import apply_delta, compute_delta, copy_state
+from expunge.config import EnsembleConfig, ModelConfig, TrainingSpecification
+from expunge.models.base import pack_texts
+from expunge.models.incremental import create_row_bitmap, is_incremental
+from expunge.models.registry import BUILT_IN_MODELS, load_model
+from expunge.models.weights import compute_weights_digest
+from expunge.training import checkpoint_packs
+from expunge.training.released_deltas import ReleasedDeltaEncoder, apply_released_delta
+from expunge.training.state_delta import DeltaEncoder, apply_delta, copy_state
 from tests.support.in_memory_shard import InMemoryShard, compute_expected_digest, create_record
 
+SPECIFICATIONS = [TrainingSpecification(EnsembleConfig(), ModelConfig(name=name)) for name in BUILT_IN_MODELS]
 
+
+@pytest.mark.parametrize(
+    ("encoder_class", "apply"), [(DeltaEncoder, apply_delta), (ReleasedDeltaEncoder, apply_released_delta)]
+)
 @pytest.mark.parametrize("dtype", [np.bool_, np.int8, np.float16, np.float32, np.float64])
 @pytest.mark.parametrize("shape", [(), (0,), (63,), (64,), (1001,), (333, 2), (7, 5, 3)])
-def test_delta_restores_the_bits_of_any_array(dtype, shape: tuple[int, ...]) -> None:
+def test_delta_restores_the_bits_of_any_array(encoder_class, apply, dtype, shape: tuple[int, ...]) -> None:
     generator = np.random.default_rng(0)
     state = {"array": np.zeros(shape, dtype, order="F")}
-    base, restored = copy_state(state), copy_state(state)
+    encoder, restored = encoder_class(state), copy_state(state)
     for changed_share in (0, 0.01, 0.5, 1):
         values = generator.integers(0, 100, shape).astype(dtype)
         np.copyto(state["array"], values, where=generator.random(shape) < changed_share)
-        apply_delta(restored, decode_weights(encode_weights(compute_delta(state, base))))
-        assert compute_weights_digest(restored) == compute_weights_digest(base) == compute_weights_digest(state)
+        apply(restored, encoder.encode_delta(state))
+        assert compute_weights_digest(restored) == compute_weights_digest(state)
 
 
 def test_delta_compares_bits_and_not_values() -> None:
-    base = {"array": np.array([0.0, np.nan, 1.0], np.float32)}
-    delta = compute_delta({"array": np.array([-0.0, np.nan, 1.0], np.float32)}, base)
-    assert delta["array/values"].tolist() == [0x80000000]
+    state, changed_state = ({"array": np.array([zero, np.nan, 1.0], np.float32)} for zero in (0.0, -0.0))
+    apply_delta(state, DeltaEncoder(state).encode_delta(changed_state))
+    assert state["array"].tobytes() == changed_state["array"].tobytes()
 
 
-def test_checkpoints_are_small_safetensors_files(shard) -> None:
-    for entry in shard.read_manifest().checkpoints:
-        assert safetensors.numpy.load(shard.objects.get(entry.reference))
-        assert entry.reference.size < shard.model.reference.size / 20
+@pytest.mark.parametrize("changed_count", [0, 5, 900])
+def test_delta_holds_the_marked_rows_of_sparse_arrays_of_any_width(changed_count: int) -> None:
+    state = {f"array{width}": np.zeros((1000, width), np.uint8) for width in (1, 3, 4, 12, 8, 24)}
+    restored, changed_rows = copy_state(state), np.zeros(16, np.uint64)
+    encoder, generator = DeltaEncoder(state, tuple(state), changed_rows), np.random.default_rng(0)
+    for row in generator.choice(1000, changed_count, replace=False).tolist():
+        changed_rows[row // 64] |= np.uint64(1 << row % 64)
+        for array in state.values():
+            array[row] = generator.integers(0, 256, array.shape[1])
+    apply_delta(restored, encoder.encode_delta(state))
+    assert compute_weights_digest(restored) == compute_weights_digest(state)
 
 
-def test_full_checkpoint_bounds_a_load_and_its_loss_falls_back_to_earlier_deltas() -> None:
+@pytest.mark.parametrize(
+    "model", list(filter(is_incremental, map(load_model, SPECIFICATIONS))), ids=lambda model: type(model).__name__
+)
+def test_incremental_model_skips_the_gaps_and_marks_every_row_that_it_writes(model) -> None:
+    texts, labels = (
+        [create_record(f"u{row}", 0)["text"] for row in range(300)],
+        (np.arange(300) % 3 == 0).astype(np.int8),
+    )
+    state, restored, expected_state = (model.create_state() for _ in range(3))
+    encoder = DeltaEncoder(state, model.sparse_array_names, create_row_bitmap(model, state))
+    for ranges in ([[1, 2], [3, 200]], [[200, 250], [260, 299]]):
+        model.train_ranges(state, pack_texts(texts), labels, np.array(ranges), encoder.changed_rows)
+        apply_delta(restored, encoder.encode_delta(state))
+    rows = [1, *range(3, 250), *range(260, 299)]
+    model.train_slice(expected_state, pack_texts([texts[row] for row in rows]), labels[rows])
+    assert compute_weights_digest(restored) == compute_weights_digest(state) == compute_weights_digest(expected_state)
+
+
+def test_full_checkpoint_bounds_a_load_and_its_loss_falls_back_to_earlier_deltas(monkeypatch) -> None:
+    monkeypatch.setattr(checkpoint_packs, "MIN_BLOCK_BYTES", 0)
     records = [create_record(f"u{slice_offset}", slice_offset) for slice_offset in range(60)]
     shard = InMemoryShard()
     shard.ingest(records)
@@ -40,9 +76,11 @@ def test_full_checkpoint_bounds_a_load_and_its_loss_falls_back_to_earlier_deltas
     checkpoints = shard.read_manifest().checkpoints
     (full_position,) = [position for position, entry in enumerate(checkpoints) if entry.is_full]
     shard.train()
-    read_keys = [key for key in shard.objects.read_keys if "checkpoint" in key]
-    assert read_keys == [entry.reference.key for entry in checkpoints[full_position:]]
-    del shard.objects.data[read_keys[0]]
+    assert shard.objects.read_ranges == [
+        (entry.reference, entry.pack_range.block) for entry in checkpoints[full_position:]
+    ]
+    reference, block = shard.objects.read_ranges[0]
+    shard.objects.data[reference.key] = shard.objects.data[reference.key][: block.offset]
     report = shard.train()
     assert report.trained_slice_count == 60 - full_position
     assert report.model.weights_digest == compute_expected_digest(records)

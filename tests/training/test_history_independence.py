@@ -7,6 +7,7 @@ import pytest
 
 from expunge.config import EnsembleConfig, TrainingSpecification
 from expunge.data.placement import compute_shard_indexes
+from expunge.training import batch_windows, checkpoints, segment_writer, shard_update
 from expunge.training.shard_records import read_shard_records
 from tests.support.in_memory_shard import InMemoryShard, Record, compute_expected_digest, create_record, create_table
 
@@ -122,12 +123,23 @@ class History:
         assert sorted(map(repr, actual_records)) == sorted(map(repr, expected.to_pylist()))
 
 
-@pytest.mark.parametrize("seed", range(20))
-def test_every_history_gives_the_weights_of_a_fresh_run(seed: int) -> None:
+@pytest.mark.parametrize("seed", range(32))
+def test_every_history_gives_the_weights_of_a_fresh_run(seed: int, monkeypatch: pytest.MonkeyPatch) -> None:
     history = History(seed)
+    # With small limits, slices are split, batches take several windows, and packs become stale.
+    for module, name, small_values in [
+        (segment_writer, "MAX_SHARED_BYTES", [0, 400]),
+        (segment_writer, "MAX_SEGMENT_BYTES", [150, 400]),
+        (batch_windows, "MAX_WINDOW_BYTES", [3000]),
+        (shard_update, "MAX_CACHED_BYTES", [0]),
+        (checkpoints, "SMALL_PACK_BYTES", [0]),
+    ]:
+        monkeypatch.setattr(module, name, history.random.choice([getattr(module, name), *small_values]))
+    upgrade_step = history.random.choice([0, 0, 30])
     operations = [history.ingest, history.erase, history.train] * 2
     operations += [history.abandon_training, history.rewrite, history.lose_checkpoint, history.audit, history.export]
-    for _ in range(60):
+    for step in range(60):
+        history.shard.protocol_version = 1 if step < upgrade_step else 2
         history.random.choice(operations)()
         history.shard.sweep()
     history.train()

@@ -1,5 +1,6 @@
 import io
 import threading
+from collections.abc import Callable
 from concurrent.futures import CancelledError, ThreadPoolExecutor
 
 import msgspec
@@ -10,6 +11,7 @@ import pytest
 
 from expunge.config import EnsembleConfig, TrainingSpecification
 from expunge.data.segments import decode_segment, encode_segment, get_segment_schema
+from expunge.data.shard_manifest import Partition, ShardManifest
 from expunge.errors import DiskFullError, UnavailableError
 from expunge.models.registry import load_model
 from expunge.models.weights import decode_weights, encode_weights
@@ -28,13 +30,24 @@ from tests.support.in_memory_shard import (
 
 
 def list_segment_keys(shard: InMemoryShard) -> list[str]:
-    return [entry.segment.key for entry in shard.read_manifest().slices]
+    return [partition.base.reference.key for partition in shard.read_manifest().partitions]
+
+
+def replace_first_segment(
+    shard: InMemoryShard, manifest: ShardManifest, change: Callable[[pa.Table], pa.Table]
+) -> None:
+    base = manifest.partitions[0].base
+    table = decode_segment(shard.objects.get(base.reference), get_segment_schema(ONE_SHARD.ensemble).names)
+    data, user_filter = encode_segment(change(table))
+    reference = shard.objects.put("shard-0/99-segment", data)
+    manifest.partitions[0] = Partition(msgspec.structs.replace(base, reference=reference, user_filter=user_filter))
 
 
 def list_read_segment_keys(shard: InMemoryShard) -> list[str]:
     return [key for key in shard.objects.read_keys if "segment" in key]
 
 
+@pytest.mark.usefixtures("unshared_segments")
 def test_erasure_reads_each_replayed_segment_once_and_writes_none(shard) -> None:
     segment_keys = list_segment_keys(shard)
     shard.erase(erasure=["s3-u1"])
@@ -56,10 +69,12 @@ def test_erasure_that_matches_nothing_reads_no_segment_and_still_writes_a_model(
 
 def read_batch_numbers(shard: InMemoryShard) -> list[list[int]]:
     """Return the sorted batch numbers of each segment of the last slice."""
-    files = [io.BytesIO(shard.objects.get(segment)) for segment in shard.read_manifest().slices[-1].list_segments()]
+    segments = shard.read_manifest().partitions[-1].list_segments()
+    files = [io.BytesIO(shard.objects.get(segment.reference)) for segment in segments]
     return [sorted(pq.read_table(file)["batch_number"].to_pylist()) for file in files]
 
 
+@pytest.mark.usefixtures("unshared_segments")
 def test_fold_rewrites_only_slices_that_gain_records_and_keeps_the_lowest_batch_number(shard, records) -> None:
     old_keys = list_segment_keys(shard)
     shard.ingest([*records, create_record("new", 5)])
@@ -69,6 +84,7 @@ def test_fold_rewrites_only_slices_that_gain_records_and_keeps_the_lowest_batch_
     assert read_batch_numbers(shard) == [[1] * 20 + [2]]
 
 
+@pytest.mark.usefixtures("unshared_segments")
 def test_few_new_records_go_to_a_supplement_until_it_is_large(shard, records) -> None:
     old_keys, new_records = list_segment_keys(shard), [create_record(f"new{index}", 5) for index in range(8)]
     for batch in (new_records[:2], [records[-1], *new_records[1:3]]):
@@ -118,18 +134,19 @@ def test_record_counts_once_and_for_the_earliest_sequence(shard, records: list[R
     assert results == {"first": (1, [1]), "second": (2, [1, 2]), "other": (2, [2]), "third": (0, [0])}
 
 
+@pytest.mark.usefixtures("unshared_segments")
 def test_rewrite_removes_erased_bytes_and_empty_slices_and_keeps_the_checkpoints(shard) -> None:
     shard.ingest([create_record("a", 1) | {"text": "erased canary"}, create_record("b", 1) | {"text": "kept canary"}])
     shard.train()
     shard.erase(erasure=["a", *(f"s4-u{user}" for user in range(10))])
     assert shard.train().slice_count == 5
     old_manifest = shard.read_manifest()
-    assert len(old_manifest.slices) == 6
+    assert len(old_manifest.partitions) == 6
     assert not shard.rewrite().has_erased_records
     shard.sweep()
     stored_bytes = b"".join(shard.objects.data.values())
     assert (b"erased canary" in stored_bytes, b"kept canary" in stored_bytes) == (False, True)
-    assert (len(shard.read_manifest().slices), shard.read_manifest().checkpoints) == (5, old_manifest.checkpoints)
+    assert (len(shard.read_manifest().partitions), shard.read_manifest().checkpoints) == (5, old_manifest.checkpoints)
     assert shard.train().trained_slice_count == 0
 
 
@@ -240,13 +257,12 @@ def test_audit_hashes_the_served_object_and_notes_another_environment(shard) -> 
 
 
 def test_audit_finds_an_erasure_that_a_wrong_stored_hash_hid(shard) -> None:
-    manifest, schema = shard.read_manifest(), get_segment_schema(ONE_SHARD.ensemble)
-    table = decode_segment(shard.objects.get(manifest.slices[0].segment), schema.names)
-    wrong_hashes = pa.array([b"x" * 16] * table.num_rows, pa.binary(16))
-    index = schema.get_field_index("user_hash")
-    data, user_filter = encode_segment(table.set_column(index, schema.field(index), wrong_hashes))
-    segment = shard.objects.put("shard-0/99-segment", data)
-    manifest.slices[0] = msgspec.structs.replace(manifest.slices[0], segment=segment, user_filter=user_filter)
+    def replace_user_hashes(table: pa.Table) -> pa.Table:
+        wrong_hashes = pa.array([b"x" * 16] * table.num_rows, pa.binary(16))
+        return table.set_column(table.schema.get_field_index("user_hash"), "user_hash", wrong_hashes)
+
+    manifest = shard.read_manifest()
+    replace_first_segment(shard, manifest, replace_user_hashes)
     shard.manifest = shard.objects.put("shard-0/99-manifest", encode_manifest(manifest))
     shard.erase(erasure=["s0-u0"])
     shard.train()
@@ -255,16 +271,16 @@ def test_audit_finds_an_erasure_that_a_wrong_stored_hash_hid(shard) -> None:
 
 
 @pytest.mark.parametrize("defect", ["row_order", "slice_order"])
+@pytest.mark.usefixtures("unshared_segments")
 def test_audit_finds_records_that_were_stored_and_trained_in_a_wrong_order(shard, defect: str) -> None:
     manifest = shard.read_manifest()
-    slices, names = manifest.slices, get_segment_schema(ONE_SHARD.ensemble).names
     if defect == "row_order":
-        table = decode_segment(shard.objects.get(slices[0].segment), names)
-        data, user_filter = encode_segment(table.take(np.arange(table.num_rows)[::-1]))
-        segment = shard.objects.put("shard-0/99-segment", data)
-        slices[0] = msgspec.structs.replace(slices[0], segment=segment, user_filter=user_filter)
+        replace_first_segment(shard, manifest, lambda table: table.take(np.arange(table.num_rows)[::-1]))
     else:
-        slices[:2] = [msgspec.structs.replace(slices[1 - i], index=slices[i].index) for i in range(2)]
+        bases = [partition.base for partition in manifest.partitions[:2]]
+        for position in range(2):
+            base = msgspec.structs.replace(bases[1 - position], slice_indexes=bases[position].slice_indexes)
+            manifest.partitions[position] = Partition(base)
     manifest.checkpoints.clear()
     shard.manifest = shard.objects.put("shard-0/99-manifest", encode_manifest(manifest))
     shard.train()

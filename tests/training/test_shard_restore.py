@@ -115,13 +115,14 @@ def test_model_of_the_backup_passes_an_audit_beside_newer_records():
 
 
 @pytest.mark.parametrize("has_backup", [False, True])
+@pytest.mark.usefixtures("unshared_segments")
 def test_segment_without_a_valid_copy_is_reported_unless_the_backup_has_it(has_backup):
     shard = InMemoryShard()
     shard.ingest([create_canary("u0", 0), create_canary("u1", 1)])
     shard.train()
     shard.sweep()
     backup = create_backup(shard) if has_backup else None
-    key = shard.read_manifest().slices[0].segment.key
+    key = shard.read_manifest().partitions[0].base.reference.key
     shard.objects.data[key] = shard.objects.data[key].replace(b"canary-of-u0", b"canary-of-u9")
     restored = restore_shard(shard, backup)
     assert (restored.copy.record_count, restored.damaged_keys) == ((2, set()) if has_backup else (1, {key}))

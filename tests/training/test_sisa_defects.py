@@ -8,6 +8,8 @@ import pytest
 from expunge.data.segments import decode_segment
 from expunge.models.registry import load_model
 from expunge.models.weights import compute_weights_digest
+from expunge.training import checkpoint_packs, checkpoints
+from expunge.training.checkpoint_packs import read_checkpoints
 from expunge.training.jobs import run_job
 from expunge.training.slice_training import train_table
 from tests.support.in_memory_shard import ONE_SHARD, InMemoryShard, Record, compute_expected_digest, create_record
@@ -29,21 +31,32 @@ def test_checkpoint_restores_the_optimizer_state(shard, records: list[Record], s
     assert report.model.weights_digest == compute_expected_digest([r for r in records if r["user_id"] != user_id])
 
 
-@pytest.mark.parametrize("damage", ["truncated", "flipped", "missing", "swapped"])
-def test_damaged_checkpoint_is_recomputed_and_never_published(shard, damage: str) -> None:
-    expected_digest, data = shard.model.weights_digest, shard.objects.data
-    keys = [entry.reference.key for entry in shard.read_manifest().checkpoints]
-    original = data.pop(keys[3])
-    replacements = {"truncated": original[:-9], "flipped": original[:-1] + b"?", "swapped": data[keys[2]]}
+@pytest.mark.parametrize(
+    ("damage", "expected_count"), [("truncated", 3), ("flipped", 3), ("missing", 6), ("swapped", 3)]
+)
+def test_damaged_checkpoint_is_recomputed_and_never_published(
+    records, monkeypatch, damage: str, expected_count: int
+) -> None:
+    monkeypatch.setattr(checkpoint_packs, "MIN_BLOCK_BYTES", 0)
+    shard = InMemoryShard()
+    shard.ingest(records)
+    expected_digest, data = shard.train().model.weights_digest, shard.objects.data
+    entry = shard.read_manifest().checkpoints[3]
+    original, offset = data.pop(entry.reference.key), entry.pack_range.block.offset
+    replacements = {
+        "truncated": original[: offset + entry.size - 9],
+        "flipped": original[: offset + 99] + bytes([original[offset + 99] ^ 1]) + original[offset + 100 :],
+        "swapped": original[:offset] + original,
+    }
     if damage in replacements:
-        data[keys[3]] = replacements[damage]
+        data[entry.reference.key] = replacements[damage]
     report = shard.train()
-    assert (report.trained_slice_count, report.model.weights_digest) == (3, expected_digest)
+    assert (report.trained_slice_count, report.model.weights_digest) == (expected_count, expected_digest)
     assert shard.train().trained_slice_count == 0
 
 
 def test_erasure_of_the_last_records_in_training_order_changes_the_weights(shard, records: list[Record]) -> None:
-    last_segment = shard.objects.get(shard.read_manifest().slices[-1].segment)
+    last_segment = shard.objects.get(shard.read_manifest().list_segments()[-1])
     for row in decode_segment(last_segment, ["user_id", "record_id"]).to_pylist()[:-4:-1]:
         previous_digest = shard.model.weights_digest
         shard.erase(erasure=[(row["user_id"], row["record_id"])])
@@ -51,13 +64,26 @@ def test_erasure_of_the_last_records_in_training_order_changes_the_weights(shard
         assert previous_digest != shard.train().model.weights_digest == compute_expected_digest(records)
 
 
-def test_no_checkpoint_that_was_trained_on_an_erased_record_stays_referenced(shard) -> None:
-    old_checkpoints = shard.read_manifest().checkpoints
+@pytest.mark.parametrize("is_pack_small", [True, False])
+@pytest.mark.parametrize("is_superseded_earlier", [False, True])
+def test_no_checkpoint_that_was_trained_on_an_erased_record_stays_stored(
+    shard, records, monkeypatch, is_pack_small: bool, is_superseded_earlier: bool
+) -> None:
+    old_checkpoints = [bytes(data) for _, data in read_checkpoints(shard.objects, shard.read_manifest().checkpoints)]
+    if not is_pack_small:
+        monkeypatch.setattr(checkpoints, "SMALL_PACK_BYTES", 0)
+    if is_superseded_earlier:
+        shard.ingest([create_record("late", 2)])
+        shard.train()
     shard.erase(erasure=["s2-u3"])
-    shard.train()
+    # These records replace the segment, so only the pack can make the shard ask for a rewrite.
+    shard.ingest([create_record(f"new{index}", 5) for index in range(len(records))])
+    assert shard.train().has_erased_records != is_pack_small
+    assert is_pack_small or not shard.rewrite().has_erased_records
     shard.sweep()
-    assert [entry.reference.key in shard.objects.data for entry in old_checkpoints] == [True] * 2 + [False] * 4
-    assert len(shard.read_manifest().checkpoints) == 6
+    stored_bytes = b"".join(shard.objects.data.values())
+    assert [data in stored_bytes for data in old_checkpoints] == [True] * 2 + [False] * 4
+    assert (len(shard.read_manifest().checkpoints), shard.train().trained_slice_count) == (6, 0)
 
 
 def test_tainted_checkpoint_of_an_abandoned_attempt_is_not_resumed(shard, records: list[Record]) -> None:
@@ -73,9 +99,10 @@ def test_tainted_checkpoint_of_an_abandoned_attempt_is_not_resumed(shard, record
     assert shard.train().model.weights_digest == compute_expected_digest(records)
 
 
+@pytest.mark.usefixtures("unshared_segments")
 def test_erased_records_are_removed_before_the_model_cuts_mini_batches(shard) -> None:
     model = load_model(ONE_SHARD)
-    segments = [shard.objects.get(entry.segment) for entry in shard.read_manifest().slices]
+    segments = map(shard.objects.get, shard.read_manifest().list_segments())
     state = model.create_state()
     for table in (decode_segment(data, ["user_id", "text", "label"]) for data in segments):
         train_table(model, state, table.filter(np.asarray(table["user_id"]) != "s0-u3"))

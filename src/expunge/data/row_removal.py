@@ -46,6 +46,37 @@ def _remove_strings(data: np.ndarray, offsets: np.ndarray, rows: np.ndarray) -> 
     return new_offsets, new_data[:size]
 
 
+@numba.njit((READONLY_OFFSETS, READONLY_OFFSETS), cache=True)  # type: ignore[untyped-decorator]
+def list_remaining_ranges(bounds: np.ndarray, rows: np.ndarray) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
+    """Split each group of rows [`bounds[i]`, `bounds[i + 1]`) at the ascending `rows`, which are left out.
+
+    Return the non-empty ranges (int64[n, 2]), the bounds of each group's ranges among them, and its number of rows.
+    """
+    ranges, range_bounds = np.empty((len(bounds) + len(rows), 2), np.int64), np.zeros(len(bounds), np.int64)
+    row_counts = np.zeros(len(bounds) - 1, np.int64)
+    range_count = position = 0
+    for group in range(len(row_counts)):
+        start = bounds[group]
+        while start < bounds[group + 1]:
+            end = bounds[group + 1]
+            if position < len(rows) and rows[position] < end:
+                end = rows[position]
+                position += 1
+            if start < end:
+                ranges[range_count, 0], ranges[range_count, 1] = start, end
+                range_count += 1
+                row_counts[group] += end - start
+            start = end + 1
+        range_bounds[group + 1] = range_count
+    return ranges[:range_count], range_bounds, row_counts
+
+
+def remove_hash_rows(hashes: np.ndarray, rows: np.ndarray) -> np.ndarray:
+    """Return the bytes (uint8[n, 16]) of `hashes` (uint64[m, 2]) without the ascending `rows`."""
+    data = hashes.ravel().view(np.uint8)
+    return np.reshape(_remove_fixed_rows(data, 16, rows) if len(rows) else data, (-1, 16))
+
+
 def _remove_array_rows(array: pa.Array, rows: np.ndarray) -> pa.Array:
     data_type = array.type
     if array.null_count or pa.types.is_nested(data_type):

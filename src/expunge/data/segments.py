@@ -1,11 +1,11 @@
-"""The segment object: the records of one slice of one shard, in training order, as a Parquet file.
+"""The segment object: consecutive records of one shard, in training order, as a Parquet file.
 
 A training index lies between the last column chunk and the footer, where Parquet readers ignore it: its blocks, its
 header (MessagePack), and the size of the header (uint32). With it, a retrain needs no Parquet decoding. It locates the
 texts or features inside their one uncompressed page, repeats the lengths and labels, and holds the hashes.
 
 Each distinct user hash is stored once, in ascending order. The block of their first words is the user filter, with
-which an erasure finds the affected slices without reading their records. See journal/segment-format.md.
+which an erasure finds the affected segments without reading their records. See journal/segment-format.md.
 """
 
 import functools
@@ -20,7 +20,7 @@ from blake3 import blake3
 
 from expunge.config import EnsembleConfig
 from expunge.data.batches import get_batch_schema
-from expunge.data.columns import HASH_TYPE, create_hash_column, get_hashes, get_packed_values
+from expunge.data.columns import create_hash_column, get_hashes, get_packed_values
 from expunge.data.packed_integers import pack_integers, unpack_integers, unpack_offsets
 from expunge.errors import InvariantError
 from expunge.format_versions import SEGMENT_FORMAT
@@ -60,11 +60,6 @@ _HEADER_DECODER = msgspec.msgpack.Decoder(_Header)
 def get_segment_schema(ensemble: EnsembleConfig) -> pa.Schema:
     """Return the batch schema, followed by the lowest number of a batch that delivered the record."""
     return pa.schema([*get_batch_schema(ensemble), pa.field("batch_number", pa.int64())])
-
-
-def compute_slice_digest(record_hashes: np.ndarray) -> bytes:
-    """Return the digest of a set of records, given their distinct hashes (uint64[n, 2]) in training order."""
-    return blake3(record_hashes.ravel().view(np.uint8).data).digest()
 
 
 def get_filter_keys(user_hashes: np.ndarray) -> np.ndarray:
@@ -161,7 +156,9 @@ def encode_segment(table: pa.Table) -> tuple[memoryview, ByteRange]:
     return segment, ByteRange(offset, size, blake3(segment[offset : offset + size]).digest())
 
 
-class _IndexReader:
+class SegmentReader:
+    """Reads a segment that was verified against its digest. The results may refer to `data`."""
+
     def __init__(self, data: bytes | memoryview) -> None:
         end = _find_footer(data) - _SIZE_BYTES
         try:
@@ -175,45 +172,64 @@ class _IndexReader:
             for block in header.blocks.values()
         ):
             raise InvariantError(f"the index of a segment points outside its {len(data)} bytes")
-        self.blocks = header.blocks
-        self._row_count = header.row_count
+        self.row_count = header.row_count
+        self._blocks = header.blocks
+        self._data = data
         self._file = np.frombuffer(data, np.uint8)
 
-    def read_column(self, name: str) -> pa.Array:
-        if name == "label":
-            labels = self._read_integers(name).astype(np.int8)
-            return pa.Array.from_buffers(pa.int8(), self._row_count, [None, pa.py_buffer(labels)])
-        if name == "user_hash":
-            hashes = np.column_stack([self._get_block(f"{name}/{word}").view(np.uint64) for word in range(2)])
-            return create_hash_column(hashes.take(self._read_integers(name), axis=0))
-        data = self._get_block(name)
-        if name == "record_hash":
-            return pa.Array.from_buffers(HASH_TYPE, self._row_count, [None, pa.py_buffer(data)])
-        if name == "features":
-            features = pa.array(data.copy().view(np.float32))  # The copy is aligned.
-            return pa.FixedSizeListArray.from_arrays(features, len(features) // self._row_count)
-        block = self.blocks[f"{name}/lengths"]
-        offsets = unpack_offsets(self._file[block.offset :], self._row_count, block.minimum, block.width)
+    def has_indexed_column(self, name: str) -> bool:
+        return name in self._blocks
+
+    def read_texts(self) -> tuple[np.ndarray, np.ndarray]:
+        """Return the bytes and the offsets of the indexed column `text`."""
+        data, block = self._get_block("text"), self._blocks["text/lengths"]
+        offsets = unpack_offsets(self._file[block.offset :], self.row_count, block.minimum, block.width)
         if block.width > 32 or block.minimum > len(data) or offsets[-1] != len(data):
             raise InvariantError(f"the lengths of a segment's texts do not add up to {len(data)} bytes")
-        buffers = [None, pa.py_buffer(offsets), pa.py_buffer(data)]
-        return pa.Array.from_buffers(pa.large_string(), self._row_count, buffers)
+        return data, offsets
+
+    def read_features(self) -> np.ndarray:
+        """Return the indexed column `features` as an aligned copy, float32[row_count, feature_count]."""
+        return self._get_block("features").copy().view(np.float32).reshape(self.row_count, -1)
+
+    def read_labels(self) -> np.ndarray:
+        return self._read_integers("label").astype(np.int8)
+
+    def read_user_hashes(self) -> np.ndarray:
+        hashes = np.column_stack([self._get_block(f"user_hash/{word}").view(np.uint64) for word in range(2)])
+        return hashes.take(self._read_integers("user_hash"), axis=0)
+
+    def get_record_hashes(self) -> np.ndarray:
+        return self._get_block("record_hash").view(np.uint64).reshape(self.row_count, 2)
+
+    def read_table(self, columns: Sequence[str]) -> pa.Table:
+        arrays = {name: self._read_indexed_column(name) for name in columns if name in self._blocks}
+        if parquet_columns := [name for name in columns if name not in arrays]:
+            file = pq.ParquetFile(pa.BufferReader(self._data), pre_buffer=False)
+            table = file.read(parquet_columns, use_threads=False)
+            arrays.update(zip(table.column_names, table.columns, strict=True))
+        return pa.Table.from_arrays([arrays[name] for name in columns], names=list(columns))
+
+    def _read_indexed_column(self, name: str) -> pa.Array:
+        if name == "label":
+            return pa.Array.from_buffers(pa.int8(), self.row_count, [None, pa.py_buffer(self.read_labels())])
+        if name == "features":
+            features = self.read_features()
+            return pa.FixedSizeListArray.from_arrays(pa.array(features.ravel()), features.shape[1])
+        if name == "text":
+            data, offsets = map(pa.py_buffer, self.read_texts())
+            return pa.Array.from_buffers(pa.large_string(), self.row_count, [None, offsets, data])
+        return create_hash_column(self.read_user_hashes() if name == "user_hash" else self.get_record_hashes())
 
     def _get_block(self, name: str) -> np.ndarray:
-        block = self.blocks[name]
+        block = self._blocks[name]
         return self._file[block.offset : block.offset + block.size]
 
     def _read_integers(self, name: str) -> np.ndarray:
-        block = self.blocks[name]
-        values: np.ndarray = unpack_integers(self._file[block.offset :], self._row_count, block.minimum, block.width)
+        block = self._blocks[name]
+        values: np.ndarray = unpack_integers(self._file[block.offset :], self.row_count, block.minimum, block.width)
         return values
 
 
 def decode_segment(data: bytes | memoryview, columns: Sequence[str]) -> pa.Table:
-    """Return `columns` of a segment that was verified against its digest. The table refers to `data`."""
-    index = _IndexReader(data)
-    arrays = {name: index.read_column(name) for name in columns if name in index.blocks}
-    if parquet_columns := [name for name in columns if name not in arrays]:
-        table = pq.ParquetFile(pa.BufferReader(data), pre_buffer=False).read(parquet_columns, use_threads=False)
-        arrays.update(zip(table.column_names, table.columns, strict=True))
-    return pa.Table.from_arrays([arrays[name] for name in columns], names=list(columns))
+    return SegmentReader(data).read_table(columns)

@@ -152,6 +152,12 @@ class TombstoneIndex:
         rows = np.flatnonzero(np.minimum(user_positions, record_positions) != NOT_FOUND)
         return Matches(rows, np.column_stack([user_positions[rows], record_positions[rows]]))
 
+    def needs_record_ids(self, user_hashes: np.ndarray, sequence: int, clean_sequence: int = 0) -> bool:
+        """Return whether `match_records` with these arguments would read `record_ids`."""
+        if not self.has_record_tombstones:
+            return False
+        return len(_find_record_owners(user_hashes, self._list_ranges(clean_sequence, sequence))) > 0
+
     def may_name_users(self, first_words: np.ndarray, after_sequence: int, sequence: int) -> bool:
         """Return whether a tombstone in (`after_sequence`, `sequence`] may name one of the users or a record of theirs.
 

@@ -14,6 +14,9 @@ from expunge.errors import InvalidInputError
 from expunge.models.base import Weights
 
 FORMAT_VERSION = "1"
+# In this version an array may be stored as three tensors: its `shape`, and the flat `indexes` of its non-zero `values`.
+SPARSE_FORMAT_VERSION = "2"
+_MIN_SPARSE_SIZE = 1024
 _HEADER_ALIGNMENT = 64
 _DTYPES: dict[str, np.dtype[Any]] = {"BOOL": np.dtype(bool)} | {
     f"{kind.upper()}{8 * size}": np.dtype(f"<{kind}{size}")
@@ -29,14 +32,35 @@ def encode_weights(weights: Weights, environment: str = "") -> bytes:
     return b"".join(_encode_parts(weights, {"environment": environment, "format_version": FORMAT_VERSION}))
 
 
+def encode_sparse_weights(weights: Weights, environment: str = "") -> bytes:
+    """Leave out the zeros of each integer array that this shrinks to under half. A small shard sees few features."""
+    tensors = dict(weights)
+    for name, array in weights.items():
+        is_indexable = array.dtype.kind in "iu" and _MIN_SPARSE_SIZE <= array.size <= 2**32
+        if is_indexable and 2 * np.count_nonzero(array) * (4 + array.itemsize) < array.nbytes:
+            indexes = np.flatnonzero(tensors.pop(name) != 0)
+            tensors[f"{name}/shape"] = np.array(array.shape, np.int64)
+            tensors[f"{name}/indexes"], tensors[f"{name}/values"] = indexes.astype(np.uint32), array.ravel()[indexes]
+    # A plug-in's own name with a slash could be mistaken for one of these tensors.
+    if len(tensors) == len(weights) or any("/" in name for name in weights):
+        return encode_weights(weights, environment)
+    return b"".join(_encode_parts(tensors, {"environment": environment, "format_version": SPARSE_FORMAT_VERSION}))
+
+
 def decode_weights(data: Buffer) -> Weights:
-    """Return views of `data`, which the caller has verified against its digest."""
+    """Return the arrays of `data`, which the caller has verified against its digest. All but sparse ones are views."""
     header, payload = _split_header(data)
-    return {
+    tensors = {
         name: np.frombuffer(payload[slice(*entry["data_offsets"])], _DTYPES[entry["dtype"]]).reshape(entry["shape"])
         for name, entry in header.items()
         if name != "__metadata__"
     }
+    if header["__metadata__"]["format_version"] == SPARSE_FORMAT_VERSION:
+        for name in [key.removesuffix("/shape") for key in tensors if key.endswith("/shape")]:
+            shape, indexes, values = (tensors.pop(f"{name}/{part}") for part in ("shape", "indexes", "values"))
+            tensors[name] = np.zeros(shape.tolist(), values.dtype)
+            tensors[name].put(indexes, values)
+    return tensors
 
 
 def read_environment(data: Buffer) -> str:
@@ -73,6 +97,6 @@ def _split_header(data: Buffer) -> tuple[dict[str, Any], memoryview]:
     header_end = 8 + int.from_bytes(view[:8], "little")
     header = msgspec.json.decode(view[8:header_end])
     format_version = header.get("__metadata__", {}).get("format_version")
-    if format_version != FORMAT_VERSION:
-        raise InvalidInputError(f"weights have {format_version=}, but this build reads {FORMAT_VERSION!r}")
+    if format_version not in (FORMAT_VERSION, SPARSE_FORMAT_VERSION):
+        raise InvalidInputError(f"weights have {format_version=}, which this release does not read")
     return header, view[header_end:]

@@ -11,14 +11,14 @@ from expunge.formats import ByteRange, ObjectReference
 from expunge.storage.local_objects import LocalObjects
 from expunge.storage.object_protocol import ObjectRange, get_whole_range
 from expunge.storage.objects import ObjectStore
-from expunge.training.objects import Data, create_completed_future
+from expunge.training.objects import Data, ObjectAccess, PackWriter, create_completed_future, split_write_stages
 
 Result = TypeVar("Result")
 _MAX_CONCURRENT_RANGES = 64
 
 
-class BlockingObjectAccess:
-    """Implements `ObjectAccess`. Never wait for one of its futures on the thread that runs `loop`."""
+class BlockingObjectAccess(ObjectAccess):
+    """Never wait for one of its futures on the thread that runs `loop`."""
 
     def __init__(self, object_store: ObjectStore, loop: asyncio.AbstractEventLoop) -> None:
         self._object_store = object_store
@@ -36,8 +36,12 @@ class BlockingObjectAccess:
     def start_put(self, key: str, data: Data, *, is_durable: bool = True) -> Future[ObjectReference]:
         return self.start_operation(self._object_store.put(key, data, is_durable=is_durable))
 
-    def reserve_keys(self, keys: list[str]) -> None:
-        pass
+    def start_put_group(self, objects: list[tuple[ObjectReference, Data]]) -> Future[None]:
+        async def put_group() -> None:
+            for stage in split_write_stages(objects):
+                await asyncio.gather(*(self._object_store.put(reference.key, data) for reference, data in stage))
+
+        return self.start_operation(put_group())
 
     def start_operation(self, coroutine: Coroutine[Any, Any, Result]) -> Future[Result]:
         """Run `coroutine` on the loop until it ends or `cancel_operations` is called."""
@@ -83,19 +87,52 @@ class _DeferredCall(Future[Result]):
         self._function = function
 
     def result(self, timeout: float | None = None) -> Result:
-        self.run()
-        return super().result(timeout)
-
-    def run(self) -> None:
         if not self.done():
             try:
                 self.set_result(self._function())
             except ExpungeError as error:
                 self.set_exception(error)
+        return super().result(timeout)
+
+
+class _ReservedPackWriter:
+    """Appends to the file that `reservation` creates. Until then it buffers, so that training does not wait."""
+
+    def __init__(self, local_objects: LocalObjects, key: str, reservation: Future[None]) -> None:
+        self._local_objects = local_objects
+        self._key = key
+        self._reservation = reservation
+        self._buffer = bytearray()
+        self._size = 0
+        self._result: Future[ObjectReference] = Future()
+
+    def append(self, data: Data) -> None:
+        self._size += len(data)
+        if self._reservation.done():
+            self._write_after_buffer(data)
+        else:
+            self._buffer += data
+
+    def finish(self) -> Future[ObjectReference]:
+        self._write_after_buffer(b"")
+        if not self._result.done():
+            self._result.set_result(ObjectReference(self._key, self._size, b"", self._local_objects.node_name))
+        return self._result
+
+    def _write_after_buffer(self, data: Data) -> None:
+        buffer, self._buffer = self._buffer, bytearray()
+        if self._result.done():
+            return
+        try:
+            self._reservation.result()
+            for part in filter(None, (memoryview(buffer), data)):
+                self._local_objects.append_reserved(self._key, part)
+        except ExpungeError as error:
+            self._result.set_exception(error)
 
 
 class LocalObjectAccess(BlockingObjectAccess):
-    """Reads this node's copies, and writes reserved objects, on `executor`. The object store serves the rest.
+    """Reads this node's copies on `executor`, and appends packs to reserved files. The object store serves the rest.
 
     With `is_inline`, the calling thread does so. That takes less CPU time, and so less time when no core is idle.
     """
@@ -112,7 +149,6 @@ class LocalObjectAccess(BlockingObjectAccess):
         self._local_objects = local_objects
         self._executor = executor
         self._is_inline = is_inline
-        self._reservations: dict[str, Future[None]] = {}
 
     def start_get(self, reference: ObjectReference) -> Future[Data]:
         if not self._local_objects.prefetch_file(reference.key):
@@ -135,22 +171,11 @@ class LocalObjectAccess(BlockingObjectAccess):
             return self.start_operation(read_missing_ranges())
         return create_completed_future(cast(list[Data], copies))
 
-    def start_put(self, key: str, data: Data, *, is_durable: bool = True) -> Future[ObjectReference]:
-        if is_durable or key not in self._reservations:
-            return super().start_put(key, data, is_durable=is_durable)
-        if not (self._is_inline and self._reservations[key].done()):
-            return self._executor.submit(self._write_reserved, key, data)
-        write = _DeferredCall(lambda: self._write_reserved(key, data))
-        write.run()
-        return write
-
-    def reserve_keys(self, keys: list[str]) -> None:
-        self._reservations.update(dict.fromkeys(keys, self.start_operation(self._local_objects.reserve_keys(keys))))
+    def open_pack(self, key: str) -> PackWriter:
+        return _ReservedPackWriter(
+            self._local_objects, key, self.start_operation(self._local_objects.reserve_keys([key]))
+        )
 
     def _read_object(self, reference: ObjectReference) -> Data:
         data = self._local_objects.read_range(get_whole_range(reference))
         return super().start_get(reference).result() if data is None else data
-
-    def _write_reserved(self, key: str, data: Data) -> ObjectReference:
-        self._reservations[key].result()
-        return self._local_objects.write_reserved(key, data)

@@ -9,11 +9,9 @@ import sys
 
 from expunge.config import NodeConfig
 from expunge.errors import AttemptClosedError
-from expunge.formats import ObjectReference
 from expunge.storage.durability import create_disk_error, write_all
 from expunge.storage.object_files import CorruptCopyError, get_object_path, get_objects_directory, read_file_range
 from expunge.storage.object_protocol import ObjectRange, ReserveObjects
-from expunge.storage.objects import Buffer, compute_digest
 from expunge.transport.rpc import RpcPool
 
 # A timeout loses all checkpoints of a job, which makes later erasures replay more slices.
@@ -52,18 +50,20 @@ class LocalObjects:
         node = self._node
         await self._pool.call(node.host, node.get_port("store"), ReserveObjects(keys), _RESERVATION_TIMEOUT_SECONDS)
 
-    def write_reserved(self, key: str, data: Buffer) -> ObjectReference:
-        """Write a recomputable object, once `reserve_keys` has returned for `key`."""
-        view = memoryview(data).cast("B")
-        reference = ObjectReference(key, len(view), compute_digest(view), self._node.name)
+    @property
+    def node_name(self) -> str:
+        return self._node.name
+
+    def append_reserved(self, key: str, data: bytes | memoryview) -> None:
+        """Append to a recomputable object, once `reserve_keys` has returned for `key`."""
         try:
-            descriptor = os.open(get_object_path(self._directory, key), os.O_WRONLY)
+            # No descriptor stays open between calls, because it would keep the blocks of a swept file allocated.
+            descriptor = os.open(get_object_path(self._directory, key), os.O_WRONLY | os.O_APPEND)
             try:
-                write_all(descriptor, view)
+                write_all(descriptor, data)
             finally:
                 os.close(descriptor)
         except FileNotFoundError:
             raise AttemptClosedError(f"the reserved file of {key} was swept") from None
         except OSError as error:
             raise create_disk_error(error) from error
-        return reference

@@ -5,6 +5,7 @@ from collections.abc import Iterator
 
 import numpy as np
 import pyarrow as pa
+from msgspec.structs import replace
 
 from expunge.config import EnsembleConfig, TrainingSpecification
 from expunge.data.columns import get_contiguous_array
@@ -13,24 +14,22 @@ from expunge.data.placement import (
     compute_shard_indexes,
     compute_slice_indexes,
     group_rows,
-    order_distinct_records,
     split_into_slices,
 )
+from expunge.data.record_order import RecordKeys
 from expunge.data.records import get_input_field, get_record_schema
-from expunge.data.row_removal import remove_rows
-from expunge.data.segments import decode_segment
 from expunge.data.tombstones import compute_user_hashes
-from expunge.formats import ModelReference, ShardManifest
+from expunge.formats import ModelReference
+from expunge.models.arrow_inputs import get_inputs
 from expunge.models.base import Weights
 from expunge.models.registry import describe_environment, load_model
 from expunge.models.validation import find_weights_error
 from expunge.models.weights import compute_weights_digest, decode_weights, read_environment
 from expunge.protocol import AuditOutcome
-from expunge.training.batch_reader import read_batch_records
 from expunge.training.context import JobContext
 from expunge.training.manifests import read_manifest
-from expunge.training.objects import read_objects
-from expunge.training.slice_training import train_table
+from expunge.training.shard_records import RecordRange, ShardReader
+from expunge.training.slice_training import SlicePart, get_labels, group_slices, split_slices, train_parts, train_table
 
 
 def _get_training_columns(table: pa.Table, ensemble: EnsembleConfig) -> pa.Table:
@@ -59,21 +58,26 @@ def audit_shard(context: JobContext) -> AuditOutcome:
         return AuditOutcome(b"", b"", 0, snapshot.erasure_sequence)
     served_read = context.objects.start_get(served.reference)
     manifest = read_manifest(snapshot, context.objects)
-    state, record_count = model.create_state(), 0
-    with context.hold_training_lock():
+    snapshot = replace(snapshot, batches=[batch for batch in snapshot.batches if batch.number <= served.batch_number])
+    ensemble = context.specification.ensemble
+    reader = ShardReader(snapshot, manifest, context.objects, context.tombstones, ensemble, context.batch_indexes)
+
+    def iterate_parts() -> Iterator[SlicePart]:
         start_time = time.monotonic()
-        for position, (index, table) in enumerate(_iterate_stored_slices(context, manifest, served), 1):
+        for record_range in reader.iterate_ranges(reader.positions):
             context.check_cancellation()
-            table = _select_training_records(context, served, index, table)
-            if table.num_rows:
-                train_table(model, state, table)
-                record_count += table.num_rows
-            context.report_progress((time.monotonic() - start_time) / position, len(manifest.slices) - position)
+            yield from _select_training_records(context, served, record_range)
+            read_count = record_range.position + 1
+            context.report_progress((time.monotonic() - start_time) / read_count, len(reader.positions) - read_count)
+
+    state = model.create_state()
+    with context.hold_training_lock():
+        record_count = sum(train_parts(model, state, parts) for _, parts in group_slices(iterate_parts()))
 
     served_data = served_read.result()
     served_weights = decode_weights(served_data)
     served_digest = compute_weights_digest(served_weights)
-    if error := find_weights_error(model, served_weights, context.specification.ensemble.feature_count):
+    if error := find_weights_error(model, served_weights, ensemble.feature_count):
         # The first release published such weights. They fail even if training reproduces them.
         return AuditOutcome(served_digest, b"", record_count, served.erasure_sequence, error)
     trained_environment, environment = read_environment(served_data), describe_environment(model)
@@ -87,38 +91,33 @@ def audit_shard(context: JobContext) -> AuditOutcome:
     )
 
 
-def _iterate_stored_slices(
-    context: JobContext, manifest: ShardManifest, served: ModelReference
-) -> Iterator[tuple[int, pa.Table]]:
-    """Yield the index of each slice in ascending order, with the raw fields of its records in segments and batches."""
-    snapshot, ensemble = context.job.snapshot, context.specification.ensemble
-    columns = [*get_record_schema(ensemble).names, "batch_number"]
-    batches = [batch for batch in snapshot.batches if batch.number <= served.batch_number]
-    batch_table = read_batch_records(batches, snapshot.shard_index, context.objects, context.batch_indexes, ensemble)
-    batch_rows = dict(group_rows(compute_slice_indexes(batch_table, ensemble)))
-    references = {entry.index: entry.list_segments() for entry in manifest.slices}
-    segments = read_objects(context.objects, [item for index in sorted(references) for item in references[index]])
-    for index in sorted({*references, *batch_rows}):
-        tables = [decode_segment(next(segments), columns) for _ in references.get(index, ())]
-        if index in batch_rows:
-            tables.append(batch_table.select(columns).take(batch_rows[index]))
-        yield index, pa.concat_tables(tables).combine_chunks()
+def _select_training_records(context: JobContext, served: ModelReference, record_range: RecordRange) -> list[SlicePart]:
+    """Return the records of `record_range` that `served` must have been trained on, in training order.
 
-
-def _select_training_records(context: JobContext, served: ModelReference, index: int, table: pa.Table) -> pa.Table:
-    """Return the inputs and labels that `served` must have been trained on in slice `index`, in training order.
-
-    A record that is stored in another shard or slice than its own is left out, so a model that learned it there fails.
+    A record that is stored in another shard, slice or range than its own is left out, so a model that learned it there
+    fails.
     """
     ensemble, tombstones = context.specification.ensemble, context.tombstones
+    columns = [*get_record_schema(ensemble).names, "batch_number"]
+    tables = [segment.read_table(columns) for segment in record_range.segments]
+    if record_range.batch_records is not None:
+        tables.append(record_range.batch_records.select([*columns, "slice_index"]))
+    if not tables:
+        return []
+    table = pa.concat_tables(tables).combine_chunks()
+    keys = RecordKeys(compute_slice_indexes(table, ensemble).astype(np.int64), compute_record_hashes(table, ensemble))
     user_hashes = compute_user_hashes(table["user_id"], tombstones.key)
     matches = tombstones.match_records(user_hashes, table["record_id"], served.erasure_sequence)
     is_selected = matches.create_remaining_mask(table.num_rows)
     is_selected &= compute_shard_indexes(table["user_id"], ensemble) == context.job.snapshot.shard_index
-    is_selected &= compute_slice_indexes(table, ensemble) == index
+    is_selected &= keys.slice_indexes == np.asarray(get_contiguous_array(table["slice_index"]))
+    is_selected &= keys.create_range_mask(record_range.start, record_range.end)
     is_selected &= np.asarray(get_contiguous_array(table["batch_number"])) <= served.batch_number
-    record_hashes, table = compute_record_hashes(table, ensemble), _get_training_columns(table, ensemble)
-    if (record_hashes[1:, 0] > record_hashes[:-1, 0]).all():
-        return remove_rows(table, np.flatnonzero(~is_selected))
-    rows = np.flatnonzero(is_selected)
-    return table.take(rows[order_distinct_records(record_hashes.take(rows, axis=0))])
+    table = _get_training_columns(table, ensemble)
+    if keys.is_strictly_ascending():
+        skipped_rows = np.flatnonzero(~is_selected)
+    else:
+        rows = np.flatnonzero(is_selected)
+        rows = rows[keys.take_rows(rows).order_distinct_rows()]
+        table, keys, skipped_rows = table.take(rows), keys.take_rows(rows), rows[:0]
+    return split_slices(get_inputs(table), get_labels(table), *keys.list_slices(), skipped_rows)

@@ -11,7 +11,7 @@ from expunge.models.base import pack_texts
 from expunge.models.ensemble import create_ensemble
 from expunge.models.weights import decode_weights, encode_weights
 from expunge.training.audit import train_records
-from expunge.training.state_delta import apply_delta, compute_delta, copy_state
+from expunge.training.state_delta import DeltaEncoder, apply_delta, copy_state
 
 
 def compile_kernels(specification: TrainingSpecification) -> None:
@@ -25,7 +25,7 @@ def compile_kernels(specification: TrainingSpecification) -> None:
     encode_batch(table, ensemble, key, TombstoneIndex(key), 0)
 
     (weights,) = train_records(table, specification).values()
-    apply_delta(copy_state(weights), compute_delta(weights, copy_state(weights)))
+    apply_delta(copy_state(weights), DeltaEncoder(weights).encode_delta(weights))
 
     served_weights = decode_weights(encode_weights(weights))
     voters = create_ensemble(specification).replace_voters({0: served_weights})

@@ -2,8 +2,8 @@
 
 import contextlib
 import threading
-from collections.abc import Callable, Iterable, Iterator
-from concurrent.futures import CancelledError, Future
+from collections.abc import Callable, Iterator
+from concurrent.futures import CancelledError
 from dataclasses import dataclass, field
 
 from expunge.config import TrainingSpecification
@@ -12,7 +12,7 @@ from expunge.formats import ObjectReference, create_object_key, get_shard_group
 from expunge.models.base import Model
 from expunge.protocol import Job
 from expunge.training.batch_reader import BatchIndexCache
-from expunge.training.objects import Data, ObjectAccess
+from expunge.training.objects import ObjectAccess
 
 _LOCK_POLL_SECONDS = 0.05
 # Under load, the next job needs about this long to be dispatched and to read its first objects.
@@ -57,13 +57,6 @@ class JobContext:
         if slice_seconds * later_slice_count <= _ANNOUNCEMENT_SECONDS:
             self.announce_end()
 
-    def start_put(self, name: str, data: Data, *, is_durable: bool = True) -> Future[ObjectReference]:
-        """Write an object of this attempt. `name` must be unique within the attempt."""
-        return self.objects.start_put(self._create_key(name), data, is_durable=is_durable)
-
-    def reserve_names(self, names: Iterable[str]) -> None:
-        """Announce names that `start_put` may later get without `is_durable`."""
-        self.objects.reserve_keys([self._create_key(name) for name in names])
-
-    def _create_key(self, name: str) -> str:
+    def create_key(self, name: str) -> str:
+        """Return the key of an object of this attempt. `name` must be unique within the attempt."""
         return create_object_key(get_shard_group(self.job.snapshot.shard_index), self.job.attempt_id, name)

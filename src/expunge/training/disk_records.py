@@ -19,9 +19,10 @@ from expunge.data.object_kinds import ObjectKind, get_object_kind
 from expunge.data.placement import compute_record_hashes, compute_shard_indexes
 from expunge.data.records import get_record_schema
 from expunge.data.segments import decode_segment
+from expunge.data.shard_manifest import ShardManifest
 from expunge.errors import InvariantError
-from expunge.formats import BatchObject, ShardManifest, get_shard_group
-from expunge.training.manifests import decode_manifest
+from expunge.formats import BatchObject, get_shard_group
+from expunge.training.manifests import decode_shard_manifest
 from expunge.training.objects import Data
 from expunge.training.shard_copy import ObjectSource
 
@@ -44,7 +45,7 @@ class StoredObjects(ObjectSource, Protocol):
 def read_stored_manifests(objects: StoredObjects, shard_index: int) -> dict[str, ShardManifest]:
     """Return the shard's readable manifests by key. Any of them may be outdated, or may never have been committed."""
     manifests = {
-        key: _decode_first_valid_copy(objects, key, lambda data, key: decode_manifest(data, key, shard_index))
+        key: _decode_first_valid_copy(objects, key, lambda data, key: decode_shard_manifest(data, key, shard_index))
         for key in objects.list_keys(get_shard_group(shard_index))
         if get_object_kind(key) is ObjectKind.MANIFEST
     }

@@ -4,22 +4,26 @@ import logging
 import time
 from collections.abc import Sequence
 
-import msgspec
+from msgspec.structs import replace
 
-from expunge.errors import ExpungeError, InvalidInputError
-from expunge.formats import CheckpointEntry, ModelReference, ShardManifest
+from expunge.data.shard_manifest import CheckpointEntry, ShardManifest
+from expunge.errors import ExpungeError, InvalidInputError, InvariantError
+from expunge.format_versions import MANIFEST_FORMAT, PROTOCOL
+from expunge.formats import ModelReference
 from expunge.models.base import State
 from expunge.models.checksums import compute_voter_checksum
 from expunge.models.registry import describe_environment
 from expunge.models.validation import find_weights_error
-from expunge.models.weights import compute_weights_digest, encode_weights
+from expunge.models.weights import compute_weights_digest, encode_sparse_weights, encode_weights
 from expunge.protocol import FinishAudit, FinishShardJob
 from expunge.training.audit import audit_shard
+from expunge.training.checkpoint_packs import CheckpointWriter, find_stale_entries
 from expunge.training.checkpoints import CheckpointChain
 from expunge.training.context import JobContext
-from expunge.training.manifests import encode_manifest, read_manifest
-from expunge.training.slice_training import train_table
-from expunge.training.slice_update import SliceUpdate
+from expunge.training.durable_writes import DurableWrites
+from expunge.training.manifests import read_manifest
+from expunge.training.shard_update import ShardUpdate
+from expunge.training.slice_training import group_slices, train_parts
 
 logger = logging.getLogger(__name__)
 
@@ -35,120 +39,109 @@ def run_job(context: JobContext) -> FinishShardJob | FinishAudit:
     if context.job.kind == "audit":
         return FinishAudit(context.job.attempt_id, audit_shard(context))
     manifest = read_manifest(context.job.snapshot, context.objects)
+    if context.job.protocol_version > PROTOCOL.oldest_version:
+        manifest = replace(manifest, format_version=MANIFEST_FORMAT.version)
     if context.job.snapshot.ignores_checkpoints:
-        manifest = msgspec.structs.replace(manifest, checkpoints=[])
-    update = SliceUpdate(context, manifest)
-    if context.job.kind == "rewrite":
-        return _write_manifest(context, manifest, update, manifest.checkpoints)
-    return _train_shard(context, manifest, update)
+        manifest = replace(manifest, checkpoints=[])
+    return _rewrite_shard(context, manifest) if context.job.kind == "rewrite" else _train_shard(context, manifest)
 
 
-def _train_shard(context: JobContext, manifest: ShardManifest, update: SliceUpdate) -> FinishShardJob:
-    snapshot, model = context.job.snapshot, context.model
-    chain = CheckpointChain(context, manifest.checkpoints)
-    chained_indexes = _find_stored_prefix(update, chain)
+def _rewrite_shard(context: JobContext, manifest: ShardManifest) -> FinishShardJob:
+    writes, checkpoint_writer = DurableWrites(context), CheckpointWriter(context, manifest.is_packed)
+    update = ShardUpdate(context, manifest, writes)
+    # Checkpoints outside the current chain stay: an interrupted train job may have committed them.
+    checkpoints = checkpoint_writer.copy_stale_entries(manifest.checkpoints) + checkpoint_writer.wait_for_entries()
+    return _write_manifest(context, writes, replace(update.manifest, checkpoints=checkpoints))
+
+
+def _train_shard(context: JobContext, manifest: ShardManifest) -> FinishShardJob:
+    snapshot = context.job.snapshot
+    writes, checkpoint_writer = DurableWrites(context), CheckpointWriter(context, manifest.is_packed)
+    checkpoint_writer.open_pack()
+    update = ShardUpdate(context, manifest, writes)
+    record_counts = [entry.record_count for entry in update.manifest.slices]
+    chain = CheckpointChain(context, update.manifest, checkpoint_writer)
     state = chain.load_state()
-    first_position = chain.position
-    training_seconds = 0.0
-    if first_position < len(chained_indexes):
-        indexes = [index for index in update.slice_indexes if index >= chained_indexes[first_position]]
-        chain.reserve_checkpoints(len(indexes))
-        update.prefetch_segments(indexes)
+    first_position, training_seconds = chain.position, 0.0
+    if first_position < len(record_counts):
         with context.hold_training_lock():
-            training_seconds = _train_slices(context, manifest, update, chain, state, indexes, chained_indexes[-1])
-        chain.start_write()
+            training_seconds = _train_slices(context, manifest, update, chain, state)
     context.announce_end()
-    record_counts = update.list_record_counts()
 
-    model_write, weights_digest, checksum = None, b"", None
-    if record_counts:
-        weights = model.export_weights(state)
-        if error := find_weights_error(model, weights, context.specification.ensemble.feature_count):
-            # A committed checkpoint may hold the invalid state, so the next attempt must not resume from one.
-            _commit_checkpoints(context, manifest, "manifest-reset", [])
-            raise InvalidInputError(f"the model was not published: {error}")
-        model_write = context.start_put("model", encode_weights(weights, describe_environment(model)))
-        weights_digest = compute_weights_digest(weights)
-        checksum = compute_voter_checksum(context.specification, model, weights)
+    model = _write_model(context, manifest, writes, state, sum(record_counts)) if record_counts else None
+    weights_digest = model.weights_digest if model else b""
     results = context.tombstones.create_results(
         snapshot.shard_index, manifest.erasure_sequence, snapshot.erasure_sequence, update.matches, weights_digest
     )
-    report = _write_manifest(context, manifest, update, chain.wait_for_entries())
-    model_reference = None
-    if model_write is not None:
-        model_reference = ModelReference(
-            model_write.result(),
-            weights_digest,
-            snapshot.erasure_sequence,
-            snapshot.batch_number,
-            report.record_count,
-            checksum,
-        )
-    return msgspec.structs.replace(
-        report,
-        model=model_reference,
+    return replace(
+        _write_manifest(context, writes, replace(update.manifest, checkpoints=chain.wait_for_entries())),
+        model=model,
         results=results,
         trained_slice_count=len(record_counts) - first_position,
         full_training_seconds=_estimate_full_seconds(context, record_counts, first_position, training_seconds),
     )
 
 
-def _find_stored_prefix(update: SliceUpdate, chain: CheckpointChain) -> list[int]:
-    """Extend `chain` through the first slice whose key has no checkpoint. Return the indexes of the added slices."""
-    chained_indexes = []
-    for index in update.slice_indexes:
-        if digest := update.compute_digest(index):
-            chained_indexes.append(index)
-            if not chain.append_key(digest):
-                break
-    return chained_indexes
-
-
 def _train_slices(
-    context: JobContext,
-    manifest: ShardManifest,
-    update: SliceUpdate,
-    chain: CheckpointChain,
-    state: State,
-    indexes: list[int],
-    last_chained_index: int,
+    context: JobContext, manifest: ShardManifest, update: ShardUpdate, chain: CheckpointChain, state: State
 ) -> float:
-    """Train `state` on the slices `indexes`, which follow `chain.position`. Return the time spent in the model."""
+    """Train `state` on the slices after `chain.position`. Return the time spent on that, without the checkpoints."""
+    entries = update.manifest.slices[chain.position :]
+    slices = group_slices(update.iterate_parts(entries[0].index))
     training_seconds = 0.0
     last_commit_time = time.monotonic()
-    for position, index in enumerate(indexes):
-        digest = update.compute_digest(index)
-        if digest is None:
-            continue
-        if index > last_chained_index:
-            chain.append_key(digest)
-        table = update.read_training_table(index)
-        # Other threads perform these while the model trains without the GIL, so they do not contend with this one.
-        update.prefetch_segments(indexes[position + 1 :])
-        chain.start_write()
+    for trained_count, entry in enumerate(entries, 1):
+        index, parts = next(slices, (entry.index, ()))
         start_time = time.monotonic()
-        train_table(context.model, state, table)
+        record_count = train_parts(context.model, state, parts, chain.changed_rows)
         slice_seconds = time.monotonic() - start_time
+        if (index, record_count) != (entry.index, entry.record_count):
+            raise InvariantError(
+                f"slice {index} has {record_count} records, expected {entry.record_count} in {entry.index}"
+            )
         training_seconds += slice_seconds
         context.check_cancellation(wait_seconds=context.min_slice_seconds - slice_seconds)
-        later_count = len(indexes) - position - 1
-        context.report_progress(max(training_seconds / (position + 1), context.min_slice_seconds), later_count)
+        later_count = len(entries) - trained_count
+        context.report_progress(max(training_seconds / trained_count, context.min_slice_seconds), later_count)
         should_commit = later_count > 0 and time.monotonic() - last_commit_time >= context.progress_interval_seconds
         is_slow = max(slice_seconds, context.min_slice_seconds) >= _DURABLE_SLICE_SECONDS
-        chain.append_checkpoint(state, is_durable=should_commit or is_slow, precedes_last_slice=later_count == 1)
+        chain.append_checkpoint(state, is_durable=should_commit or is_slow)
         if should_commit:
             _commit_checkpoints(context, manifest, f"manifest-{chain.position}", chain.wait_for_entries())
             last_commit_time = time.monotonic()
     return training_seconds
 
 
+def _write_model(
+    context: JobContext, manifest: ShardManifest, writes: DurableWrites, state: State, record_count: int
+) -> ModelReference:
+    snapshot, model = context.job.snapshot, context.model
+    weights = model.export_weights(state)
+    if error := find_weights_error(model, weights, context.specification.ensemble.feature_count):
+        # A committed checkpoint may hold the invalid state, so the next attempt must not resume from one.
+        _commit_checkpoints(context, manifest, "manifest-reset", [])
+        raise InvalidInputError(f"the model was not published: {error}")
+    checksum = compute_voter_checksum(context.specification, model, weights)
+    # Predictors share a mapping of each model that is not fused, and a sparse array would need a copy in each.
+    encode = encode_sparse_weights if manifest.is_packed and checksum is not None else encode_weights
+    return ModelReference(
+        writes.add_object("model", encode(weights, describe_environment(model))),
+        compute_weights_digest(weights),
+        snapshot.erasure_sequence,
+        snapshot.batch_number,
+        record_count,
+        checksum,
+    )
+
+
 def _commit_checkpoints(
     context: JobContext, manifest: ShardManifest, name: str, checkpoints: list[CheckpointEntry]
 ) -> None:
-    """Commit `checkpoints` with the old slices, so that a later attempt repeats the fold but not the training."""
-    data = encode_manifest(msgspec.structs.replace(manifest, checkpoints=checkpoints))
+    """Commit `checkpoints` with the old records, so that a later attempt repeats the update but not the training."""
     try:
-        context.commit_checkpoints(context.start_put(name, data).result())
+        context.commit_checkpoints(
+            DurableWrites(context).write_manifest(name, replace(manifest, checkpoints=checkpoints))
+        )
     except ExpungeError as error:
         logger.warning("attempt %d continues without committing its checkpoints: %s", context.job.attempt_id, error)
 
@@ -165,17 +158,13 @@ def _estimate_full_seconds(
     return sum(max(context.min_slice_seconds, seconds_per_record * count) for count in record_counts)
 
 
-def _write_manifest(
-    context: JobContext, manifest: ShardManifest, update: SliceUpdate, checkpoints: list[CheckpointEntry]
-) -> FinishShardJob:
-    slices = update.wait_for_entries()
-    new_manifest = msgspec.structs.replace(
-        manifest, erasure_sequence=context.job.snapshot.erasure_sequence, slices=slices, checkpoints=checkpoints
-    )
+def _write_manifest(context: JobContext, writes: DurableWrites, manifest: ShardManifest) -> FinishShardJob:
+    has_erased_records = any(partition.has_erased_records for partition in manifest.partitions)
     return FinishShardJob(
         attempt_id=context.job.attempt_id,
-        manifest=context.start_put("manifest", encode_manifest(new_manifest)).result(),
-        record_count=sum(entry.record_count for entry in slices),
-        has_erased_records=any(entry.has_erased_records for entry in slices),
-        slice_count=sum(entry.record_count > 0 for entry in slices),
+        manifest=writes.write_manifest("manifest", manifest),
+        record_count=sum(entry.record_count for entry in manifest.slices),
+        # P8: the superseded checkpoints in a pack may have been trained on any record that is erased now.
+        has_erased_records=has_erased_records or bool(find_stale_entries(manifest.checkpoints)),
+        slice_count=len(manifest.slices),
     )

@@ -2,29 +2,44 @@
 
 import msgspec
 
-from expunge.errors import InvariantError
+from expunge.data.shard_manifest import PACKED_MANIFEST_VERSION, ShardManifest
+from expunge.errors import ExpungeError, InvariantError
 from expunge.format_versions import MANIFEST_FORMAT
-from expunge.formats import ShardManifest
+from expunge.formats import Message
 from expunge.protocol import ShardSnapshot
 from expunge.training.objects import Data, ObjectAccess
+from expunge.training.released_manifests import decode_released_manifest, encode_released_manifest
 
+
+class _Header(Message, frozen=True):
+    format_version: int
+
+
+_HEADER_DECODER = msgspec.msgpack.Decoder(_Header)
 _DECODER = msgspec.msgpack.Decoder(ShardManifest)
 
 
 def encode_manifest(manifest: ShardManifest) -> bytes:
-    return msgspec.msgpack.encode(manifest)
+    return msgspec.msgpack.encode(manifest) if manifest.is_packed else encode_released_manifest(manifest)
+
+
+def decode_manifest(data: Data, key: str, error_type: type[ExpungeError] = InvariantError) -> ShardManifest:
+    """Raises msgspec.DecodeError, or `error_type` for an unknown format version."""
+    format_version = _HEADER_DECODER.decode(data).format_version
+    MANIFEST_FORMAT.check_version(format_version, key, error_type)
+    return _DECODER.decode(data) if format_version >= PACKED_MANIFEST_VERSION else decode_released_manifest(data)
+
+
+def decode_shard_manifest(data: Data, key: str, shard_index: int) -> ShardManifest:
+    manifest = decode_manifest(data, key)
+    if manifest.shard_index != shard_index:
+        raise InvariantError(f"{key}: {manifest.shard_index=}, expected {shard_index}")
+    return manifest
 
 
 def read_manifest(snapshot: ShardSnapshot, objects: ObjectAccess) -> ShardManifest:
     """Return the manifest of `snapshot`, or an empty one if the shard has none."""
     if snapshot.manifest is None:
-        return ShardManifest(MANIFEST_FORMAT.version, snapshot.shard_index, 0, [], [])
-    return decode_manifest(objects.start_get(snapshot.manifest).result(), snapshot.manifest.key, snapshot.shard_index)
-
-
-def decode_manifest(data: Data, key: str, shard_index: int) -> ShardManifest:
-    manifest = _DECODER.decode(data)
-    MANIFEST_FORMAT.check_version(manifest.format_version, key)
-    if manifest.shard_index != shard_index:
-        raise InvariantError(f"{key}: {manifest.shard_index=}, expected {shard_index}")
-    return manifest
+        return ShardManifest(MANIFEST_FORMAT.oldest_version, snapshot.shard_index, 0, [], [], [])
+    data = objects.start_get(snapshot.manifest).result()
+    return decode_shard_manifest(data, snapshot.manifest.key, snapshot.shard_index)

@@ -5,11 +5,21 @@ from collections.abc import Iterable, Iterator
 from concurrent.futures import Future
 from typing import Protocol, TypeAlias, TypeVar
 
+from expunge.data.object_kinds import ObjectKind, get_object_kind
 from expunge.formats import ByteRange, ObjectReference
 
 Data: TypeAlias = bytes | memoryview
 Result = TypeVar("Result")
 READ_AHEAD_COUNT = 8
+
+
+class PackWriter(Protocol):
+    """Writes one recomputable object in parts. The object is read only by ranges, so it need not have a digest."""
+
+    def append(self, data: Data) -> None:
+        """Add `data`, which the caller may overwrite afterwards. `finish` reports any failure."""
+
+    def finish(self) -> Future[ObjectReference]: ...
 
 
 class ObjectAccess(Protocol):
@@ -27,8 +37,39 @@ class ObjectAccess(Protocol):
     def start_put(self, key: str, data: Data, *, is_durable: bool = True) -> Future[ObjectReference]:
         """Write an object."""
 
-    def reserve_keys(self, keys: list[str]) -> None:
-        """Announce keys that `start_put` may later get without `is_durable`, which makes those writes cheaper."""
+    def start_put_group(self, objects: list[tuple[ObjectReference, Data]]) -> Future[None]:
+        """Write durable objects of one shard. No disk gets a manifest among them before the segments among them exist.
+
+        This default returns or raises only when the writes have ended.
+        """
+        for stage in split_write_stages(objects):
+            for write in [self.start_put(reference.key, data) for reference, data in stage]:
+                write.result()
+        return create_completed_future(None)
+
+    def open_pack(self, key: str) -> PackWriter:
+        return BufferedPackWriter(self, key)
+
+
+class BufferedPackWriter:
+    def __init__(self, objects: ObjectAccess, key: str) -> None:
+        self._objects = objects
+        self._key = key
+        self._buffer = bytearray()
+
+    def append(self, data: Data) -> None:
+        self._buffer += data
+
+    def finish(self) -> Future[ObjectReference]:
+        return self._objects.start_put(self._key, memoryview(self._buffer), is_durable=False)
+
+
+def split_write_stages(objects: list[tuple[ObjectReference, Data]]) -> list[list[tuple[ObjectReference, Data]]]:
+    """Split a group, whose manifest comes last, into consecutive stages of concurrent writes."""
+    kinds = [get_object_kind(reference.key) for reference, _ in objects]
+    return (
+        [objects[:-1], objects[-1:]] if kinds[-1] is ObjectKind.MANIFEST and ObjectKind.SEGMENT in kinds else [objects]
+    )
 
 
 def create_completed_future(result: Result) -> Future[Result]:
@@ -37,15 +78,19 @@ def create_completed_future(result: Result) -> Future[Result]:
     return future
 
 
+def read_ahead(reads: Iterable[Future[Result]]) -> Iterator[Future[Result]]:
+    """Yield the lazily started `reads` in order, with a bounded number in progress."""
+    started_reads: deque[Future[Result]] = deque()
+    for read in reads:
+        started_reads.append(read)
+        if len(started_reads) > READ_AHEAD_COUNT:
+            yield started_reads.popleft()
+    while started_reads:
+        yield started_reads.popleft()
+
+
 def read_objects(objects: ObjectAccess, references: Iterable[ObjectReference]) -> Iterator[Data]:
-    """Yield the objects in order, with a bounded number of reads in progress."""
-    reads: deque[Future[Data]] = deque()
-    for reference in references:
-        reads.append(objects.start_get(reference))
-        if len(reads) > READ_AHEAD_COUNT:
-            yield reads.popleft().result()
-    while reads:
-        yield reads.popleft().result()
+    return (read.result() for read in read_ahead(map(objects.start_get, references)))
 
 
 def read_ranges(objects: ObjectAccess, ranges: list[tuple[ObjectReference, ByteRange]]) -> list[Data]:

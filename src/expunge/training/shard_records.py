@@ -1,42 +1,72 @@
-"""A shard's records, slice by slice: its segments merged with its unfolded batches, less the erased records."""
+"""Reads a shard's records in training order: its partitions merged with its batches, less the erased records.
 
-from collections.abc import Iterator, Sequence
-from concurrent.futures import Future
-from dataclasses import dataclass
+A partition is named by its position in the manifest. A shard without partitions has one empty one, at position 0.
+"""
+
+import itertools
+from collections.abc import Collection, Iterator, Sequence
+from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
 
 from expunge.config import EnsembleConfig
 from expunge.data.columns import get_hashes
-from expunge.data.placement import compute_slice_indexes, order_distinct_records, split_into_slices
+from expunge.data.record_order import MAX_KEY, MIN_KEY, RecordKey, append_slice_indexes, get_record_keys
 from expunge.data.records import get_record_schema
 from expunge.data.row_removal import remove_rows
-from expunge.data.segments import decode_segment, get_filter_keys, get_segment_schema, may_contain_users
+from expunge.data.segments import SegmentReader, get_filter_keys, get_segment_schema, may_contain_users
+from expunge.data.shard_manifest import Partition, Segment, ShardManifest
 from expunge.data.tombstones import Matches, TombstoneIndex
-from expunge.formats import ShardManifest
 from expunge.protocol import ShardSnapshot
-from expunge.training.batch_reader import BatchIndexCache, read_batch_records
+from expunge.training import batch_windows
+from expunge.training.batch_reader import BatchIndexCache, iterate_batch_records
+from expunge.training.batch_windows import BatchWindow, collect_window
 from expunge.training.manifests import read_manifest
-from expunge.training.objects import READ_AHEAD_COUNT, Data, ObjectAccess, read_ranges
+from expunge.training.objects import Data, ObjectAccess, read_objects, read_ranges
+
+_MAX_FILTERS_PER_READ = 256
 
 
-@dataclass(frozen=True)
-class SliceRecords:
-    """The distinct records of one slice."""
+class OpenSegment(NamedTuple):
+    entry: Segment
+    reader: SegmentReader
 
-    # The records that no tombstone matches, in training order.
-    remaining: pa.Table
+    def read_table(self, columns: Sequence[str]) -> pa.Table:
+        """Return `columns`, followed by `slice_index`."""
+        row_counts = np.diff([*self.entry.first_rows, self.reader.row_count])
+        return append_slice_indexes(self.reader.read_table(columns), np.repeat(self.entry.slice_indexes, row_counts))
+
+
+class RecordRange(NamedTuple):
+    """The sources of the records with keys in [`start`, `end`): one partition, or its part in one batch window."""
+
+    position: int
+    partition: Partition | None
+    start: RecordKey
+    end: RecordKey
+    is_whole_partition: bool
+    segments: list[OpenSegment]
+    batch_records: pa.Table | None
+
+
+class MergedRecords(NamedTuple):
+    """The distinct records of a range in training order, erased ones included."""
+
+    table: pa.Table
     matches: Matches
     # Whether a remaining record is absent from the segments, and whether an erased record is present in them.
     has_new_records: bool
     has_erased_records: bool
-    # If the first segment was not read whole: the remaining records that it lacks, with every segment column.
-    supplement: pa.Table | None = None
+    # If the base segment was read with fewer than all columns: the remaining records that it lacks, with all columns.
+    delta: pa.Table | None = None
+
+    def remove_erased_records(self) -> pa.Table:
+        return remove_rows(self.table, self.matches.rows)
 
 
 class ShardReader:
-    """Reads the slices of `snapshot`, and applies exactly the tombstones through its `erasure_sequence`."""
+    """Reads the records of `snapshot`, and applies exactly the tombstones through its `erasure_sequence`."""
 
     def __init__(
         self,
@@ -55,133 +85,149 @@ class ShardReader:
         self._objects = objects
         self._tombstones = tombstones
         self._ensemble = ensemble
-        self._entries = {entry.index: entry for entry in manifest.slices}
-        self._segment_reads: dict[int, list[Future[Data]]] = {}
-        self._batch_table, self._batch_rows = self._read_batches(batch_indexes)
-        # The slices with records in the batches, and all slices in training order.
-        self.batch_slice_indexes = self._batch_rows.keys()
-        self.slice_indexes = sorted({*self._entries, *self._batch_rows})
+        self._batch_indexes = batch_indexes
+        self._partitions = manifest.partitions
+        starts = [RecordKey(item.base.slice_indexes[0], item.start_hash_word) for item in self._partitions[1:]]
+        # Partition `i` covers the keys from `bounds[i]` up to `bounds[i + 1]`. An audit relies on their order.
+        self.bounds = [MIN_KEY, *itertools.accumulate(starts, max), MAX_KEY]
+        self.positions = range(len(self.bounds) - 1)
+        self._window = self._read_window(MIN_KEY) if snapshot.batches else BatchWindow()
 
-    def prefetch_segments(self, indexes: Sequence[int]) -> None:
-        """Start to read the segments of the first few slices of `indexes`."""
-        for index in indexes[:READ_AHEAD_COUNT]:
-            if index in self._entries and index not in self._segment_reads:
-                self._segment_reads[index] = list(map(self._objects.start_get, self._entries[index].list_segments()))
+    def find_batch_partitions(self) -> Collection[int]:
+        """Return the positions of the partitions for which the batches may hold records."""
+        if self._window.table is None:
+            return []
+        if self._window.end != MAX_KEY:
+            return self.positions
+        rows = list(map(self._window.keys.find_row, self.bounds))
+        return [position for position in self.positions if rows[position] < rows[position + 1]]
 
-    def find_user_slices(self, user_hashes: np.ndarray) -> set[int]:
-        """Return the indexes of the slices whose segments may hold a remaining record of one of `user_hashes`."""
-        if len(user_hashes) == 0:
-            return set()
+    def find_user_partitions(self, user_hashes: np.ndarray) -> set[int]:
+        """Return the positions of the partitions that may have a record of one of `user_hashes`, or may gain one."""
         filter_keys = get_filter_keys(user_hashes)
-        return {index for index, data in self._read_user_filters() if may_contain_users(data, filter_keys)}
+        positions = {position for position, data in self._read_user_filters() if may_contain_users(data, filter_keys)}
+        return positions.union(self.find_batch_partitions())
 
-    def find_slices_with_tombstones(self, after_sequence: int) -> set[int]:
-        """Return the indexes of the slices whose segments may hold a record that was erased after `after_sequence`.
+    def find_erased_partitions(self, after_sequence: int) -> Iterator[int]:
+        """Yield, in ascending order, the partitions that may hold a record that was erased after `after_sequence`.
 
         Each segment's users are looked up in all those tombstones, whichever shards their ledger entries list.
         """
         sequence = self._snapshot.erasure_sequence
-        if after_sequence == sequence:
-            return set()
-        return {
-            index
-            for index, data in self._read_user_filters()
-            if self._tombstones.may_name_users(np.frombuffer(data, np.uint64), after_sequence, sequence)
-        }
+        if after_sequence < sequence:
+            for position, data in self._read_user_filters():
+                if self._tombstones.may_name_users(np.frombuffer(data, np.uint64), after_sequence, sequence):
+                    yield position
 
-    def _read_user_filters(self) -> Iterator[tuple[int, Data]]:
-        """Return the slice index and the user filter of each segment, for the slices with remaining records."""
-        entries = [entry for entry in self._entries.values() if entry.record_count]
-        ranges = [(entry.index, item) for entry in entries for item in entry.list_user_filters()]
-        user_filters = read_ranges(self._objects, [item for _, item in ranges])
-        return zip([index for index, _ in ranges], user_filters, strict=True)
+    def iterate_ranges(self, positions: Collection[int]) -> Iterator[RecordRange]:
+        """Yield the ranges that cover the partitions at `positions`, in training order. Call this only once."""
+        partitions = {position: self._partitions[position] if self._partitions else None for position in positions}
+        entries = {position: item.list_segments() if item else [] for position, item in sorted(partitions.items())}
+        reads = read_objects(self._objects, [entry.reference for items in entries.values() for entry in items])
+        for position, items in entries.items():
+            segments = [OpenSegment(entry, SegmentReader(next(reads))) for entry in items]
+            start, partition_end = partition_bounds = self.bounds[position], self.bounds[position + 1]
+            while start < partition_end:
+                if self._window.end <= start:
+                    self._window = BatchWindow()  # This frees the previous window before the next is collected.
+                    self._window = self._read_window(start)
+                end = min(partition_end, self._window.end)
+                is_whole, records = (start, end) == partition_bounds, self._window.select_records(start, end)
+                yield RecordRange(position, partitions[position], start, end, is_whole, segments, records)
+                start = end
 
-    def count_batch_records(self, index: int) -> int:
-        return len(self._batch_rows.get(index, ()))
+    def iterate_remaining_records(self, positions: Collection[int], columns: Sequence[str]) -> Iterator[pa.Table]:
+        """Yield `columns` of the remaining records at `positions`, as non-empty tables in training order."""
+        for record_range in self.iterate_ranges(positions):
+            merged = self.merge_records(record_range, columns)
+            if merged.table.num_rows > len(merged.matches.rows):
+                yield remove_rows(merged.table.select(columns), merged.matches.rows)
 
-    def read_slice(self, index: int, columns: Sequence[str]) -> SliceRecords:
-        """Return a slice with `columns`."""
-        matching_columns = ["user_hash", "record_id"] if self._tombstones.has_record_tombstones else ["user_hash"]
-        segments = self.read_segments(index)
-        if index in self._batch_rows or len(segments) > 1:
-            return self._merge_records(index, segments, columns, matching_columns)
-        table = decode_segment(segments[0], list(dict.fromkeys([*columns, *matching_columns])))
-        matches = self._match_records(table, self._snapshot.erasure_sequence, self._find_clean_sequence(index))
-        return SliceRecords(remove_rows(table.select(columns), matches.rows), matches, False, len(matches.rows) > 0)
+    def match_base_segment(self, record_range: RecordRange) -> Matches:
+        segment = record_range.segments[0].reader
+        sequences = self._snapshot.erasure_sequence, self._find_clean_sequence(record_range)
+        user_hashes, record_ids = segment.read_user_hashes(), None
+        # Record ids are compressed, so they are decoded only if an erasure names a record of one of these users.
+        if self._tombstones.needs_record_ids(user_hashes, *sequences):
+            record_ids = segment.read_table(["record_id"])["record_id"]
+        return self._tombstones.match_records(user_hashes, record_ids, *sequences)
 
-    def read_segments(self, index: int) -> list[Data]:
-        self.prefetch_segments([index])
-        return [read.result() for read in self._segment_reads.pop(index, [])]
+    def merge_records(self, record_range: RecordRange, columns: Sequence[str]) -> MergedRecords:
+        """Return the records of `record_range` with at least `columns` and `slice_index`."""
+        segments, batch_records = record_range.segments, record_range.batch_records
+        if not segments:
+            if batch_records is None:
+                batch_records = append_slice_indexes(get_segment_schema(self._ensemble).empty_table(), np.empty(0))
+            matches = self._match_table(batch_records, self._snapshot.erasure_sequence)
+            return MergedRecords(batch_records, matches, batch_records.num_rows > len(matches.rows), False)
+        if len(segments) == 1 and batch_records is None and record_range.is_whole_partition:
+            matches = self.match_base_segment(record_range)
+            return MergedRecords(segments[0].read_table(columns), matches, False, len(matches.rows) > 0)
+        return self._merge_sources(record_range, columns)
 
-    def _read_batches(self, batch_indexes: BatchIndexCache) -> tuple[pa.Table, dict[int, np.ndarray]]:
-        """Return the records of the batches, and for each slice the rows of its distinct records in training order."""
-        snapshot = self._snapshot
-        if not snapshot.batches:
-            return pa.table({}), {}
-        table = read_batch_records(snapshot.batches, snapshot.shard_index, self._objects, batch_indexes, self._ensemble)
-        slice_indexes = compute_slice_indexes(table, self._ensemble)
-        return table, dict(split_into_slices(slice_indexes, get_hashes(table["record_hash"])))
-
-    def _merge_records(
-        self, index: int, segments: list[Data], columns: Sequence[str], matching_columns: list[str]
-    ) -> SliceRecords:
-        all_columns = get_segment_schema(self._ensemble).names
-        read_columns = list(dict.fromkeys([*columns, *matching_columns, "record_hash"]))
+    def _merge_sources(self, record_range: RecordRange, columns: Sequence[str]) -> MergedRecords:
+        (base, *deltas), all_columns = record_range.segments, get_segment_schema(self._ensemble).names
+        needed_columns = {*columns, "user_hash", "record_hash"}
+        if self._tombstones.has_record_tombstones:
+            needed_columns.add("record_id")
+        base_table = base.read_table([name for name in all_columns if name in needed_columns])
+        later_tables = [delta.read_table(all_columns) for delta in deltas]
+        stored_count = sum(table.num_rows for table in (base_table, *later_tables))
+        if record_range.batch_records is not None:
+            later_tables.append(record_range.batch_records)
         # The stored rows come first, so that a duplicate keeps its lower batch number.
-        first_tables = [decode_segment(data, read_columns) for data in segments[:1]]
-        later_tables = [decode_segment(data, all_columns) for data in segments[1:]]
-        stored_count = sum(table.num_rows for table in (*first_tables, *later_tables))
-        if index in self._batch_rows:
-            later_tables.append(self._batch_table.take(self._batch_rows[index]))
-        later_table = pa.concat_tables(later_tables)
-        table = pa.concat_tables([*first_tables, later_table.select(read_columns)]).combine_chunks()
-        if segments:
-            order = order_distinct_records(get_hashes(table["record_hash"]))
-            table = table.take(order)
-        else:
-            order = np.arange(table.num_rows)
-        matches = self._match_records(table, self._snapshot.erasure_sequence, self._find_clean_sequence(index))
+        table = pa.concat_tables([base_table, *(item.select(base_table.column_names) for item in later_tables)])
+        table = table.combine_chunks()
+        keys = get_record_keys(table)
+        order = keys.order_distinct_rows()
+        if not record_range.is_whole_partition:
+            order = order[keys.create_range_mask(record_range.start, record_range.end)[order]]
+        table = table.take(order)
+        matches = self._match_table(table, self._snapshot.erasure_sequence, self._find_clean_sequence(record_range))
         remaining_order = order[matches.create_remaining_mask(len(order))]
-        supplement = None
-        if segments and len(columns) < len(all_columns):
-            first_count = first_tables[0].num_rows
-            supplement = later_table.take(remaining_order[remaining_order >= first_count] - first_count)
-        return SliceRecords(
-            remove_rows(table.select(columns), matches.rows),
-            matches,
-            has_new_records=bool((remaining_order >= stored_count).any()),
-            has_erased_records=bool((order[matches.rows] < stored_count).any()),
-            supplement=supplement,
-        )
+        has_new_records, delta = bool((remaining_order >= stored_count).any()), None
+        if has_new_records and len(columns) < len(all_columns):
+            later_rows = remaining_order[remaining_order >= base_table.num_rows] - base_table.num_rows
+            delta = pa.concat_tables(later_tables).take(later_rows)
+        return MergedRecords(table, matches, has_new_records, bool((order[matches.rows] < stored_count).any()), delta)
 
-    def _find_clean_sequence(self, index: int) -> int:
-        """Return a sequence through which no tombstone matches a stored or a new record of the slice.
+    def _find_clean_sequence(self, record_range: RecordRange) -> int:
+        """Return a sequence through which no tombstone matches a stored or a new record of `record_range`.
 
         It spares a wave's jobs the old tombstones, whose lookup grows with the cluster's age.
         """
-        entry, sequence = self._entries.get(index), self._applied_sequence
-        if sequence == 0 or entry is None or entry.has_erased_records:
+        partition, new_records, sequence = record_range.partition, record_range.batch_records, self._applied_sequence
+        if sequence == 0 or partition is None or partition.has_erased_records:
             return 0
-        if index in self._batch_rows:
-            new_records = self._batch_table.select(["user_hash", "record_id"]).take(self._batch_rows[index])
-            if len(self._match_records(new_records, sequence, clean_sequence=0).rows):
-                return 0
-        return sequence
+        return 0 if new_records is not None and len(self._match_table(new_records, sequence).rows) else sequence
 
-    def _match_records(self, table: pa.Table, sequence: int, clean_sequence: int) -> Matches:
+    def _match_table(self, table: pa.Table, sequence: int, clean_sequence: int = 0) -> Matches:
         record_ids = table["record_id"] if "record_id" in table.column_names else None
-        user_hashes = get_hashes(table["user_hash"])
-        return self._tombstones.match_records(user_hashes, record_ids, sequence, clean_sequence)
+        return self._tombstones.match_records(get_hashes(table["user_hash"]), record_ids, sequence, clean_sequence)
+
+    def _read_window(self, start: RecordKey) -> BatchWindow:
+        snapshot, max_bytes = self._snapshot, batch_windows.MAX_WINDOW_BYTES // 4
+        tables = iterate_batch_records(
+            snapshot.batches, snapshot.shard_index, self._objects, self._batch_indexes, self._ensemble, max_bytes
+        )
+        return collect_window(tables, start, self._ensemble)
+
+    def _read_user_filters(self) -> Iterator[tuple[int, Data]]:
+        """Yield the position and the user filter of each segment."""
+        unread = [(position, entry) for position, item in enumerate(self._partitions) for entry in item.list_segments()]
+        # A train job stops at the first match, which in a wave is the first segment.
+        count = 1
+        while unread:
+            selected, unread, count = unread[:count], unread[count:], _MAX_FILTERS_PER_READ
+            user_filters = read_ranges(self._objects, [(entry.reference, entry.user_filter) for _, entry in selected])
+            yield from zip([position for position, _ in selected], user_filters, strict=True)
 
 
 def read_shard_records(
     snapshot: ShardSnapshot, objects: ObjectAccess, tombstones: TombstoneIndex, ensemble: EnsembleConfig
 ) -> Iterator[pa.Table]:
-    """Yield the remaining records of each non-empty slice, in the record schema."""
+    """Yield the remaining records in training order, as non-empty tables in the record schema."""
     schema = get_record_schema(ensemble)
     reader = ShardReader(snapshot, read_manifest(snapshot, objects), objects, tombstones, ensemble, BatchIndexCache())
-    for position, index in enumerate(reader.slice_indexes):
-        reader.prefetch_segments(reader.slice_indexes[position:])
-        table = reader.read_slice(index, schema.names).remaining
-        if table.num_rows:
-            yield table.select(schema.names).cast(schema)
+    for table in reader.iterate_remaining_records(reader.positions, schema.names):
+        yield table.cast(schema)

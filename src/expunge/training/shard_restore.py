@@ -17,17 +17,10 @@ from expunge.config import TrainingSpecification
 from expunge.data.batches import encode_batch
 from expunge.data.object_kinds import ObjectKind, get_object_kind
 from expunge.data.records import get_record_schema
+from expunge.data.shard_manifest import ShardManifest
 from expunge.data.tombstones import TombstoneIndex
-from expunge.formats import (
-    Batch,
-    BatchObject,
-    ByteRange,
-    LedgerHead,
-    ObjectReference,
-    ShardCopy,
-    ShardManifest,
-    get_shard_group,
-)
+from expunge.format_versions import MANIFEST_FORMAT
+from expunge.formats import Batch, BatchObject, ByteRange, LedgerHead, ObjectReference, ShardCopy, get_shard_group
 from expunge.models.base import Model
 from expunge.protocol import ShardSnapshot
 from expunge.training.batch_reader import BatchIndexCache, read_batch_records
@@ -115,7 +108,9 @@ class ShardRestorer:
             snapshot = replace(snapshot, manifest=backup.copy.manifest, model=backup.copy.model)
             source.sources[backup.copy.manifest] = backup.objects
         trained_sequence = backup.copy.trained_sequence if backup else self.finished_sequence
-        manifest = replace(read_manifest(snapshot, copier), erasure_sequence=trained_sequence)
+        manifest = replace(
+            read_manifest(snapshot, copier), format_version=MANIFEST_FORMAT.version, erasure_sequence=trained_sequence
+        )
         backup_references = manifest.list_references() + ([snapshot.model.reference] if snapshot.model else [])
 
         merged_keys: set[str] = set()
@@ -166,6 +161,6 @@ class ShardRestorer:
 
 def _find_copied_segments(disks: DiskShard, backup_manifest: ShardManifest) -> set[str]:
     """Return the keys of the disks' segments that the backup holds byte for byte. They need not be read."""
-    digests = {segment.digest for entry in backup_manifest.slices for segment in entry.list_segments()}
-    slices = (entry for manifest in disks.manifests.values() for entry in manifest.slices)
-    return {segment.key for entry in slices for segment in entry.list_segments() if segment.digest in digests}
+    digests = {segment.digest for segment in backup_manifest.list_segments()}
+    segments = (segment for manifest in disks.manifests.values() for segment in manifest.list_segments())
+    return {segment.key for segment in segments if segment.digest in digests}

@@ -1,13 +1,114 @@
 """The training step that jobs and audits share."""
 
+import itertools
+from collections.abc import Iterable, Iterator, Sequence
+from typing import NamedTuple
+
 import numpy as np
 import pyarrow as pa
 
 from expunge.data.columns import get_contiguous_array
+from expunge.data.row_removal import list_remaining_ranges
 from expunge.models.arrow_inputs import get_inputs
-from expunge.models.base import Model, State
+from expunge.models.base import Inputs, Model, State, Texts, select_inputs
+from expunge.models.incremental import create_row_bitmap, is_incremental
+
+# `train_slice` gets a slice with more input bytes in consecutive parts. The value determines weights, so it is fixed.
+MAX_CALL_BYTES = 2 * 1024**3
+
+
+class SlicePart(NamedTuple):
+    """Consecutive records of one slice: the rows [start, end) of `inputs` and `labels`, for each row of `ranges`."""
+
+    slice_index: int
+    inputs: Inputs
+    labels: np.ndarray
+    ranges: np.ndarray
+    record_count: int
+
+
+def split_slices(
+    inputs: Inputs, labels: np.ndarray, slice_indexes: Sequence[int], first_rows: Sequence[int], erased_rows: np.ndarray
+) -> list[SlicePart]:
+    """Return a part for each slice that has rows besides the ascending `erased_rows`. Nothing is copied."""
+    ranges, range_bounds, row_counts = list_remaining_ranges(np.array([*first_rows, len(labels)]), erased_rows)
+    slices = zip(slice_indexes, itertools.pairwise(range_bounds.tolist()), row_counts.tolist(), strict=True)
+    return [
+        SlicePart(index, inputs, labels, ranges[start:end], count) for index, (start, end), count in slices if count
+    ]
+
+
+def get_labels(table: pa.Table) -> np.ndarray:
+    return np.asarray(get_contiguous_array(table["label"]))
+
+
+def group_slices(parts: Iterable[SlicePart]) -> Iterator[tuple[int, Iterator[SlicePart]]]:
+    return itertools.groupby(parts, lambda part: part.slice_index)
 
 
 def train_table(model: Model, state: State, table: pa.Table) -> None:
     """Train `state` in place on `table`, which holds the remaining records of one slice in training order."""
-    model.train_slice(state, get_inputs(table), np.asarray(get_contiguous_array(table["label"])))
+    ranges = np.array([[0, table.num_rows]])
+    train_parts(model, state, [SlicePart(0, get_inputs(table), get_labels(table), ranges, table.num_rows)])
+
+
+def train_parts(model: Model, state: State, parts: Iterable[SlicePart], changed_rows: np.ndarray | None = None) -> int:
+    """Train `state` in place on all `parts` of one slice, and return the number of records.
+
+    An incremental model marks the rows that it writes in `changed_rows`.
+    """
+    record_count = 0
+    if is_incremental(model):
+        changed_rows = create_row_bitmap(model, state) if changed_rows is None else changed_rows
+        for part in parts:
+            model.train_ranges(state, part.inputs, part.labels, part.ranges, changed_rows)
+            record_count += part.record_count
+    else:
+        for buffer in _join_parts(parts):
+            model.train_slice(state, *buffer.get_records())
+            record_count += len(buffer.labels)
+            del buffer  # Otherwise it stays in memory while the next one fills.
+    return record_count
+
+
+class _RecordBuffer:
+    """Copies of records with up to MAX_CALL_BYTES of input. A bytearray grows without a second copy."""
+
+    def __init__(self) -> None:
+        self.labels = bytearray()
+        self._data = bytearray()
+        self._text_offsets = bytearray(np.zeros(1, np.int64).data)
+
+    def append_records(self, inputs: Inputs, labels: np.ndarray) -> int:
+        """Append the longest prefix of the records that fits, and return its length."""
+        free_bytes = MAX_CALL_BYTES - len(self._data)
+        if isinstance(inputs, Texts):
+            data, offsets = inputs
+            count = int(offsets.searchsorted(offsets[0] + free_bytes, "right")) - 1
+            self._text_offsets += (offsets[1 : count + 1] + (len(self._data) - offsets[0])).data
+            self._data += data[offsets[0] : offsets[count]].data
+        else:
+            count = min(len(inputs), free_bytes // inputs[0].nbytes)
+            self._data += inputs[:count].data
+        self.labels += labels[:count].data
+        return count
+
+    def get_records(self) -> tuple[Inputs, np.ndarray]:
+        labels, offsets = np.frombuffer(self.labels, np.int8), np.frombuffer(self._text_offsets, np.int64)
+        if len(offsets) > 1:
+            return Texts(np.frombuffer(self._data, np.uint8), offsets), labels
+        return np.frombuffer(self._data, np.float32).reshape(len(labels), -1), labels
+
+
+def _join_parts(parts: Iterable[SlicePart]) -> Iterator[_RecordBuffer]:
+    """I1: where a buffer ends depends on the remaining records alone, and not on the segments that hold them."""
+    buffer = _RecordBuffer()
+    for part in parts:
+        for start, end in part.ranges.tolist():
+            while start < end:
+                start += buffer.append_records(select_inputs(part.inputs, start, end), part.labels[start:end])
+                if start < end:
+                    yield buffer
+                    buffer = _RecordBuffer()
+    if buffer.labels:
+        yield buffer

@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from expunge.errors import AttemptClosedError, InvalidInputError
-from expunge.formats import ByteRange
+from expunge.formats import ByteRange, ObjectReference
 from expunge.services.object_access import LocalObjectAccess
 from expunge.storage.local_objects import LocalObjects
 from expunge.storage.objects import compute_digest
@@ -27,8 +27,10 @@ async def test_sweep_keeps_only_the_referenced_reservation(cluster: StoreCluster
     if should_restart:
         await cluster.stop_nodes(0)
         await cluster.start_nodes(0)
-    kept = local_objects.write_reserved(KEYS[0], b"kept")
-    local_objects.write_reserved(KEYS[1], b"tainted")
+    for part in (b"ke", b"pt"):
+        local_objects.append_reserved(KEYS[0], part)
+    kept = ObjectReference(KEYS[0], 4, compute_digest(b"kept"), local_objects.node_name)
+    local_objects.append_reserved(KEYS[1], b"tainted")
     shard = await put_shard(cluster.open_objects(1), 1, [], [kept])
     await cluster.sweep(last_attempt_id=1, shards=[shard])
     assert [cluster.list_holders(key) for key in KEYS] == [{0}, set(), set()]
@@ -42,7 +44,7 @@ async def test_late_writer_creates_no_file_after_the_sweep(cluster: StoreCluster
         await cluster.sweep(last_attempt_id=1)
         open_file.write(b"tainted")
     with pytest.raises(AttemptClosedError):
-        local_objects.write_reserved(KEYS[1], b"tainted")
+        local_objects.append_reserved(KEYS[1], b"tainted")
     with pytest.raises(AttemptClosedError):
         await local_objects.reserve_keys(KEYS)
     assert list(cluster.get_path(0, "shard-0").iterdir()) == []

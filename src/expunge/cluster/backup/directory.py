@@ -21,10 +21,11 @@ from expunge.config import TrainingSpecification
 from expunge.data.parallel import map_in_threads
 from expunge.errors import InvalidInputError, OverloadedError, UnavailableError
 from expunge.format_versions import BACKUP_FORMAT
-from expunge.formats import ShardCopy, ShardManifest
+from expunge.formats import ShardCopy
 from expunge.storage.archives import ArchiveReader, LedgerCopy
 from expunge.storage.durability import sync_descriptor
 from expunge.storage.ledger_protocol import LedgerItem
+from expunge.training.manifests import decode_manifest
 
 SUMMARY_FILE_NAME = "backup.json"
 LEDGER_FILE_NAME = "ledger.archive"
@@ -188,7 +189,9 @@ class Backup:
 
     def _verify_references(self, shard: ShardCopy) -> None:
         with self.open_shard(shard.shard_index) as archive:
-            manifest = msgspec.msgpack.decode(archive.start_get(shard.manifest).result(), type=ShardManifest)
+            manifest = decode_manifest(
+                archive.start_get(shard.manifest).result(), shard.manifest.key, InvalidInputError
+            )
             for reference in manifest.list_references() + ([shard.model.reference] if shard.model else []):
                 part = archive.parts.get(reference.key)
                 if part is None or part.digest != reference.digest:

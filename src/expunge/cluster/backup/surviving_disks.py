@@ -10,16 +10,9 @@ from typing import Any, TypeVar
 from expunge.config import EnsembleConfig, NodeConfig
 from expunge.control.restore_plan import DiskEvidence
 from expunge.data.parallel import map_in_threads
+from expunge.data.shard_manifest import ShardManifest
 from expunge.errors import NotFoundError, ObjectUnavailableError
-from expunge.formats import (
-    BATCH_GROUP,
-    EPOCH_SHIFT,
-    BatchObject,
-    ByteRange,
-    ObjectReference,
-    ShardManifest,
-    parse_object_key,
-)
+from expunge.formats import BATCH_GROUP, EPOCH_SHIFT, BatchObject, ByteRange, ObjectReference, parse_object_key
 from expunge.protocol import Request
 from expunge.storage.bucket import Bucket
 from expunge.storage.object_files import KEY_PATTERN
@@ -82,11 +75,7 @@ class SurvivingDisks:
     def list_segments(self, manifest_keys: Sequence[str]) -> dict[str, list[ObjectReference]]:
         """Return the segments of each of `manifest_keys` that is readable."""
         manifests = {key: manifest for stored in self.manifests for key, manifest in stored.items()}
-        return {
-            key: [segment for entry in manifests[key].slices for segment in entry.list_segments()]
-            for key in manifest_keys
-            if key in manifests
-        }
+        return {key: manifests[key].list_segments() for key in manifest_keys if key in manifests}
 
     def verify_batches(self, ensemble: EnsembleConfig) -> dict[str, BatchObject | None]:
         """Return every batch by key, or None for one without a valid copy."""

@@ -78,18 +78,13 @@ def count_shard_records(
     """Return the number of remaining records of each distinct user. It decodes no message text of a segment."""
     manifest = read_manifest(snapshot, objects)
     reader = ShardReader(snapshot, manifest, objects, tombstones, ensemble, batch_indexes)
-    if len(user_hashes) < MIN_UNFILTERED_USER_COUNT:
-        stored_indexes = reader.find_user_slices(user_hashes)
-    else:
-        stored_indexes = {entry.index for entry in manifest.slices if entry.record_count}
-    slice_indexes = sorted({*stored_indexes, *reader.batch_slice_indexes})
+    is_filtered = len(user_hashes) < MIN_UNFILTERED_USER_COUNT
+    partitions = reader.find_user_partitions(user_hashes) if is_filtered else reader.positions
     users = create_sorted_index(user_hashes)
     counts = np.zeros(len(user_hashes), np.int64)
-    for position, index in enumerate(slice_indexes):
-        reader.prefetch_segments(slice_indexes[position:])
-        if (table := reader.read_slice(index, ["user_hash"]).remaining).num_rows:
-            positions = users.find_positions(get_hashes(table["user_hash"]))
-            counts += np.bincount(positions[positions != NOT_FOUND], minlength=len(counts))
+    for table in reader.iterate_remaining_records(partitions, ["user_hash"]):
+        positions = users.find_positions(get_hashes(table["user_hash"]))
+        counts += np.bincount(positions[positions != NOT_FOUND], minlength=len(counts))
     return counts
 
 

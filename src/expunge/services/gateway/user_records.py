@@ -32,11 +32,11 @@ def read_user_records(
     schema = get_record_schema(ensemble)
     reader = ShardReader(snapshot, read_manifest(snapshot, objects), objects, tombstones, ensemble, BatchIndexCache())
     tables = [schema.empty_table()]
-    for index in sorted({*reader.find_user_slices(user_hashes), *reader.batch_slice_indexes}):
-        table = reader.read_slice(index, [*schema.names, "user_hash"]).remaining
-        if table.num_rows:
-            is_selected = (get_hashes(table["user_hash"]) == user_hashes).all(axis=1)
-            tables.append(table.filter(is_selected).select(schema.names).cast(schema))
+    for table in reader.iterate_remaining_records(
+        reader.find_user_partitions(user_hashes), [*schema.names, "user_hash"]
+    ):
+        is_selected = (get_hashes(table["user_hash"]) == user_hashes).all(axis=1)
+        tables.append(table.filter(is_selected).select(schema.names).cast(schema))
     return pa.concat_tables(tables).sort_by("created_at")
 
 

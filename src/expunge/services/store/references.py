@@ -6,12 +6,10 @@ from dataclasses import dataclass, field
 import msgspec
 
 from expunge.errors import AttemptClosedError, InvalidInputError, ObjectUnavailableError
-from expunge.format_versions import MANIFEST_FORMAT
-from expunge.formats import ObjectReference, ShardManifest, parse_object_key
+from expunge.formats import ObjectReference, parse_object_key
 from expunge.protocol import SweepView
 from expunge.storage.objects import ObjectStore
-
-_MANIFEST_DECODER = msgspec.msgpack.Decoder(ShardManifest)
+from expunge.training.manifests import decode_manifest
 
 
 def get_group(key: str) -> str:
@@ -40,10 +38,9 @@ class GroupReferences:
         """Complete `by_key`, or raise ObjectUnavailableError."""
         for reference in list(self.unread_manifests):
             try:
-                manifest = _MANIFEST_DECODER.decode(await objects.get(reference))
+                manifest = decode_manifest(await objects.get(reference), reference.key, ObjectUnavailableError)
             except msgspec.DecodeError as error:
                 raise ObjectUnavailableError(f"{reference.key} is not a manifest: {error}") from error
-            MANIFEST_FORMAT.check_version(manifest.format_version, reference.key, ObjectUnavailableError)
             self.by_key.update((listed.key, listed) for listed in manifest.list_references())
             self.unread_manifests.discard(reference)
 

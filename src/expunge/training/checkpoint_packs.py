@@ -1,0 +1,184 @@
+"""Stores checkpoints. A job appends those that need no replica to one object, a pack.
+
+A pack is a sequence of blocks, each with its own digest in the manifest. A block holds one large checkpoint or several
+small ones. A durable checkpoint, and every checkpoint in manifest format 1, is an object by itself.
+
+P8: a later job can supersede the end of a pack, whose bytes may then hold erased data. The shard is not clean until the
+checkpoints that remain valid have been copied from every such stale pack, which the sweep then deletes.
+"""
+
+import itertools
+import logging
+import math
+from collections import Counter, deque
+from collections.abc import Iterator, Sequence
+from concurrent.futures import Future
+from typing import NamedTuple
+
+from blake3 import blake3
+
+from expunge.data.shard_manifest import CheckpointEntry, PackRange
+from expunge.errors import ExpungeError, UnavailableError
+from expunge.formats import ByteRange, ObjectReference
+from expunge.training.context import JobContext
+from expunge.training.objects import Data, ObjectAccess, PackWriter, read_ahead
+
+logger = logging.getLogger(__name__)
+
+# Smaller checkpoints share a block, which takes one hash and one write, and one call to read from another node.
+MIN_BLOCK_BYTES = 256 * 1024
+# This bounds the memory of a pack that cannot be appended to a local file.
+_MAX_PACK_BYTES = 64 * 1024**2
+_MAX_PENDING_WRITES = 16
+_MAX_PENDING_BYTES = 128 * 1024**2
+
+
+def find_stale_entries(entries: Sequence[CheckpointEntry]) -> list[CheckpointEntry]:
+    """Return the entries whose pack also holds bytes that none of `entries` refers to."""
+    referenced_bytes: Counter[str] = Counter()
+    for entry in entries:
+        referenced_bytes[entry.reference.key] += entry.size
+    return [entry for entry in entries if referenced_bytes[entry.reference.key] < entry.reference.size]
+
+
+def _get_block(entry: CheckpointEntry) -> tuple[ObjectReference, ByteRange]:
+    reference = entry.reference
+    return reference, entry.pack_range.block if entry.pack_range else ByteRange(0, reference.size, reference.digest)
+
+
+def read_checkpoints(
+    objects: ObjectAccess, entries: Sequence[CheckpointEntry]
+) -> Iterator[tuple[CheckpointEntry, Data | None]]:
+    """Yield each of `entries` with its verified bytes, or with None if they are unavailable."""
+    blocks = [(block, list(items)) for block, items in itertools.groupby(entries, _get_block)]
+    reads = read_ahead(objects.start_get_ranges([block]) for block, _ in blocks)
+    for ((reference, _), items), read in zip(blocks, reads, strict=True):
+        try:
+            data = memoryview(read.result()[0])
+        except UnavailableError as error:
+            logger.warning("continuing without checkpoints of %s: %s", reference.key, error)
+            yield from ((entry, None) for entry in items)
+            continue
+        for entry in items:
+            offset = entry.pack_range.offset if entry.pack_range else 0
+            yield entry, data[offset : offset + entry.size]
+
+
+class _WrittenCheckpoint(NamedTuple):
+    chain_key: bytes
+    is_full: bool
+    pack_range: PackRange | None
+
+
+class _PendingWrite(NamedTuple):
+    future: Future[ObjectReference]
+    size: int
+    checkpoints: list[_WrittenCheckpoint]
+
+
+class CheckpointWriter:
+    """Checkpoints are recomputable, so one whose write fails is left out of the result."""
+
+    def __init__(self, context: JobContext, is_packed: bool) -> None:
+        self.is_packed = is_packed
+        self.pack_size = 0
+        self.failure_count = 0
+        self._context = context
+        self._object_numbers = itertools.count()
+        self._pack: PackWriter | None = None
+        self._pack_checkpoints: list[_WrittenCheckpoint] = []
+        # The bytes of the unwritten block, and the chain key, `is_full` and the size of each checkpoint in it.
+        self._block = bytearray()
+        self._block_checkpoints: list[tuple[bytes, bool, int]] = []
+        self._pending_writes: deque[_PendingWrite] = deque()
+        self._entries: list[CheckpointEntry] = []
+
+    def open_pack(self) -> None:
+        """Calling this early hides the time in which the store creates the file."""
+        if self.is_packed:
+            self._get_pack()
+
+    def append(self, chain_key: bytes, data: Data, *, is_full: bool, is_durable: bool) -> None:
+        """Write a checkpoint. The caller may overwrite `data` afterwards."""
+        if is_durable or not self.is_packed:
+            key = self._context.create_key(f"checkpoint-{next(self._object_numbers)}")
+            future = self._context.objects.start_put(key, bytes(data), is_durable=is_durable)
+            self._add_write(_PendingWrite(future, len(data), [_WrittenCheckpoint(chain_key, is_full, None)]))
+            return
+        if len(data) >= MIN_BLOCK_BYTES:
+            self._write_buffered_block()
+            self._write_block(data, [(chain_key, is_full, len(data))])
+        else:
+            self._block += data
+            self._block_checkpoints.append((chain_key, is_full, len(data)))
+            if len(self._block) >= MIN_BLOCK_BYTES:
+                self._write_buffered_block()
+        if self.pack_size >= _MAX_PACK_BYTES:
+            self.close_pack()
+
+    def copy_checkpoints(self, entries: Sequence[CheckpointEntry]) -> None:
+        """Write those of `entries` again that are available."""
+        for entry, data in read_checkpoints(self._context.objects, entries):
+            if data is not None:
+                self.append(entry.chain_key, data, is_full=entry.is_full, is_durable=entry.is_durable)
+
+    def copy_stale_entries(self, entries: list[CheckpointEntry], max_bytes: float = math.inf) -> list[CheckpointEntry]:
+        """Write those of `entries` again that lie in stale packs, unless they exceed `max_bytes`. Return the others."""
+        stale_entries = find_stale_entries(entries)
+        if self.is_packed:  # This migrates the checkpoints of format 1.
+            stale_entries += [entry for entry in entries if entry.pack_range is None and not entry.is_durable]
+        if sum(entry.size for entry in stale_entries) > max_bytes:
+            return entries
+        self.copy_checkpoints(stale_entries)
+        stale_keys = {entry.reference.key for entry in stale_entries}
+        return [entry for entry in entries if entry.reference.key not in stale_keys]
+
+    def close_pack(self) -> None:
+        """Later checkpoints go to another pack."""
+        self._write_buffered_block()
+        if self._pack_checkpoints:
+            self._add_write(_PendingWrite(self._get_pack().finish(), self.pack_size, self._pack_checkpoints))
+            self._pack, self._pack_checkpoints, self.pack_size = None, [], 0
+
+    def wait_for_entries(self) -> list[CheckpointEntry]:
+        """Return all checkpoints that were written so far, in no particular order."""
+        self.close_pack()
+        while self._pending_writes:
+            self._finish_oldest_write()
+        return self._entries
+
+    def _get_pack(self) -> PackWriter:
+        if self._pack is None:
+            key = self._context.create_key(f"checkpoints-{next(self._object_numbers)}")
+            self._pack = self._context.objects.open_pack(key)
+        return self._pack
+
+    def _write_buffered_block(self) -> None:
+        if self._block_checkpoints:
+            self._write_block(memoryview(self._block), self._block_checkpoints)
+            self._block, self._block_checkpoints = bytearray(), []
+
+    def _write_block(self, data: Data, checkpoints: list[tuple[bytes, bool, int]]) -> None:
+        block, offset = ByteRange(self.pack_size, len(data), blake3(data).digest()), 0
+        self._get_pack().append(data)
+        self.pack_size += block.size
+        for chain_key, is_full, size in checkpoints:
+            self._pack_checkpoints.append(_WrittenCheckpoint(chain_key, is_full, PackRange(block, offset, size)))
+            offset += size
+
+    def _add_write(self, write: _PendingWrite) -> None:
+        writes = self._pending_writes
+        while len(writes) >= _MAX_PENDING_WRITES or sum(item.size for item in writes) > _MAX_PENDING_BYTES:
+            self._finish_oldest_write()
+        writes.append(write)
+
+    def _finish_oldest_write(self) -> None:
+        write = self._pending_writes.popleft()
+        try:
+            reference = write.future.result()
+        except ExpungeError as error:
+            logger.warning("continuing without %d checkpoints: %s", len(write.checkpoints), error)
+            self.failure_count += 1
+            return
+        for chain_key, is_full, pack_range in write.checkpoints:
+            self._entries.append(CheckpointEntry(chain_key, reference, is_full, pack_range))

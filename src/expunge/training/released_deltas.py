@@ -1,0 +1,39 @@
+"""The checkpoint deltas of manifest format 1. They are read for ever, and written while the protocol version is 1.
+
+A delta is a safetensors file. For each array it has a bitmap of the changed blocks of 64 words, a mask of the changed
+words for each of those blocks, and the values of those words.
+"""
+
+import numpy as np
+
+from expunge.errors import InvariantError
+from expunge.models.base import State
+from expunge.models.weights import decode_weights, encode_weights
+from expunge.training.objects import Data
+from expunge.training.state_delta import DeltaEncoder, create_masks, find_changes, gather_rows, get_words, scatter_rows
+
+
+class ReleasedDeltaEncoder(DeltaEncoder):
+    """It compares every array, so construct it without sparse arrays."""
+
+    def encode_delta(self, state: State) -> Data:
+        delta = {}
+        for name, array in state.items():
+            words = get_words(array)
+            masks, values = create_masks(words), np.empty_like(words)
+            find_changes(words, self._base_words[name], masks)
+            is_changed = masks != 0
+            delta[f"{name}/blocks"] = np.packbits(is_changed)
+            delta[f"{name}/masks"] = masks[is_changed]
+            delta[f"{name}/values"] = values[: gather_rows(words, 1, masks, values)]
+        return encode_weights(delta)
+
+
+def apply_released_delta(state: State, data: Data) -> None:
+    delta = decode_weights(data)
+    for name, array in state.items():
+        is_changed = np.unpackbits(delta[f"{name}/blocks"]).view(np.bool_)
+        masks = np.zeros(len(is_changed), np.uint64)
+        masks[is_changed] = delta[f"{name}/masks"]
+        if not scatter_rows(get_words(array), 1, masks, delta[f"{name}/values"]):
+            raise InvariantError(f"a checkpoint delta does not fit the array {name!r} of shape {array.shape}")

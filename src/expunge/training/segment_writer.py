@@ -1,0 +1,101 @@
+"""Builds the partitions of a new manifest in training order, from kept partitions and from records.
+
+Consecutive small slices share a segment and a large slice has several, so neither the number of a shard's files nor the
+memory of a job depends on the size of its slices. Manifest format 1 has exactly one partition for each slice.
+"""
+
+import itertools
+from collections.abc import Sequence
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from expunge.data.record_order import MIN_KEY, RecordKey, RecordKeys, get_record_keys
+from expunge.data.segments import encode_segment
+from expunge.data.shard_manifest import Partition, Segment
+from expunge.training.durable_writes import DurableWrites
+
+# A purge rewrites a whole segment for one erased record, and every job has a fixed cost for each segment.
+MAX_SHARED_BYTES = 1024**2
+MAX_SEGMENT_BYTES = 4 * 1024**2
+# What a row adds to its input. Its hash alone takes half of this, so an estimate is at most twice the segment's size.
+_ROW_OVERHEAD_BYTES = 32
+
+
+def find_mergeable_partitions(partitions: Sequence[Partition]) -> set[int]:
+    """Return the positions of the partitions that would share a segment with a neighbor if they were written again."""
+    positions: set[int] = set()
+    for position, (first, second) in enumerate(itertools.pairwise(partitions)):
+        if first.base.reference.size + second.base.reference.size <= MAX_SHARED_BYTES // 2:
+            positions.update((position, position + 1))
+    return positions
+
+
+def _estimate_row_offsets(table: pa.Table) -> np.ndarray:
+    """Return the approximate stored size of the first `i` rows, for each `i` through the row count."""
+    if "features" in table.column_names:
+        return np.arange(table.num_rows + 1) * int(4 * table["features"].type.list_size + _ROW_OVERHEAD_BYTES)
+    return np.concatenate([[0], np.cumsum(pc.binary_length(table["text"]).to_numpy() + _ROW_OVERHEAD_BYTES)])
+
+
+class SegmentWriter:
+    def __init__(self, writes: DurableWrites, is_packed: bool) -> None:
+        self._writes = writes
+        self._is_packed = is_packed
+        self._partitions: list[Partition] = []
+        self._segment_numbers = itertools.count()
+        # The records that later ones may join in a segment, and the key at which their range starts.
+        self._unwritten: pa.Table | None = None
+        self._unwritten_start = MIN_KEY
+
+    def add_partition(self, partition: Partition) -> None:
+        self.finish().append(partition)
+
+    def add_records(self, table: pa.Table, start: RecordKey) -> None:
+        """Add all records of a range from `start` on. `table` has the segment schema and `slice_index`."""
+        if table.num_rows == 0:
+            return
+        if self._unwritten is not None:
+            table, start = pa.concat_tables([self._unwritten, table]), self._unwritten_start
+        keys, first_row = get_record_keys(table), 0
+        for key in self._list_split_keys(table, keys):
+            if (end_row := keys.find_row(key)) > first_row:
+                self._write_partition(table.slice(first_row, end_row - first_row), start)
+                first_row, start = end_row, key
+        self._unwritten, self._unwritten_start = table.slice(first_row), start
+
+    def write_segment(self, table: pa.Table) -> Segment:
+        table = table.combine_chunks()
+        data, user_filter = encode_segment(table.drop_columns("slice_index"))
+        reference = self._writes.add_object(f"segment-{next(self._segment_numbers)}", data)
+        return Segment(reference, user_filter, table.num_rows, *get_record_keys(table).list_slices())
+
+    def finish(self) -> list[Partition]:
+        if self._unwritten is not None:
+            self._write_partition(self._unwritten, self._unwritten_start)
+            self._unwritten = None
+        return self._partitions
+
+    def _write_partition(self, table: pa.Table, start: RecordKey) -> None:
+        base = self.write_segment(table)
+        start_hash_word = start.hash_word if start.slice_index == base.slice_indexes[0] else 0
+        self._partitions.append(Partition(base, start_hash_word=start_hash_word))
+
+    def _list_split_keys(self, table: pa.Table, keys: RecordKeys) -> list[RecordKey]:
+        """Return the keys at which segments start, in ascending order."""
+        slice_indexes, first_rows = keys.list_slices()
+        if not self._is_packed:
+            return [RecordKey(index, 0) for index in slice_indexes]
+        offsets = _estimate_row_offsets(table)
+        slice_offsets = itertools.pairwise(offsets[[*first_rows, -1]].tolist())
+        split_keys, segment_offset = [], 0
+        for index, (offset, end_offset) in zip(slice_indexes, slice_offsets, strict=True):
+            if end_offset - segment_offset > MAX_SHARED_BYTES:
+                split_keys.append(RecordKey(index, 0))
+                segment_offset = offset
+            segment_count = -(-(end_offset - offset) // MAX_SEGMENT_BYTES)
+            for number in range(1, segment_count):
+                split_offset = offset + (end_offset - offset) * number // segment_count
+                split_keys.append(keys.get_key(int(offsets.searchsorted(split_offset, "right")) - 1))
+        return split_keys
