@@ -18,7 +18,7 @@ def check_restore(cluster, backup_state):
     copies = [_copy_shard(shard.record, plan) for shard in load_shards(backup_state, cluster.config, 0)]
     state = restore.RestoredState(plan.epoch_start + 1, plan.ledger.head, 0)
     state.add_shards(copies, cluster.config.serving.threshold)
-    state.add_erasures(plan.ledger.chain.values(), plan.find_finished_ids(), plan.erasures, [])
+    state.add_erasures(plan.ledger.chain.values(), plan.find_finished_ids(), plan.erasures, [], counted_ids=())
     machine = ControlMachine(cluster.config, state.take_changes().state, plan.epoch_start + 2, 0, 0)
 
     if min(machine.versions.header.version, machine.last_attempt_id) <= checker.commit_number:

@@ -127,14 +127,13 @@ class RestoredState:
         finished_ids: set[str],
         known_erasures: Mapping[str, ErasureDetails],
         results: Iterable[ShardResult],
-        counted_ids: Collection[str] | None = None,
+        counted_ids: Collection[str],
     ) -> None:
         """Add the erasures of `entries` that are not finished. This commit enforces all of them.
 
         `known_erasures` is what survived of their state, and `results` is what the backup and the restore removed.
         For `counted_ids`, the two together cover every removed record. A lost job may have removed more of the others.
         """
-        counted_ids = known_erasures if counted_ids is None else counted_ids
         unfinished_ids = set()
         for entry in entries:
             for erasure in entry.erasures:

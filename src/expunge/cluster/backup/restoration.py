@@ -169,7 +169,10 @@ class Restoration:
         # For an erasure that both have applied, the backup has the count.
         copies = [*records.copies, *(self._backup.shards if self._backup else ())]
         results = [result for copy in copies for result in copy.results]
-        state.add_erasures(plan.ledger.chain.values(), plan.find_finished_ids(), plan.erasures, results)
+        # An object of the old state that is gone was rewritten by a job whose results that state lacks.
+        has_lost_results = records.find_missing_keys(self._disks, old_state.manifest_keys, old_state.batch_keys)
+        counted_ids = set() if has_lost_results else {details.status.id for details in old_state.erasures}
+        state.add_erasures(plan.ledger.chain.values(), plan.find_finished_ids(), plan.erasures, results, counted_ids)
         state.add_members(members.values(), old_state)
         state.add_unread_data(unread_data)
         # An empty cluster that was founded only to be restored may have recorded other defaults than the backup's.
