@@ -301,6 +301,8 @@ class SubmitErasures(Request[list[ErasureStatus]], frozen=True):
     """Make the erasures durable. A known id joins the original erasure."""
 
     erasures: list[ErasureRequest]
+    # The gateway's Unix time, from which a leader that was stalled learns how long the request was in its socket.
+    sent_at: float | None = None
 
 
 class GetErasures(Request[list[ErasureStatus]], frozen=True):

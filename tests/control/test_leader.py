@@ -135,3 +135,18 @@ def test_full_queue_refuses_new_work_and_makes_other_calls_retry(driver, monkeyp
     monkeypatch.setattr(leader, "MAX_UNANSWERED_REQUESTS", 0)
     driver.send_event(events.RequestReceived(message, "caller"))
     assert [type(reply.result) for reply in driver.commands] == [expected_error]
+
+
+@pytest.mark.parametrize(
+    ("sent_at", "is_stalled", "expected_received_at"),
+    [(10, True, 10), (-500, True, 0), (500, True, 60), (None, True, 60), (10, False, 60)],
+)
+def test_time_in_the_socket_of_a_stalled_leader_counts_and_clock_skew_does_not(
+    driver, sent_at, is_stalled, expected_received_at
+):
+    for driver.now in [0] if is_stalled else [index / 4 for index in range(240)]:
+        driver.send_event(events.RequestReceived(protocol.GetVersionBound(), "predictor"))
+    driver.now = 60
+    driver.send_event(events.RequestReceived(protocol.SubmitErasures(SUBMISSION.erasures, sent_at), "gateway"))
+    driver.start_admission_commit(*driver.take_commands(events.ReadFinishedErasures))
+    assert driver.machine.erasures.get_details("erasure").status.received_at == expected_received_at

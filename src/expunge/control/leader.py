@@ -42,6 +42,8 @@ MAX_UNANSWERED_REQUESTS = 20_000
 # A leader that cannot write its watermark for this long steps down, since a standby may still reach the ledger.
 LEDGER_TIMEOUT_SECONDS = 5
 RETRY_DELAY_SECONDS = 0.05
+# A leader without an event for this long was stalled. It reads the requests of that time within as long again.
+STALL_SECONDS = 1
 
 
 @dataclass(slots=True)
@@ -83,6 +85,8 @@ class Leader:
         self._watermark_deadline: float | None = None
         self._has_new_watermark = False
         self._retries: deque[_Retry] = deque()
+        self._last_event_time = machine.now
+        self._stall_start_time = self._stall_end_time = -math.inf
 
     @property
     def needs_iteration(self) -> bool:
@@ -93,6 +97,9 @@ class Leader:
         return has_input or self.admission.needs_iteration or self._history.needs_iteration
 
     def handle_event(self, event: Event, clock: ClockReading) -> list[Command]:
+        if clock.monotonic_time > self._last_event_time + STALL_SECONDS:
+            self._stall_start_time, self._stall_end_time = self._last_event_time, clock.monotonic_time
+        self._last_event_time = clock.monotonic_time
         match event:
             case events.RequestReceived():
                 self._handle_request(event.request, event.caller, clock)
@@ -140,13 +147,20 @@ class Leader:
             self._refuse_request(caller, OverloadedError)
         elif isinstance(request, protocol.SubmitErasures):
             try:
-                self.admission.submit_erasures(request, caller, clock.unix_time)
+                self.admission.submit_erasures(request, caller, self._estimate_arrival_time(request, clock))
             except OverloadedError as error:
                 self._commands.append(SendReply(caller, error))
         elif read_state := self._create_query(request):
             self._queue_request(_PendingRequest(caller, read_state, is_linearizable=True))
         else:
             self._queue_request(_PendingRequest(caller, apply_request))
+
+    def _estimate_arrival_time(self, request: protocol.SubmitErasures, clock: ClockReading) -> float:
+        """P6 counts the time in the socket. The gateway's clock may be offset, so it is trusted only within a stall."""
+        if request.sent_at is None or clock.monotonic_time > self._stall_end_time + STALL_SECONDS:
+            return clock.unix_time
+        stalled_at = clock.unix_time - (clock.monotonic_time - self._stall_start_time)
+        return min(max(request.sent_at, stalled_at), clock.unix_time)
 
     def _create_query(self, request: protocol.Request[Any]) -> Callable[[], object] | None:
         """Return the function that answers `request` if that only reads the state, or else None."""
