@@ -143,12 +143,38 @@ async def roll_back_cluster(target: Target) -> AsyncIterator[str]:
         disks_rolled_back_to=snapshot_time,
     )
     detail = "recovered by itself"
-    async with stop_cluster(target, restore):
+    async with stop_cluster(target, restore, purges_again=not cluster.bucket):
         await _replace_directories(cluster, snapshots)
         if cluster.bucket:
             await start_cluster(target, "metadata_rolled_back")
             detail = await run_restore(target, "--from-disks")
     yield detail
+
+
+@asynccontextmanager
+async def roll_back_most_disks(target: Target) -> AsyncIterator[str]:
+    """The snapshots omit one node, or the existing etcd. A restore must keep the records of every disk."""
+    cluster, snapshot_time = target.cluster, time.monotonic()
+    if not cluster.existing_etcd:
+        raise FaultMissedError
+    is_metadata_kept = target.generator.random() < 0.5
+    directories = [node.disk_directory for node in cluster.nodes if is_metadata_kept or node is not target.node]
+    snapshots = await _create_snapshots(
+        target, directories + [cluster.existing_etcd.directory] * (not is_metadata_kept)
+    )
+    restore = Restore(
+        has_lost_metadata=not is_metadata_kept,
+        has_lost_ledger=True,
+        records_lost_since=snapshot_time,
+        disks_rolled_back_to=snapshot_time,
+    )
+    async with stop_cluster(target, restore):
+        await _replace_directories(cluster, snapshots)
+        restore.surviving_texts = await asyncio.to_thread(list_surviving_texts, cluster)
+        await start_cluster(target, None if is_metadata_kept else "metadata_rolled_back")
+        await asyncio.sleep(3)  # A leader's stores would sweep the old objects in this time.
+        detail = await run_restore(target, "--from-disks")
+    yield f"all but {'etcd' if is_metadata_kept else target.node.name}, {detail}"
 
 
 @asynccontextmanager
@@ -190,6 +216,7 @@ OPERATOR_KINDS = {
     "lose_most_disks": _define_exclusive_kind(partial(lose_disks, 1), 1, needs_peers=True),
     "lose_all_disks": _define_exclusive_kind(partial(lose_disks, 0), 1),
     "roll_back_cluster": _define_exclusive_kind(roll_back_cluster, 2),
+    "roll_back_most_disks": _define_exclusive_kind(roll_back_most_disks, 1, needs_peers=True),
     "lose_leader": _define_exclusive_kind(partial(lose_leader, False), 2, lease_counts=(1, 3)),
     "outlast_deadline": _define_exclusive_kind(partial(lose_leader, True), 1, lease_counts=(1, 2)),
 }

@@ -54,8 +54,12 @@ async def select_backup(target: Target) -> Backup:
 
 
 @asynccontextmanager
-async def stop_cluster(target: Target, restore: Restore | None) -> AsyncIterator[None]:
-    """Kill every node before the block, and start them after it. With `restore`, a new epoch must begin."""
+async def stop_cluster(target: Target, restore: Restore | None, purges_again: bool = False) -> AsyncIterator[None]:
+    """Kill every node before the block, and start them after it. With `restore`, a new epoch must begin.
+
+    Rolled back disks are searched once they are swept, like a single old disk. With `purges_again`, the cluster takes
+    the state `purged` back until then, so they are searched from the start.
+    """
     cluster, workload, started_at = target.cluster, target.workload, time.monotonic()
     old_epoch = (await workload.clients.sdk.get_status()).version >> EPOCH_SHIFT
     await asyncio.gather(*(node.kill() for node in cluster.nodes))
@@ -67,8 +71,7 @@ async def stop_cluster(target: Target, restore: Restore | None) -> AsyncIterator
             # The event precedes the start, so that the checker has it even if the start fails.
             restore.restored_at, restore.version = time.monotonic(), (old_epoch + 1) << EPOCH_SHIFT
             target.history.add_event(restore)
-        # With a bucket, the old disks hold only caches. Like one old disk, they are searched once they are swept.
-        if not cluster.bucket:
+        if purges_again:
             suspended_searches.close()
         try:
             await start_cluster(target, None)

@@ -7,7 +7,9 @@ import numpy as np
 
 from expunge.formats import ERASURE_STATES
 from faults.checks.facts import CLOCK_TOLERANCE_SECONDS, ErasureReport, Facts, Violation
+from faults.history import Fault
 
+_MAX_RECEIPT_DELAY_SECONDS = 2
 _COUNT_FIELDS = {"matched_records", "unmatched_count"}
 _PURGE_FIELDS = {"state", "retrained_at", "purged_at"}
 _ACKNOWLEDGMENT_FIELDS = {"acknowledged_at", "first_clean_version"}
@@ -26,6 +28,7 @@ def check_erasures(facts: Facts) -> Iterator[Violation]:
             yield from _check_deadline(facts, number, reports)
             yield from _check_states(facts, reports)
             yield from _check_times(facts, number, reports)
+            yield from _check_received_time(facts, number)
             yield from _check_matched_count(facts, bounds, number, reports)
 
 
@@ -134,6 +137,18 @@ def _check_times(facts: Facts, number: int, reports: list[ErasureReport]) -> Ite
         if not all(stated_times[:state_count]) or any(stated_times[state_count:]) or times != sorted(times):
             yield Violation("API", f"erasure {number} of {send_time:.3f} has impossible times: {report}")
             return
+
+
+def _check_received_time(facts: Facts, number: int) -> Iterator[Violation]:
+    """The deadline runs while a gateway waits for a frozen leader. Other faults can delay the gateway itself."""
+    call = facts.erasure_calls[number][0]
+    if call.info and call.client == "http":
+        delay_seconds = facts.convert_time(call.info.received_at) - call.sent_at
+        if delay_seconds > _MAX_RECEIPT_DELAY_SECONDS and any(
+            fault.kind in ("lose_leader", "outlast_deadline") and fault.started_at < call.sent_at < fault.ended_at
+            for fault in facts.history.select_events(Fault)
+        ):
+            yield Violation("P6", f"received_at omits the first {delay_seconds:.1f} s of erasure {number}")
 
 
 def _check_matched_count(

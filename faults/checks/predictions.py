@@ -7,8 +7,10 @@ from collections.abc import Iterator
 import numpy as np
 
 from faults.checks.erasures import get_failover_seconds
-from faults.checks.facts import Facts, Violation
+from faults.checks.facts import CLOCK_TOLERANCE_SECONDS, Facts, Violation
 from faults.history import OUTAGE_KINDS, Fault, PredictCall
+
+_EMPTY_VOTE_EXPRESSION = re.compile(r"no shard votes in version (\d+)")
 
 
 def describe_prediction(call: PredictCall) -> str:
@@ -68,7 +70,7 @@ def check_availability(facts: Facts) -> Iterator[Violation]:
     outages = [fault for fault in facts.history.select_events(Fault) if fault.kind in OUTAGE_KINDS]
     outages += [outage for outage in facts.outages if outage.stops_predictions]
     for call in facts.history.select_events(PredictCall):
-        if (match := re.search(r"no shard votes in version (\d+)", call.error)) and is_exempt(int(match[1])):
+        if (match := _EMPTY_VOTE_EXPRESSION.search(call.error)) and is_exempt(int(match[1])):
             continue
         is_excused = any(call.sent_at < fault.ended_at and fault.started_at < call.replied_at for fault in outages)
         if "no_clean_model" in call.error or (call.client == "sdk" and call.status != 200 and not is_excused):
@@ -87,5 +89,13 @@ def _find_versions_without_floor(facts: Facts, min_voter_count: int) -> set[tupl
         for info in {report.info for report in reports if report.info.acknowledged_at}:
             if (info.acknowledged_at - info.received_at).total_seconds() >= fence_seconds:
                 first_versions.add(info.first_clean_version)
+    # If the cluster stops between such a fence and its acknowledgment, the erasure reports a later version.
+    fence_times = facts.erasure_received_at - CLOCK_TOLERANCE_SECONDS + fence_seconds
+    for call in facts.history.select_events(PredictCall):
+        match = _EMPTY_VOTE_EXPRESSION.search(call.error)
+        version = int(match[1]) if match else call.version
+        is_below_floor = version and call.voting_shards < min_voter_count
+        if is_below_floor and ((fence_times < call.replied_at) & (facts.first_clean_versions > version)).any():
+            first_versions.add(version)
     end_versions = [*full_versions.tolist(), math.inf]
     return {(version, end_versions[full_versions.searchsorted(version)]) for version in first_versions}

@@ -51,6 +51,7 @@ class ReceiptChecker:
                 self._is_trained[call.version].update(
                     zip(indexes.tolist(), (scores != scores[0]).tolist(), strict=True)
                 )
+        self._first_send_times = {call.version: call.sent_at for call in reversed(facts.predictions)}
         self._voter_digests = {
             call.version: call.model_digests for call in facts.history.select_events(StatusCall) if call.status == 200
         }
@@ -167,6 +168,5 @@ class ReceiptChecker:
 
     def _can_lack_voters(self, version: int, replied_at: float) -> bool:
         """No run has 100,000 versions, so the voters are unknown only if a restore or a loss followed `version`."""
-        facts = self._facts
-        served_at = min(call.sent_at for call in facts.predictions if call.version == version)
+        facts, served_at = self._facts, self._first_send_times.get(version, np.inf)
         return any(served_at < outage.ended_at and outage.started_at < replied_at for outage in facts.outages)

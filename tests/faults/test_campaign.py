@@ -191,6 +191,13 @@ def serve_past_the_deadline(history: History, facts: Facts) -> None:
     call.info = replace(call.info, received_at=call.info.received_at - timedelta(hours=1))
 
 
+def omit_time_without_a_leader(history: History, facts: Facts) -> None:
+    call = facts.erasure_calls[0][0]
+    call.client, call.sent_at = "http", call.sent_at - 5
+    fault = next(history.select_events(Fault))
+    fault.kind, fault.started_at = "lose_leader", 0
+
+
 def replace_receipt_fields(facts: Facts, **fields: object) -> None:
     """Make a receipt that of the first erasure, whose records were in the vote, but with other `fields`."""
     call = next(call for call, receipt in facts.receipts if receipt.user_id is None)
@@ -244,6 +251,7 @@ EXPECTED_PROMISES = {
     keep_purged_checkpoint: "P8",
     log_retained_text: "P8",
     serve_past_the_deadline: "P6",
+    omit_time_without_a_leader: "P6",
     sign_early_clean_version: "P2",
     sign_early_acknowledgment: "P2",
     sign_early_purge: "P8",
