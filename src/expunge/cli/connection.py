@@ -51,21 +51,32 @@ def is_local_cluster_overridden(options: ConnectionOptions) -> bool:
     return bool(_get_environment_urls(options)) and os.path.exists(DEFAULT_DATA_DIRECTORY / DESCRIPTION_FILE_NAME)
 
 
-def open_client(options: ConnectionOptions) -> Client:
-    """Return a client for the cluster that `options` or the environment names.
+@dataclass(frozen=True, repr=False)
+class ClusterAddress:
+    gateway_urls: str | list[str]
+    token: str
+    predictor_urls: list[str] | None = None
+    ca_file: str | None = None
 
-    The client starts without a version token, so its first prediction is not older than that of an earlier command.
-    """
+
+def find_cluster(options: ConnectionOptions) -> ClusterAddress:
+    """Return the cluster that `options` or the environment names."""
     if gateway_urls := _get_environment_urls(options):
         token = os.environ.get("EXPUNGE_TOKEN")
         if not token:
             raise InvalidInputError("EXPUNGE_GATEWAY_URLS is set, but EXPUNGE_TOKEN is not")
-        return Client(gateway_urls, token=token, timeout_seconds=options.timeout_seconds)
+        return ClusterAddress(gateway_urls, token, ca_file=os.environ.get("EXPUNGE_CA_FILE"))
     description = read_description(options.data_directory or DEFAULT_DATA_DIRECTORY)
+    return ClusterAddress(description.gateway_urls, description.token, description.predictor_urls, description.ca_file)
+
+
+def open_client(options: ConnectionOptions) -> Client:
+    """The client starts without a version token, so its first prediction is no older than an earlier command's."""
+    address = find_cluster(options)
     return Client(
-        description.gateway_urls,
-        token=description.token,
-        predictor_urls=description.predictor_urls,
-        ca_file=description.ca_file,
+        address.gateway_urls,
+        token=address.token,
+        predictor_urls=address.predictor_urls,
+        ca_file=address.ca_file,
         timeout_seconds=options.timeout_seconds,
     )

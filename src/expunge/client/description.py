@@ -28,6 +28,7 @@ class ClusterDescription(Struct, frozen=True, kw_only=True):
     erase_token: str
     monitor_token: str | None = None
     export_token: str | None = None
+    worker_token: str | None = None
     # The certificate authority that verifies the URLs, if they use TLS.
     ca_file: str | None = None
     processes: list[ProcessDescription]

@@ -73,7 +73,9 @@ class Predictors:
     async def _refresh_urls(self) -> bool:
         """Replace the known predictors, unless the gateway lists none. Return whether it listed any."""
         reply = await self._gateways.call(HttpRequest("GET", "/v1/predictors"))
-        urls = sorted(set(decode_reply(reply, PredictorList).predictor_urls))
+        predictors = decode_reply(reply, PredictorList)
+        self._session.set_worker_authority(predictors.worker_predictor_urls, predictors.worker_ca_certificate)
+        urls = sorted({*predictors.predictor_urls, *predictors.worker_predictor_urls})
         if urls:
             self._pool.replace_urls(urls)
         return bool(urls)

@@ -6,7 +6,7 @@ import functools
 import io
 import os
 import ssl
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from typing import BinaryIO, NamedTuple, TypeVar
 
 import aiohttp
@@ -68,6 +68,11 @@ def create_reply_error(base_url: str, response: aiohttp.ClientResponse, body: by
     return RetryableError(str(error), error, int(retry_after) if retry_after.isdecimal() else 0)
 
 
+@functools.lru_cache(maxsize=8)
+def _create_tls_context(ca_certificate: str) -> ssl.SSLContext:
+    return ssl.create_default_context(cadata=ca_certificate)
+
+
 class HttpSession:
     """Keep-alive connections of one event loop. Proxy variables, .netrc, cookies and redirects are ignored."""
 
@@ -79,6 +84,11 @@ class HttpSession:
             self._tls: ssl.SSLContext | bool = ssl.create_default_context(cafile=ca_file) if ca_file else True
         except OSError as error:
             raise InvalidInputError(f"ca_file {ca_file}: {error}") from error
+        self._worker_tls: dict[str, ssl.SSLContext] = {}
+
+    def set_worker_authority(self, base_urls: Collection[str], ca_certificate: str | None) -> None:
+        """Verify `base_urls`, and no other server, with `ca_certificate`."""
+        self._worker_tls = dict.fromkeys(base_urls, _create_tls_context(ca_certificate)) if ca_certificate else {}
 
     @functools.cached_property
     def _session(self) -> aiohttp.ClientSession:
@@ -97,7 +107,12 @@ class HttpSession:
         data = io.BytesIO(request.body) if request.body and len(request.body) >= 2**20 else request.body
         try:
             async with self._session.request(
-                request.method, base_url + request.path, data=data, headers=request.headers, allow_redirects=False
+                request.method,
+                base_url + request.path,
+                data=data,
+                headers=request.headers,
+                allow_redirects=False,
+                ssl=self._worker_tls.get(base_url, self._tls),
             ) as response:
                 if response.status >= 300:
                     raise create_reply_error(base_url, response, await response.read())

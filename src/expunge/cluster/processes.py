@@ -22,7 +22,7 @@ RESTART_DELAY_SECONDS = 1.0
 MAX_LOG_BYTES = 8 * 1024**2
 TRAINER_NICENESS = 19
 # Parallelism comes from processes. Thread pools would oversubscribe the cores, and can change a plug-in's weights.
-_THREAD_COUNT_VARIABLES = ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS", "VECLIB_MAXIMUM_THREADS")
+THREAD_COUNT_VARIABLES = ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS", "VECLIB_MAXIMUM_THREADS")
 # By default glibc returns each freed object buffer to the kernel, and the next one costs a page fault every 4 KiB.
 _ALLOCATOR_VARIABLES = {"MALLOC_MMAP_THRESHOLD_": str(8 * 1024**2), "MALLOC_TRIM_THRESHOLD_": str(32 * 1024**2)}
 
@@ -108,7 +108,7 @@ class SupervisedProcess:
 
     async def _run_once(self) -> int:
         command = [sys.executable, "-m", "expunge.services.main", self.name]
-        environment = os.environ | dict.fromkeys(_THREAD_COUNT_VARIABLES, "1")
+        environment = os.environ | dict.fromkeys(THREAD_COUNT_VARIABLES, "1")
         if self.settings.role in ("trainer", "store", "ledger"):
             environment = _ALLOCATOR_VARIABLES | environment
         process = await self._spawn(command, environment)

@@ -106,11 +106,15 @@ def _list_process_problems(status: ClusterStatus) -> Iterator[Problem]:
         # Until one timeout has passed, a missing report proves neither that a process is up nor that it is down.
         yield create_problem("new_leader", f"{status.leader_node} has just become the leader, and awaits reports.")
         return
-    if not any(node.predictor_count for node in nodes):
+    has_worker_predictors = any(worker.predictor_count for worker in status.workers)
+    if not has_worker_predictors and not any(node.predictor_count for node in nodes):
         yield create_problem("no_predictors", "No predictor reports to the leader, so predictions fail.")
     elif counts := _format_node_counts((node.name, node.missing_predictor_count) for node in nodes):
         yield create_problem("predictors_down", f"Predictors do not report: {counts}.")
-    if not any(node.trainer_count for node in nodes):
+    has_node_trainers = any(node.trainer_count for node in nodes)
+    if not has_node_trainers and any(worker.trainer_count for worker in status.workers):
+        yield create_problem("trainers_down", "Only workers train. Audits wait for a trainer on a node.")
+    elif not has_node_trainers:
         yield create_problem("no_trainers", "No trainer reports to the leader, so nothing is retrained or purged.")
     elif counts := _format_node_counts((node.name, node.missing_trainer_count) for node in nodes):
         yield create_problem("trainers_down", f"Trainers do not report: {counts}.")

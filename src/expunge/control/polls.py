@@ -42,7 +42,9 @@ def _answer_gateway(
     if statuses is not None and not statuses and not is_expired:
         return None
     cursor, nodes = machine.erasures.get_feed_cursor(), machine.membership.list_storage_nodes()
-    return protocol.ErasureChanges(machine.leader_term, cursor, statuses, nodes)
+    records = (registration.record for registration in machine.predictors.list_registered())
+    worker_urls = tuple(sorted({record.url for record in records if protocol.is_worker_name(record.node_name)}))
+    return protocol.ErasureChanges(machine.leader_term, cursor, statuses, nodes, worker_urls)
 
 
 def _answer_trainer(

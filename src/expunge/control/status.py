@@ -5,14 +5,24 @@ from collections.abc import Iterable, Iterator
 
 from msgspec.structs import replace
 
-from expunge.api import ClusterStatus, NodeStatus, Problem, QuorumStatus, ShardStatus, WaveProgress, convert_time
+from expunge.api import (
+    ClusterStatus,
+    NodeStatus,
+    Problem,
+    QuorumStatus,
+    ShardStatus,
+    WaveProgress,
+    WorkerStatus,
+    convert_time,
+)
 from expunge.control.archive_progress import MAX_ACKNOWLEDGMENT_DELAY_SECONDS
 from expunge.control.health import CONTACT_TIMEOUT_SECONDS, add_verdict, create_problem
 from expunge.control.machine import ControlMachine
-from expunge.control.recovery import estimate_recovery_seconds, estimate_recovery_work
+from expunge.control.recovery import compute_desired_slot_count, estimate_recovery_seconds, estimate_recovery_work
 from expunge.control.scheduler import get_job_priority, get_max_retrain_seconds, get_train_attempt
 from expunge.control.state import Shard
 from expunge.control.wave import WaveCounters
+from expunge.protocol import is_worker_name
 
 # Programs that predate `problems` find these in `warnings`.
 WARNING_PROBLEM_CODES = ("audit_failed", "objects_lost")
@@ -61,6 +71,9 @@ def create_status(
         leader_uptime_seconds=machine.now - machine.start_time,
         wave=_create_wave_progress(erasures.wave),
         estimated_recovery_seconds=estimate_recovery_seconds(work, len(machine.trainers.trainers)),
+        workers=_list_workers(machine),
+        desired_trainer_slots=compute_desired_slot_count(work, machine.config.erasure.deadline_seconds),
+        busy_trainer_slots=machine.trainers.count_slots("train") - machine.trainers.count_free_slots("train"),
     )
     status = add_verdict(status, _list_leader_problems(machine))
     status.warnings.extend(problem.message for problem in status.problems if problem.code in WARNING_PROBLEM_CODES)
@@ -146,7 +159,8 @@ def _create_shard_status(shard: Shard, queue_position: int | None, now: float) -
     )
 
 
-def _list_nodes(machine: ControlMachine) -> list[NodeStatus]:
+def _count_processes(machine: ControlMachine) -> tuple[Counter[str], Counter[str]]:
+    """Return the live trainers and the live predictors, by the name of their node or worker."""
     trainer_counts = Counter(trainer.node_name for trainer in machine.trainers.trainers.values())
     predictor_counts = Counter(
         registration.record.node_name
@@ -154,6 +168,18 @@ def _list_nodes(machine: ControlMachine) -> list[NodeStatus]:
         # A predictor stays registered for half a lease, which can be 30 s.
         if machine.now - registration.contact_time < CONTACT_TIMEOUT_SECONDS
     )
+    return trainer_counts, predictor_counts
+
+
+def _list_workers(machine: ControlMachine) -> list[WorkerStatus]:
+    trainer_counts, predictor_counts = _count_processes(machine)
+    busy_counts = Counter(trainer.node_name for trainer in machine.trainers.trainers.values() if trainer.slots)
+    names = sorted(filter(is_worker_name, trainer_counts | predictor_counts))
+    return [WorkerStatus(name, trainer_counts[name], busy_counts[name], predictor_counts[name]) for name in names]
+
+
+def _list_nodes(machine: ControlMachine) -> list[NodeStatus]:
+    trainer_counts, predictor_counts = _count_processes(machine)
     nodes = []
     for name, member in sorted(machine.membership.members.items()):
         # A store's timeout starts no earlier than this leader's term.

@@ -1,12 +1,14 @@
 """Bearer tokens and their scopes."""
 
+import hashlib
 import hmac
+from abc import ABC, abstractmethod
 from typing import Literal
 
 from expunge.config import Secrets
 from expunge.errors import ForbiddenError, UnauthorizedError
 
-Scope = Literal["predict", "ingest", "erase", "monitor", "export", "admin"]
+Scope = Literal["predict", "ingest", "erase", "monitor", "export", "worker", "admin"]
 # The field of Secrets for each scope. Tokens are compared in this order, so the most frequent one is first.
 TOKEN_NAMES: dict[Scope, str] = {
     "predict": "predict_token",
@@ -16,23 +18,24 @@ TOKEN_NAMES: dict[Scope, str] = {
     "monitor": "monitor_token",
     "export": "export_token",
 }
+# The scope of each token, by its SHA-256 digest.
+TokenDigests = dict[bytes, Scope]
 
 
-class Authorizer:
-    def __init__(self, secrets: Secrets) -> None:
-        self._tokens = [
-            (scope, token.encode())
-            for scope, name in TOKEN_NAMES.items()
-            for token in secrets.list_accepted_values(name)
-        ]
+def parse_bearer_token(header: bytes | None) -> bytes:
+    """Return the token of the Authorization `header`, or an empty string."""
+    scheme, _, token = (header or b"").partition(b" ")
+    return token.strip() if scheme.lower() == b"bearer" else b""
+
+
+class ScopeChecker(ABC):
+    @abstractmethod
+    def _find_scope(self, token: bytes) -> Scope | None: ...
 
     def get_scope(self, header: bytes | None) -> Scope:
         """Return the scope of the token in the Authorization `header`, or raise UnauthorizedError."""
-        scheme, _, token = (header or b"").partition(b" ")
-        if scheme.lower() == b"bearer":
-            for scope, expected_token in self._tokens:
-                if hmac.compare_digest(token.strip(), expected_token):
-                    return scope
+        if (token := parse_bearer_token(header)) and (scope := self._find_scope(token)):
+            return scope
         raise UnauthorizedError("the request needs the header 'Authorization: Bearer TOKEN' with a valid token")
 
     def check_scope(self, header: bytes | None, scope: Scope) -> None:
@@ -40,3 +43,31 @@ class Authorizer:
         actual_scope = self.get_scope(header)
         if actual_scope not in (scope, "admin"):
             raise ForbiddenError(f"this route needs the {scope} scope, and the token has the {actual_scope} scope")
+
+
+class Authorizer(ScopeChecker):
+    def __init__(self, secrets: Secrets) -> None:
+        self._tokens = [
+            (scope, token.encode())
+            for scope, name in TOKEN_NAMES.items()
+            for token in secrets.list_accepted_values(name)
+        ]
+
+    def compute_token_digests(self) -> TokenDigests:
+        return {hashlib.sha256(token).digest(): scope for scope, token in self._tokens}
+
+    def _find_scope(self, token: bytes) -> Scope | None:
+        for scope, expected_token in self._tokens:
+            if hmac.compare_digest(token, expected_token):
+                return scope
+        return None
+
+
+class DigestAuthorizer(ScopeChecker):
+    """Lets a worker's predictor verify the clients' tokens without being given them."""
+
+    def __init__(self, token_digests: TokenDigests) -> None:
+        self.token_digests = token_digests
+
+    def _find_scope(self, token: bytes) -> Scope | None:
+        return self.token_digests.get(hashlib.sha256(token).digest())

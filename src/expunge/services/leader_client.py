@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Callable
+from typing import Protocol
 
 from expunge.config import NodeConfig, ProcessSettings
 from expunge.errors import NotLeaderError, RolledBackError, UnavailableError
@@ -15,6 +16,10 @@ from expunge.transport.rpc import RpcPool
 TAKEOVER_CHECK_SECONDS = 0.7
 PROBE_TIMEOUT_SECONDS = 0.5
 RETRY_DELAY_SECONDS = 0.05
+
+
+class LeaderCaller(Protocol):
+    async def call(self, request: Request[Reply], timeout_seconds: float = 10) -> Reply: ...
 
 
 class LeaderClient:

@@ -12,7 +12,9 @@ import os
 import signal
 import sys
 import threading
+from collections.abc import Awaitable, Callable
 from datetime import UTC, datetime
+from typing import NoReturn
 
 import msgspec
 import uvloop
@@ -20,6 +22,8 @@ import uvloop
 from expunge.config import ProcessSettings
 
 logger = logging.getLogger("expunge.services.main")
+
+Service = Callable[[ProcessSettings, asyncio.Event], Awaitable[None]]
 
 GC_ALLOCATION_THRESHOLD = 20_000
 _STANDARD_RECORD_FIELDS = {*vars(logging.makeLogRecord({})), "message", "color_message"}
@@ -52,27 +56,28 @@ def exit_when_input_closes() -> None:
     os._exit(1)
 
 
-async def run_role(settings: ProcessSettings) -> None:
-    module = importlib.import_module(f"expunge.services.{settings.role}.server")
+async def _serve_until_terminated(settings: ProcessSettings, service: Service | None) -> None:
+    if service is None:
+        service = getattr(importlib.import_module(f"expunge.services.{settings.role}.server"), f"run_{settings.role}")
     stop = asyncio.Event()
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, stop.set)
     logger.info("starting")
-    await getattr(module, f"run_{settings.role}")(settings, stop)
+    await service(settings, stop)
 
 
-def run_process() -> None:
+def run_service(settings: ProcessSettings, service: Service | None = None) -> NoReturn:
+    """Run `service`, by default that of `settings.role`, and end the process."""
     os.umask(0o077)
-    settings = msgspec.json.decode(sys.stdin.buffer.readline(), type=ProcessSettings)
     threading.Thread(target=exit_when_input_closes, name="supervisor-watch", daemon=True).start()
     handler = logging.StreamHandler()
     handler.setFormatter(JsonFormatter(settings))
-    logging.basicConfig(level=os.environ.get("EXPUNGE_LOG_LEVEL", "INFO").upper(), handlers=[handler])
+    logging.basicConfig(level=os.environ.get("EXPUNGE_LOG_LEVEL", "INFO").upper(), handlers=[handler], force=True)
     logging.captureWarnings(True)
     # The default of 700 makes a wave's 50,000 long-lived erasures trigger many full collections.
     gc.set_threshold(GC_ALLOCATION_THRESHOLD)
     # os._exit does not wait for worker threads, which may be in the middle of a long training job.
     try:
-        uvloop.new_event_loop().run_until_complete(run_role(settings))
+        uvloop.new_event_loop().run_until_complete(_serve_until_terminated(settings, service))
     except BaseException:
         logger.exception("the process failed")
         os._exit(1)
@@ -81,4 +86,4 @@ def run_process() -> None:
 
 
 if __name__ == "__main__":
-    run_process()
+    run_service(msgspec.json.decode(sys.stdin.buffer.readline(), type=ProcessSettings))

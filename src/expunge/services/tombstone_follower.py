@@ -16,6 +16,7 @@ import os
 import random
 import time
 from collections.abc import AsyncIterator
+from typing import Protocol
 
 from expunge.data.tombstone_runs import TombstoneRun, create_run, group_runs_for_merging, merge_runs
 from expunge.data.tombstones import TombstoneIndex, check_entries
@@ -44,6 +45,11 @@ CATCH_UP_INTERVAL_SECONDS = 60
 RETRY_DELAY_SECONDS = 0.2
 
 
+class TombstoneSource(Protocol):
+    async def load_index(self, head: LedgerHead) -> TombstoneIndex:
+        """Return the index once it holds every entry through the committed `head`. It may hold later ones too."""
+
+
 class TombstoneFollower:
     def __init__(self, ledger: Ledger, key: bytes, node_directory: str) -> None:
         self._ledger = ledger
@@ -57,7 +63,6 @@ class TombstoneFollower:
         self._flush: asyncio.Task[None] | None = None
 
     async def load_index(self, head: LedgerHead) -> TombstoneIndex:
-        """Return the index once it holds every entry through the committed `head`. It may hold later ones too."""
         if head.sequence > self._head.sequence or self._is_damaged():
             async with self._lock:
                 await self._advance_index(head if head.sequence > self._head.sequence else self._head)

@@ -7,14 +7,16 @@ MAX_TRANSACTION_OPERATIONS = 128
 MAX_TRANSACTION_BYTES = 1280 * 1024
 
 
-class MetadataStore(Protocol):
-    """Keys are ordered by their UTF-8 bytes. Every method but `close` may raise UnavailableError."""
-
+class MetadataReader(Protocol):
     async def read(self, keys: Sequence[str]) -> list[bytes | None]:
         """Return the values of `keys` (None if absent) from one snapshot that is taken after this call starts.
 
         The snapshot is established through consensus, so it is safe as a predictor's sync.
         """
+
+
+class MetadataStore(MetadataReader, Protocol):
+    """Keys are ordered by their UTF-8 bytes. Every method but `close` may raise UnavailableError."""
 
     async def read_range(self, start: str, end: str) -> list[tuple[str, bytes]]:
         """Return the entries with `start <= key < end`, sorted, from one snapshot that is as current as `read`'s."""

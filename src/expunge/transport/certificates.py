@@ -43,7 +43,7 @@ class CertificateAuthority:
             encipher_only=False,
             decipher_only=False,
         )
-        self._certificate = self._sign_certificate(
+        self.certificate = self._sign_certificate(
             x509.CertificateBuilder()
             .subject_name(_AUTHORITY_NAME)
             .not_valid_after(_AUTHORITY_VALID_UNTIL)
@@ -68,7 +68,7 @@ class CertificateAuthority:
         key_data = key.private_bytes(
             serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
         )
-        return Credentials(self._certificate, certificate, key_data)
+        return Credentials(self.certificate, certificate, key_data)
 
     def _sign_certificate(self, builder: x509.CertificateBuilder, subject_key: ec.EllipticCurvePrivateKey) -> bytes:
         return (

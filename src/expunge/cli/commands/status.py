@@ -69,7 +69,12 @@ def format_nodes(status: ClusterStatus) -> str:
         )
         for node in status.nodes
     ]
-    return format_table([("NODE", "STORE", "TRAINERS", "PREDICTORS", "MISSING COPIES", "FREE DISK"), *rows])
+    worker_rows = [
+        (worker.name, "-", worker.trainer_count, worker.predictor_count, "-", "-") for worker in status.workers
+    ]
+    return format_table(
+        [("NODE", "STORE", "TRAINERS", "PREDICTORS", "MISSING COPIES", "FREE DISK"), *rows, *worker_rows]
+    )
 
 
 def format_last_audit(shard: ShardStatus) -> str:

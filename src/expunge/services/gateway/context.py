@@ -14,6 +14,7 @@ class GatewayContext:
         self.settings = settings
         # The members, as the leader last reported them.
         self.nodes = list(settings.config.cluster.nodes)
+        self.worker_predictor_urls: tuple[str, ...] = ()
         self.ensemble = settings.config.get_specification().ensemble
         self.tombstone_key = bytes.fromhex(settings.secrets.tombstone_key)
         self._pool = RpcPool(settings.secrets.internal_token, settings.config.cluster.tls)

@@ -14,7 +14,7 @@ from expunge.control.lease import Lease
 from expunge.errors import ExpungeError
 from expunge.protocol import PollVersion, RegisterPredictor, ReleasePredictor
 from expunge.services.clock import read_lease_clock
-from expunge.services.leader_client import LeaderClient
+from expunge.services.leader_client import LeaderCaller
 from expunge.services.predictor.synchronizer import Synchronizer
 from expunge.services.predictor.versions import VersionLoader
 
@@ -34,7 +34,7 @@ class Registration:
         lease: Lease,
         loader: VersionLoader,
         synchronizer: Synchronizer,
-        leader: LeaderClient,
+        leader: LeaderCaller,
         node_name: str,
         url: str,
         set_nodes: Callable[[Sequence[NodeConfig]], None],

@@ -5,7 +5,7 @@ from collections.abc import Callable
 from typing import Protocol
 
 from expunge.errors import NotFoundError, UnavailableError
-from expunge.services.authorization import Authorizer
+from expunge.services.authorization import ScopeChecker
 from expunge.services.content_encoding import is_gzip_encoded, iterate_gzip_chunks
 from expunge.services.predictor import open_inference
 from expunge.services.predictor.batcher import PredictionBatcher
@@ -60,7 +60,7 @@ def add_decompression(handler: Handler, headers: dict[bytes, bytes]) -> Handler:
 
 class Routes:
     def __init__(
-        self, authorizer: Authorizer, batcher: PredictionBatcher, status: PredictorStatus, feature_count: int
+        self, authorizer: ScopeChecker, batcher: PredictionBatcher, status: PredictorStatus, feature_count: int
     ) -> None:
         self._authorizer = authorizer
         self._batcher = batcher

@@ -14,9 +14,9 @@ from expunge.models.ensemble import create_ensemble
 from expunge.models.registry import load_model
 from expunge.models.validation import create_probe_input
 from expunge.models.weights import decode_weights, encode_weights
-from expunge.services.authorization import Authorizer
+from expunge.services.authorization import Authorizer, ScopeChecker
 from expunge.services.clock import LEASE_CLOCK, read_clock, read_lease_clock
-from expunge.services.leader_client import LeaderClient
+from expunge.services.leader_client import LeaderCaller, LeaderClient
 from expunge.services.listener import Listener
 from expunge.services.predictor.batcher import PredictionBatcher, WaitLimits
 from expunge.services.predictor.connections import HttpLimits, HttpServer
@@ -27,7 +27,7 @@ from expunge.services.predictor.synchronizer import Synchronizer
 from expunge.services.predictor.version_checker import VersionChecker
 from expunge.services.predictor.versions import VersionLoader
 from expunge.services.sums.peers import SumPeers
-from expunge.storage.metadata import MetadataStore
+from expunge.storage.metadata import MetadataReader
 from expunge.storage.metadata_backends import open_metadata_store
 from expunge.storage.object_backends import open_object_store
 from expunge.storage.objects import ObjectStore
@@ -87,12 +87,13 @@ class Predictor:
     def __init__(
         self,
         settings: ProcessSettings,
-        leader: LeaderClient,
-        metadata_store: MetadataStore,
+        leader: LeaderCaller,
+        metadata_store: MetadataReader,
         object_store: ObjectStore,
         pool: RpcPool,
         http_limits: HttpLimits,
         wait_limits: WaitLimits,
+        authorizer: ScopeChecker | None = None,
     ) -> None:
         config, node = settings.config, settings.node
         self._settings = settings
@@ -116,7 +117,7 @@ class Predictor:
         self._batcher = PredictionBatcher(
             config, lease, loader, synchronizer, self._checker, self._metrics, wait_limits, self._tasks
         )
-        routes = Routes(Authorizer(settings.secrets), self._batcher, self, config.ensemble.feature_count)
+        routes = Routes(authorizer or Authorizer(settings.secrets), self._batcher, self, config.ensemble.feature_count)
         self._http = HttpServer(routes.route_request, http_limits, self._metrics)
 
     async def serve(self, stop: asyncio.Event) -> None:

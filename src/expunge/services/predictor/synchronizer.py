@@ -12,7 +12,7 @@ from expunge.formats import VERSION_KEY, VersionHeader, VoterPage, get_registrat
 from expunge.services.clock import read_lease_clock
 from expunge.services.predictor.committed_versions import EMPTY_PAGE
 from expunge.services.predictor.versions import VersionLoader
-from expunge.storage.metadata import MetadataStore
+from expunge.storage.metadata import MetadataReader
 
 logger = logging.getLogger(__name__)
 
@@ -31,7 +31,7 @@ class Synchronizer:
     """Runs syncs back to back while any is requested. A slow or failed sync is overtaken by a later one."""
 
     def __init__(
-        self, lease: Lease, loader: VersionLoader, metadata_store: MetadataStore, tasks: asyncio.TaskGroup
+        self, lease: Lease, loader: VersionLoader, metadata_store: MetadataReader, tasks: asyncio.TaskGroup
     ) -> None:
         self.finish_listeners: list[Callable[[], None]] = []
         self.started_count = self.error_count = 0

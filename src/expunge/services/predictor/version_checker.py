@@ -8,7 +8,7 @@ from expunge.control.lease import Lease
 from expunge.errors import ExpungeError
 from expunge.protocol import GetVersionBound
 from expunge.services.clock import read_lease_clock
-from expunge.services.leader_client import LeaderClient
+from expunge.services.leader_client import LeaderCaller
 
 logger = logging.getLogger(__name__)
 
@@ -20,7 +20,7 @@ CHECK_TIMEOUT_SECONDS = 2
 class VersionChecker:
     """Runs one check at a time while any is requested. A failed check is not repeated, because a sync replaces it."""
 
-    def __init__(self, lease: Lease, leader: LeaderClient) -> None:
+    def __init__(self, lease: Lease, leader: LeaderCaller) -> None:
         self.finish_listeners: list[Callable[[], None]] = []
         self.interval_seconds = MIN_CHECK_INTERVAL_SECONDS
         self._lease = lease

@@ -24,9 +24,9 @@ from expunge.protocol import (
     PollJobs,
     Request,
 )
-from expunge.services.leader_client import LeaderClient
+from expunge.services.leader_client import LeaderCaller, LeaderClient
 from expunge.services.object_access import BlockingObjectAccess, LocalObjectAccess
-from expunge.services.tombstone_follower import TombstoneFollower
+from expunge.services.tombstone_follower import TombstoneFollower, TombstoneSource
 from expunge.storage.ledger import Ledger
 from expunge.storage.local_objects import LocalObjects
 from expunge.storage.object_backends import open_object_store
@@ -52,9 +52,9 @@ class Trainer:
     def __init__(
         self,
         settings: ProcessSettings,
-        leader: LeaderClient,
+        leader: LeaderCaller,
         object_store: ObjectStore,
-        follower: TombstoneFollower,
+        follower: TombstoneSource,
         local_objects: LocalObjects | None = None,
     ) -> None:
         self._settings = settings

@@ -121,13 +121,21 @@ function createNodeRow(node, leaderName) {
   return row;
 }
 
+function createWorkerRow(worker) {
+  const row = createElement("tr");
+  const trainers = `${formatCount(worker.trainer_count)} (${formatCount(worker.busy_trainer_count)} busy)`;
+  row.append(...[worker.name, "-", trainers, worker.predictor_count, "-", "-"].map((value) => createElement("td", value)));
+  return row;
+}
+
 function showStatus(status) {
   showState(...getStateLabel(status), status.problems, status.warnings);
   getElement("summary").textContent =
     `Version ${status.version} · ${formatCount(status.record_count)} records · leader ${status.leader_node}`;
   getElement("voters").textContent = `${formatCount(status.voting_shards)} of ${formatCount(status.total_shards)}`;
   getElement("prediction-rate").textContent = formatCount(status.predictions_per_second);
-  getElement("nodes").replaceChildren(...status.nodes.map((node) => createNodeRow(node, status.leader_node)));
+  const nodeRows = status.nodes.map((node) => createNodeRow(node, status.leader_node));
+  getElement("nodes").replaceChildren(...nodeRows, ...(status.workers ?? []).map(createWorkerRow));
   showErasures(status);
   showWave(status, lastStatusTime);
   grid.showShards(status.shards);

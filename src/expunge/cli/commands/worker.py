@@ -1,0 +1,122 @@
+"""`expunge worker`."""
+
+import asyncio
+import contextlib
+import ipaddress
+import os
+import socket
+import tempfile
+from pathlib import Path
+
+import msgspec
+from yarl import URL
+
+from expunge.cli.connection import DEFAULT_CONNECTION, ClusterAddress, ConnectionOptions, find_cluster
+from expunge.cli.output import print_result
+from expunge.client.endpoints import parse_urls
+from expunge.client.gateways import Gateways
+from expunge.client.session import HttpRequest, HttpSession, decode_reply
+from expunge.cluster.processes import THREAD_COUNT_VARIABLES
+from expunge.errors import InvalidInputError
+from expunge.format_versions import PROTOCOL
+from expunge.services.worker.protocol import ENROLLMENT_PATH, Enrollment, EnrollmentRequest
+
+MAX_PROCESS_COUNT = 1024
+
+
+def run_worker(
+    *,
+    slots: int | None = None,
+    predictors: int = 0,
+    host: str | None = None,
+    port: int = 0,
+    connection: ConnectionOptions = DEFAULT_CONNECTION,
+    json: bool = False,
+) -> None:
+    """Add trainers or predictors that store nothing to a running cluster, until this command is stopped.
+
+    EXPUNGE_TOKEN needs to be only the cluster's worker_token.
+
+    Parameters
+    ----------
+    slots
+        The number of trainer slots. The default is one for each CPU, or none with --predictors.
+    predictors
+        The number of predictor processes. They share one port.
+    host
+        The address or name at which clients reach the predictors. The default is the address that reaches the gateway.
+    port
+        The port of the predictors. The default is any free one.
+    json
+        Print the result as JSON.
+    """
+    if slots is None:
+        slots = 0 if predictors else _count_cpus()
+    if not (min(slots, predictors) >= 0 and 1 <= slots + predictors <= MAX_PROCESS_COUNT):
+        raise InvalidInputError(
+            f"--slots {slots} and --predictors {predictors} must not be negative, and total 1 to {MAX_PROCESS_COUNT}"
+        )
+    if not 0 <= port <= 65535:
+        raise InvalidInputError(f"--port must be from 0 to 65535, not {port}")
+    address = find_cluster(connection)
+    if predictors:
+        host = host or _find_local_address(address)
+        port = _select_port(host, port)
+    request = EnrollmentRequest(has_trainers=slots > 0, predictor_host=host if predictors else None)
+    enrollment = asyncio.run(_fetch_enrollment(address, request, connection.timeout_seconds))
+    if enrollment.protocol_version != PROTOCOL.version:
+        raise InvalidInputError(
+            f"the cluster has protocol version {enrollment.protocol_version}, and this build has {PROTOCOL.version}"
+        )
+    # The numerical libraries read these variables when they are imported.
+    os.environ.update(dict.fromkeys(THREAD_COUNT_VARIABLES, "1"))
+    from expunge.cluster.worker_supervisor import WorkerSupervisor, create_worker_settings
+
+    with tempfile.TemporaryDirectory(prefix="expunge-worker-") as directory:
+        settings = create_worker_settings(enrollment, Path(directory), host or "", port)
+        url = settings.config.cluster.get_url(settings.node, "predictor") if predictors else None
+        result = {"name": settings.node.name, "slots": slots, "predictors": predictors, "predictor_url": url}
+        text = (
+            f"{settings.node.name} is running {slots} trainer slots and {predictors} predictors"
+            f"{f' at {url}' if url else ''}. Press Ctrl-C to stop them."
+        )
+        WorkerSupervisor(enrollment, settings).run_until_stopped(
+            slots, predictors, connection.timeout_seconds, lambda: print_result(result, text, json)
+        )
+
+
+def _count_cpus() -> int:
+    return len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
+
+
+def _find_local_address(address: ClusterAddress) -> str:
+    """Connecting a datagram socket selects the route to a gateway, and sends nothing."""
+    for url in map(URL, parse_urls(address.gateway_urls, "gateway_urls")):
+        with contextlib.suppress(OSError):
+            family, kind, _, _, target = socket.getaddrinfo(url.host, url.port, type=socket.SOCK_DGRAM)[0]
+            with socket.socket(family, kind) as probe:
+                probe.connect(target)
+                return str(probe.getsockname()[0])
+    raise InvalidInputError("this machine has no route to any gateway")
+
+
+def _select_port(host: str, port: int) -> int:
+    try:
+        family, _, _, _, target = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)[0]
+        if ipaddress.ip_address(target[0]).is_unspecified:
+            raise InvalidInputError(f"--host {host} is listed to clients, so it must name this machine")
+        with socket.create_server(target, family=family) as listener:
+            return int(listener.getsockname()[1])
+    except (OSError, UnicodeError) as error:
+        raise InvalidInputError(f"the predictors cannot listen on --host {host} and --port {port}: {error}") from error
+
+
+async def _fetch_enrollment(address: ClusterAddress, request: EnrollmentRequest, timeout_seconds: float) -> Enrollment:
+    session = HttpSession(address.token, address.ca_file)
+    try:
+        gateways = Gateways(session, parse_urls(address.gateway_urls, "gateway_urls"), timeout_seconds)
+        return decode_reply(
+            await gateways.call(HttpRequest("POST", ENROLLMENT_PATH, msgspec.json.encode(request))), Enrollment
+        )
+    finally:
+        await session.close()

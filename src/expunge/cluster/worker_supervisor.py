@@ -1,0 +1,156 @@
+"""Runs the processes of one worker.
+
+They are forked from this process after it has loaded the libraries, the kernels and the tombstones. A slot therefore
+starts in milliseconds, and shares most of its memory (journal/workers.md).
+"""
+
+import asyncio
+import contextlib
+import gc
+import logging
+import os
+import resource
+import signal
+import socket
+import time
+from collections.abc import Callable
+from pathlib import Path
+from secrets import token_hex
+
+from msgspec.structs import replace
+
+from expunge.cluster.credentials import generate_secrets
+from expunge.cluster.files import write_private_file
+from expunge.cluster.preparation import prepare_model
+from expunge.cluster.processes import RESTART_DELAY_SECONDS, TRAINER_NICENESS, SupervisedProcess
+from expunge.config import Config, EnsembleConfig, NodeConfig, ProcessSettings, TlsConfig
+from expunge.errors import ExpungeError, InvalidInputError
+from expunge.models.registry import load_model
+from expunge.protocol import WORKER_NAME_PREFIX
+from expunge.services.main import run_service
+from expunge.services.worker.protocol import Enrollment
+from expunge.services.worker.server import WorkerServices
+from expunge.training.compilation import compile_kernels
+
+logger = logging.getLogger(__name__)
+
+EXIT_POLL_SECONDS = 0.02
+
+
+def create_worker_settings(enrollment: Enrollment, directory: Path, host: str, port: int) -> ProcessSettings:
+    """`directory` gets the TLS files and the predictors' counters, and nothing else."""
+    config = enrollment.config
+    if enrollment.ca_certificate:
+        tls = TlsConfig(*(str(directory / name) for name in ("certificate.pem", "key.pem", "ca.pem")))
+        write_private_file(Path(tls.certificate_file), enrollment.predictor_certificate.encode())
+        write_private_file(Path(tls.key_file), enrollment.predictor_key.encode())
+        write_private_file(Path(tls.ca_file), enrollment.ca_certificate.encode())
+        config = replace(config, cluster=replace(config.cluster, tls=tls))
+    node = NodeConfig(f"{WORKER_NAME_PREFIX}{socket.gethostname()}-{token_hex(3)}", host, base_port=0)
+    return ProcessSettings(
+        role="trainer",
+        node=replace(node, base_port=port - node.get_port("predictor")),
+        node_directory=str(directory),
+        config=config,
+        # The field is required, and a worker has none of the cluster's secrets. Nothing accepts these.
+        secrets=generate_secrets(),
+        model_version=enrollment.model_version,
+    )
+
+
+def _disable_core_dumps() -> None:
+    """A dump would put records on the disk. A crash handler behind a pipe ignores the limit, but not the filter."""
+    resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+    with contextlib.suppress(OSError):
+        Path("/proc/self/coredump_filter").write_text("0")
+
+
+def _prepare_kernels(settings: ProcessSettings) -> None:
+    """Load the kernels, or raise InvalidInputError if this machine's model differs from the cluster's."""
+    specification = settings.config.get_specification()
+    if ":" in specification.model.name:
+        # A plug-in may start threads or open a GPU, neither of which survives a fork, so only the slots load it.
+        model_version = prepare_model(specification)
+        specification = Config(EnsembleConfig(feature_count=specification.ensemble.feature_count)).get_specification()
+    else:
+        model_version = load_model(specification).version
+    if model_version != settings.model_version:
+        raise InvalidInputError(
+            f"the cluster has model version {settings.model_version!r}, and this build has {model_version!r}"
+        )
+    compile_kernels(specification)
+
+
+class WorkerSupervisor:
+    def __init__(self, enrollment: Enrollment, settings: ProcessSettings) -> None:
+        self._services = WorkerServices(enrollment)
+        self._settings = settings
+        self._processes: dict[int, ProcessSettings] = {}
+        # The children's standard input. It closes when this process ends, even by SIGKILL, and they then exit.
+        self._read_descriptor, self._write_descriptor = os.pipe()
+
+    def run_until_stopped(
+        self, slot_count: int, predictor_count: int, timeout_seconds: float, on_start: Callable[[], None]
+    ) -> None:
+        """Return after SIGTERM or SIGINT. Raises ExpungeError if a process fails by itself, as with a retired token."""
+        signal.signal(signal.SIGTERM, signal.default_int_handler)
+        try:
+            _disable_core_dumps()
+            _prepare_kernels(self._settings)
+            if slot_count:
+                asyncio.run(self._services.load_tombstones(self._settings, timeout_seconds))
+            # A collection in a child would otherwise write to, and so copy, the pages of every object.
+            gc.collect()
+            gc.freeze()
+            config = self._settings.config
+            config = replace(config, serving=replace(config.serving, processes_per_node=predictor_count))
+            for index in range(predictor_count):
+                self._start_process(replace(self._settings, role="predictor", process_index=index, config=config))
+            for index in range(slot_count):
+                self._start_process(replace(self._settings, process_index=index))
+            on_start()
+            self._restart_killed_processes()
+        except KeyboardInterrupt:
+            pass
+        finally:
+            self._stop_processes()
+
+    def _start_process(self, settings: ProcessSettings) -> None:
+        if pid := os.fork():
+            self._processes[pid] = settings
+            return
+        try:
+            signal.signal(signal.SIGTERM, signal.SIG_DFL)
+            signal.signal(signal.SIGINT, signal.SIG_IGN)
+            os.close(self._write_descriptor)
+            os.dup2(self._read_descriptor, 0)
+            if settings.role == "predictor":
+                run_service(settings, self._services.run_predictor)
+            os.nice(TRAINER_NICENESS)
+            run_service(settings, self._services.run_trainer)
+        finally:
+            os._exit(1)
+
+    def _restart_killed_processes(self) -> None:
+        while True:
+            pid, wait_status = os.wait()
+            if (settings := self._processes.pop(pid, None)) is None:
+                continue
+            name, exit_status = f"{settings.role}-{settings.process_index}", os.waitstatus_to_exitcode(wait_status)
+            if exit_status > 0:
+                raise ExpungeError(f"{name} failed; see the log above")
+            logger.warning("%s ended with status %d and will restart", name, exit_status)
+            time.sleep(RESTART_DELAY_SECONDS)
+            self._start_process(settings)
+
+    def _stop_processes(self) -> None:
+        for signal_number in (signal.SIGTERM, signal.SIGINT):
+            signal.signal(signal_number, signal.SIG_IGN)
+        for pid in self._processes:
+            os.kill(pid, signal.SIGTERM)
+        deadline = time.monotonic() + SupervisedProcess.stop_timeout_seconds
+        for pid in self._processes:
+            while os.waitpid(pid, os.WNOHANG)[0] == 0:
+                if time.monotonic() > deadline:
+                    os.kill(pid, signal.SIGKILL)
+                time.sleep(EXIT_POLL_SECONDS)

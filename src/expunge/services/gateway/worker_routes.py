@@ -1,0 +1,74 @@
+"""Enrolls workers, and lists the predictors of nodes and workers."""
+
+import functools
+from pathlib import Path
+
+from msgspec.structs import replace
+from starlette.requests import Request
+from starlette.responses import Response
+
+from expunge.api import PredictorList
+from expunge.config import ClusterConfig
+from expunge.data.keys import derive_key, derive_training_keys
+from expunge.errors import ForbiddenError
+from expunge.format_versions import PROTOCOL
+from expunge.services.authorization import parse_bearer_token
+from expunge.services.gateway.context import GatewayContext
+from expunge.services.gateway.http import Endpoint, create_json_response, decode_body, read_body
+from expunge.services.identity import create_identity
+from expunge.services.openapi import Contract
+from expunge.services.worker.protocol import ENROLLMENT_PATH, Enrollment, EnrollmentRequest, derive_relay_token
+from expunge.transport.certificates import CertificateAuthority
+
+MAX_BODY_BYTES = 4096
+
+
+class WorkerRoutes:
+    def __init__(self, context: GatewayContext) -> None:
+        self._context = context
+        self._settings = context.settings
+
+    def list_endpoints(self) -> list[Endpoint]:
+        return [
+            Endpoint("GET", "/v1/predictors", "predict", self.list_predictors, Contract(PredictorList)),
+            Endpoint("POST", ENROLLMENT_PATH, "worker", self.enroll_worker, Contract(Enrollment, [EnrollmentRequest])),
+        ]
+
+    @functools.cached_property
+    def _authority(self) -> CertificateAuthority:
+        """No node has the secret of the cluster's own authority, and a worker must not be able to pose as a node."""
+        return CertificateAuthority(derive_key(self._context.tombstone_key, "worker certificates", 32).hex())
+
+    async def list_predictors(self, request: Request) -> Response:
+        """List the predictors' URLs. This needs no leader."""
+        cluster, worker_urls = self._settings.config.cluster, list(self._context.worker_predictor_urls)
+        urls = [cluster.get_url(node, "predictor") for node in self._context.nodes]
+        if cluster.tls and worker_urls:
+            return create_json_response(PredictorList(urls, worker_urls, self._authority.certificate.decode()))
+        return create_json_response(PredictorList(urls + worker_urls, worker_urls))
+
+    async def enroll_worker(self, request: Request) -> Response:
+        """Return the configuration and the credentials with which `expunge worker` joins. This changes no state."""
+        body = decode_body(await read_body(request, MAX_BODY_BYTES), EnrollmentRequest)
+        settings = self._settings
+        enrollment = Enrollment(
+            protocol_version=PROTOCOL.version,
+            config=replace(settings.config, cluster=ClusterConfig(tuple(self._context.nodes))),
+            model_version=settings.model_version,
+            relay_token=derive_relay_token(self._select_worker_token(request), create_identity(settings)),
+            training_keys=derive_training_keys(self._context.tombstone_key) if body.has_trainers else {},
+        )
+        if tls := settings.config.cluster.tls:
+            enrollment = replace(enrollment, ca_certificate=Path(tls.ca_file).read_text())
+            if body.predictor_host:
+                _, certificate, key = self._authority.issue_credentials("worker", [body.predictor_host])
+                enrollment = replace(enrollment, predictor_certificate=certificate.decode(), predictor_key=key.decode())
+        return create_json_response(enrollment)
+
+    def _select_worker_token(self, request: Request) -> str:
+        """Return the caller's own token, so that retiring it ends the worker. The admin gets the current one."""
+        tokens = self._settings.secrets.list_accepted_values("worker_token")
+        if not tokens:
+            raise ForbiddenError("the cluster has no worker_token; create one with `expunge rotate-secrets`")
+        token = parse_bearer_token(request.headers["authorization"].encode()).decode()
+        return token if token in tokens else tokens[0]

@@ -1,0 +1,152 @@
+"""The leader, the object store and the metadata store as a worker reaches them: through the relay of any node."""
+
+import asyncio
+import secrets
+import time
+from collections.abc import Sequence
+
+from expunge.config import NodeConfig
+from expunge.control.replicas import get_placement_group, rank_nodes
+from expunge.errors import DiskFullError, ExpungeError, ObjectUnavailableError, UnauthorizedError, UnavailableError
+from expunge.formats import ByteRange, ObjectReference
+from expunge.protocol import Reply, Request
+from expunge.services.leader_client import RETRY_DELAY_SECONDS
+from expunge.services.worker.protocol import GetObjectRange, PutObject, ReadServingKeys
+from expunge.storage.objects import Buffer, compute_digest
+from expunge.transport.quorum import QuorumError, gather_quorum
+from expunge.transport.rpc import RpcPool
+
+MAX_RELAY_COUNT = 3
+AVOIDANCE_SECONDS = 30
+# Above the duration of a long poll, and far enough below the leader's timeouts that a frozen relay costs no job.
+LEADER_HEDGE_SECONDS = 1
+SYNC_HEDGE_SECONDS = 0.2
+OBJECT_HEDGE_SECONDS = 2
+CALL_TIMEOUT_SECONDS = 60
+# A transfer extends its hedge delay and its timeout at this rate. Many slots share a worker's network interface.
+MIN_BYTES_PER_SECOND = 2e6
+
+
+class RelayClient:
+    def __init__(self, pool: RpcPool, nodes: Sequence[NodeConfig]) -> None:
+        self.pool = pool
+        self._nodes = {node.name: node for node in nodes}
+        self._avoided_until: dict[str, float] = {}
+        # Spreads the processes over the nodes.
+        self._default_group = secrets.token_hex(8)
+
+    def set_nodes(self, nodes: Sequence[NodeConfig]) -> None:
+        self._nodes = {node.name: node for node in nodes} or self._nodes
+
+    async def call(
+        self,
+        request: Request[Reply],
+        hedge_seconds: float = OBJECT_HEDGE_SECONDS,
+        timeout_seconds: float = CALL_TIMEOUT_SECONDS,
+        group: str = "",
+    ) -> Reply:
+        """Return the first relay's answer. The owners of the objects of `group` are asked first."""
+        now = time.monotonic()
+        names = rank_nodes(group or self._default_group, self._nodes)
+        names = sorted(names, key=lambda name: max(now, self._avoided_until.get(name, now)))[:MAX_RELAY_COUNT]
+
+        async def call_relay(node: NodeConfig) -> Reply | ExpungeError:
+            start_time, has_failed = time.monotonic(), False
+            try:
+                return await self.pool.call(node.host, node.get_port("store"), request, timeout_seconds)
+            except (ObjectUnavailableError, DiskFullError) as error:
+                return error  # The relay has already tried the other nodes.
+            except (UnavailableError, UnauthorizedError):
+                has_failed = True
+                raise
+            except ExpungeError as error:
+                return error
+            finally:
+                if has_failed or time.monotonic() >= start_time + hedge_seconds:
+                    self._avoided_until[node.name] = time.monotonic() + AVOIDANCE_SECONDS
+
+        nodes = [self._nodes[name] for name in names]
+        try:
+            result, *_ = await gather_quorum(
+                call_relay, nodes, required_count=1, initial_count=1, hedge_seconds=hedge_seconds
+            )
+        except QuorumError as quorum_error:
+            if all(isinstance(error, UnauthorizedError) for error in quorum_error.errors):
+                raise UnauthorizedError("worker_token was retired, or the cluster was replaced") from None
+            raise
+        if isinstance(result, ExpungeError):
+            raise result
+        return result
+
+
+class RelayedLeader:
+    """Implements `LeaderCaller`."""
+
+    def __init__(self, relay: RelayClient) -> None:
+        self._relay = relay
+
+    async def call(self, request: Request[Reply], timeout_seconds: float = 10) -> Reply:
+        deadline = time.monotonic() + timeout_seconds
+        while True:
+            try:
+                return await self._relay.call(request, LEADER_HEDGE_SECONDS, timeout_seconds)
+            except UnavailableError:
+                await asyncio.sleep(RETRY_DELAY_SECONDS)
+                if time.monotonic() >= deadline:
+                    raise
+
+
+class RelayedMetadata:
+    """Implements `MetadataReader`."""
+
+    def __init__(self, relay: RelayClient) -> None:
+        self._relay = relay
+
+    async def read(self, keys: Sequence[str]) -> list[bytes | None]:
+        return await self._relay.call(ReadServingKeys(list(keys)), SYNC_HEDGE_SECONDS)
+
+
+class RelayedObjectStore:
+    """Implements `ObjectStore` without a file. An object that is not durable lies on the node of its relay."""
+
+    def __init__(self, relay: RelayClient) -> None:
+        self._relay = relay
+
+    def set_nodes(self, nodes: Sequence[NodeConfig]) -> None:
+        self._relay.set_nodes(nodes)
+
+    async def put(self, key: str, data: Buffer, *, is_durable: bool = True) -> ObjectReference:
+        view = memoryview(data).cast("B")
+        reference = ObjectReference(key, len(view), await asyncio.to_thread(compute_digest, view))
+        return await self._transfer_object(PutObject(reference, is_durable, view), key, len(view))
+
+    async def put_on_node(self, node_name: str, key: str, data: Buffer) -> None:
+        raise UnavailableError(f"a worker cannot choose the node of an object: {key=}")
+
+    async def get(self, reference: ObjectReference) -> memoryview:
+        return await self._read_object(GetObjectRange(reference, None))
+
+    async def get_range(self, reference: ObjectReference, offset: int, size: int, digest: bytes) -> memoryview:
+        return await self._read_object(GetObjectRange(reference, ByteRange(offset, size, digest)))
+
+    async def map(self, reference: ObjectReference) -> memoryview:
+        return (await self.get(reference)).toreadonly()
+
+    async def close(self) -> None:
+        pass
+
+    async def _read_object(self, request: GetObjectRange) -> memoryview:
+        key, expected = request.reference.key, request.byte_range or request.reference
+        try:
+            data = await self._transfer_object(request, key, expected.size)
+        except QuorumError as error:
+            raise ObjectUnavailableError(f"{key}: {error}") from None
+        if await asyncio.to_thread(compute_digest, data) != expected.digest:
+            raise ObjectUnavailableError(f"the bytes of {key} changed in transit")
+        return data
+
+    async def _transfer_object(self, request: Request[Reply], key: str, size: int) -> Reply:
+        seconds = size / MIN_BYTES_PER_SECOND
+        return await self._relay.call(
+            request, OBJECT_HEDGE_SECONDS + seconds, CALL_TIMEOUT_SECONDS + seconds, get_placement_group(key)
+        )

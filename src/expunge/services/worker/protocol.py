@@ -1,0 +1,73 @@
+"""What a worker receives when it joins, and its calls besides those in `relay.LEADER_REQUEST_TYPES`."""
+
+import hmac
+from typing import Annotated
+
+import msgspec
+from msgspec import Meta, Struct
+
+from expunge.config import Config
+from expunge.formats import ByteRange, ClusterIdentity, LedgerHead, ObjectReference
+from expunge.protocol import Request
+from expunge.services.authorization import TokenDigests
+from expunge.transport.rpc import BulkRequest
+
+ENROLLMENT_PATH = "/v1/worker-enrollments"
+
+
+class EnrollmentRequest(Struct, frozen=True):
+    has_trainers: bool = True
+    # The address or DNS name of the worker's predictors, if it runs any.
+    predictor_host: Annotated[str, Meta(pattern=r"^[A-Za-z0-9._:-]{1,253}$")] | None = None
+
+
+class Enrollment(Struct, frozen=True, kw_only=True):
+    protocol_version: int
+    # Of the `cluster` section, only `nodes` is set.
+    config: Config
+    model_version: str
+    relay_token: str
+    training_keys: dict[str, bytes]
+    # PEM. All are empty without TLS, and the last two for a worker without predictors.
+    ca_certificate: str = ""
+    predictor_certificate: str = ""
+    predictor_key: str = ""
+
+    def __repr__(self) -> str:
+        return "Enrollment(...)"
+
+
+def derive_relay_token(worker_token: str, identity: ClusterIdentity) -> str:
+    """A worker outlives restarts of its cluster. If that returns with another model or key, it refuses this token."""
+    return hmac.digest(worker_token.encode(), msgspec.json.encode(identity, order="sorted"), "sha256").hex()
+
+
+class GetObjectRange(BulkRequest[memoryview], frozen=True):
+    reference: ObjectReference
+    # None for the whole object.
+    byte_range: ByteRange | None
+
+
+class PutObject(BulkRequest[ObjectReference], frozen=True):
+    """`ObjectStore.put` on the relay's node, for an object of a shard."""
+
+    reference: ObjectReference
+    is_durable: bool
+    data: memoryview
+
+
+class ReadLedgerPage(BulkRequest[list[bytes]], frozen=True):
+    """Return encoded entries above `after_sequence`, in descending order from `head`."""
+
+    after_sequence: int
+    head: LedgerHead
+
+
+class ReadServingKeys(Request[list[bytes | None]], frozen=True):
+    """A predictor's sync (I5): `MetadataStore.read` of the version, its voters or a registration."""
+
+    keys: list[str]
+
+
+class GetTokenDigests(Request[TokenDigests], frozen=True):
+    pass

@@ -1,0 +1,122 @@
+"""Everything that `worker_token` permits. Each store answers these calls, and a worker connects to nothing else.
+
+A worker therefore needs no credential for the controllers, the ledger, the metadata store or the bucket.
+"""
+
+import asyncio
+import functools
+from typing import Any
+
+from expunge import protocol
+from expunge.config import ProcessSettings
+from expunge.errors import ForbiddenError
+from expunge.formats import ObjectReference, get_shard_group
+from expunge.protocol import Reply, Request
+from expunge.services.authorization import Authorizer, TokenDigests
+from expunge.services.identity import create_identity
+from expunge.services.leader_client import LeaderClient
+from expunge.services.worker.protocol import (
+    GetObjectRange,
+    GetTokenDigests,
+    PutObject,
+    ReadLedgerPage,
+    ReadServingKeys,
+    derive_relay_token,
+)
+from expunge.storage.ledger import Ledger
+from expunge.storage.metadata import MetadataStore
+from expunge.storage.metadata_backends import open_metadata_store
+from expunge.storage.objects import ObjectStore, check_digest
+from expunge.storage.quorum_view import open_quorum_view
+from expunge.transport.rpc import Handler, RpcPool
+
+LEADER_REQUEST_TYPES: tuple[type[Request[Any]], ...] = (
+    protocol.GetLedgerHead,
+    protocol.PollJobs,
+    protocol.AnnounceJobEnd,
+    protocol.CommitCheckpoints,
+    protocol.FinishShardJob,
+    protocol.FailJob,
+    protocol.RegisterPredictor,
+    protocol.ReleasePredictor,
+    protocol.PollVersion,
+    protocol.GetVersionBound,
+)
+SERVING_KEY_PREFIX = "serving/"
+LEADER_TIMEOUT_SECONDS = 2
+CACHED_PAGE_COUNT = 8
+
+
+class WorkerRelay:
+    """Opens no connection until a worker calls."""
+
+    def __init__(self, settings: ProcessSettings, pool: RpcPool, objects: ObjectStore) -> None:
+        self._settings = settings
+        self._objects = objects
+        self._leader = LeaderClient(pool, settings)
+        self._ledger = Ledger(pool, open_quorum_view(settings))
+        self._metadata_store: MetadataStore | None = None
+        # In a wave, hundreds of slots ask for the same pages, and the ledger must stay free for acknowledgments.
+        self._pages: dict[ReadLedgerPage, list[bytes]] = {}
+        self._page_lock = asyncio.Lock()
+
+    def list_tokens(self) -> list[str]:
+        identity = create_identity(self._settings)
+        return [
+            derive_relay_token(token, identity) for token in self._settings.secrets.list_accepted_values("worker_token")
+        ]
+
+    def get_handlers(self) -> dict[type[Request[Any]], Handler]:
+        return {
+            **dict.fromkeys(LEADER_REQUEST_TYPES, self._call_leader),
+            GetObjectRange: self._get_object_range,
+            PutObject: self._put_object,
+            ReadLedgerPage: self._read_ledger_page,
+            ReadServingKeys: self._read_serving_keys,
+            GetTokenDigests: self._get_token_digests,
+        }
+
+    async def close(self) -> None:
+        if self._metadata_store is not None:
+            await self._metadata_store.close()
+
+    async def _call_leader(self, request: Request[Reply]) -> Reply:
+        if isinstance(request, protocol.PollJobs | protocol.RegisterPredictor) and not protocol.is_worker_name(
+            request.node_name
+        ):
+            raise ForbiddenError(f"a worker's name must start with {protocol.WORKER_NAME_PREFIX!r}")
+        return await self._leader.call(request, LEADER_TIMEOUT_SECONDS)
+
+    async def _get_object_range(self, request: GetObjectRange) -> memoryview:
+        if (part := request.byte_range) is None:
+            return memoryview(await self._objects.get(request.reference))
+        return memoryview(await self._objects.get_range(request.reference, part.offset, part.size, part.digest))
+
+    @functools.cached_property
+    def _shard_groups(self) -> set[str]:
+        return set(map(get_shard_group, range(self._settings.config.ensemble.shard_count)))
+
+    async def _put_object(self, request: PutObject) -> ObjectReference:
+        key = request.reference.key
+        if key.partition("/")[0] not in self._shard_groups:
+            raise ForbiddenError(f"a worker may write only the objects of a shard: {key=}")
+        await asyncio.to_thread(check_digest, request.reference, request.data)
+        return await self._objects.put(key, request.data, is_durable=request.is_durable)
+
+    async def _read_ledger_page(self, request: ReadLedgerPage) -> list[bytes]:
+        async with self._page_lock:
+            if request not in self._pages:
+                items = await self._ledger.read_ancestors(request.after_sequence, request.head)
+                if len(self._pages) >= CACHED_PAGE_COUNT:
+                    del self._pages[next(iter(self._pages))]
+                self._pages[request] = [item.value for item in items]
+            return self._pages[request]
+
+    async def _read_serving_keys(self, request: ReadServingKeys) -> list[bytes | None]:
+        if not all(key.startswith(SERVING_KEY_PREFIX) for key in request.keys):
+            raise ForbiddenError(f"a worker may read only the keys under {SERVING_KEY_PREFIX}")
+        self._metadata_store = self._metadata_store or open_metadata_store(self._settings)
+        return await self._metadata_store.read(request.keys)
+
+    async def _get_token_digests(self, request: GetTokenDigests) -> TokenDigests:
+        return Authorizer(self._settings.secrets).compute_token_digests()

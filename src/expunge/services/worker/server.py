@@ -1,0 +1,66 @@
+"""Runs the trainer and the predictor of a node on the clients of a worker."""
+
+import asyncio
+import contextlib
+
+from expunge.config import ProcessSettings
+from expunge.data.keys import RestrictedKey
+from expunge.data.tombstone_runs import TombstoneRun
+from expunge.errors import UnavailableError
+from expunge.protocol import GetLedgerHead
+from expunge.services.authorization import DigestAuthorizer
+from expunge.services.predictor.batcher import WaitLimits
+from expunge.services.predictor.connections import HttpLimits
+from expunge.services.predictor.server import Predictor, compile_scoring_kernels, reserve_file_descriptors
+from expunge.services.trainer.server import Trainer
+from expunge.services.worker.clients import RelayClient, RelayedLeader, RelayedMetadata, RelayedObjectStore
+from expunge.services.worker.protocol import Enrollment, GetTokenDigests
+from expunge.services.worker.tombstones import MemoryTombstones
+from expunge.transport.rpc import RpcPool
+
+TOKEN_REFRESH_SECONDS = 1
+
+
+class WorkerServices:
+    """Holds no connection between calls, so a process may fork after `load_tombstones`."""
+
+    def __init__(self, enrollment: Enrollment) -> None:
+        self._relay_token = enrollment.relay_token
+        self._key = RestrictedKey(enrollment.training_keys)
+        self._tombstone_runs: list[TombstoneRun] = []
+
+    async def load_tombstones(self, settings: ProcessSettings, timeout_seconds: float) -> None:
+        relay = self._create_relay_client(settings)
+        async with contextlib.AsyncExitStack() as stack:
+            stack.push_async_callback(relay.pool.close)
+            tombstones = MemoryTombstones(relay, self._key, [])
+            await tombstones.load_index(await RelayedLeader(relay).call(GetLedgerHead(), timeout_seconds))
+            self._tombstone_runs = tombstones.runs
+
+    async def run_trainer(self, settings: ProcessSettings, stop: asyncio.Event) -> None:
+        relay = self._create_relay_client(settings)
+        tombstones = MemoryTombstones(relay, self._key, self._tombstone_runs)
+        await Trainer(settings, RelayedLeader(relay), RelayedObjectStore(relay), tombstones).run_until_stopped(stop)
+
+    async def run_predictor(self, settings: ProcessSettings, stop: asyncio.Event) -> None:
+        limits = HttpLimits(reserve_file_descriptors(settings.config.ensemble.shard_count))
+        compile_scoring_kernels(settings.config.get_specification())
+        relay = self._create_relay_client(settings)
+        authorizer = DigestAuthorizer(await relay.call(GetTokenDigests()))
+        leader, metadata, objects = RelayedLeader(relay), RelayedMetadata(relay), RelayedObjectStore(relay)
+        predictor = Predictor(settings, leader, metadata, objects, relay.pool, limits, WaitLimits(), authorizer)
+        async with asyncio.TaskGroup() as tasks:
+            refresh = tasks.create_task(_follow_token_rotations(relay, authorizer))
+            await predictor.serve(stop)
+            refresh.cancel()
+
+    def _create_relay_client(self, settings: ProcessSettings) -> RelayClient:
+        cluster = settings.config.cluster
+        return RelayClient(RpcPool(self._relay_token, cluster.tls), cluster.nodes)
+
+
+async def _follow_token_rotations(relay: RelayClient, authorizer: DigestAuthorizer) -> None:
+    while True:
+        await asyncio.sleep(TOKEN_REFRESH_SECONDS)
+        with contextlib.suppress(UnavailableError):
+            authorizer.token_digests = await relay.call(GetTokenDigests())
