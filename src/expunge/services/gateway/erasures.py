@@ -123,7 +123,8 @@ class ErasureService:
             # P6 counts from the first receipt, so the time spent in finding a leader counts too.
             now, items = time.monotonic(), zip(requests, group, strict=True)
             return SubmitErasures(
-                [replace(request, waited_seconds=now - targets.received_time) for request, (targets, _) in items]
+                [replace(request, waited_seconds=now - targets.received_time) for request, (targets, _) in items],
+                sent_at=time.time(),
             )
 
         self._publish_statuses(await context.leader.call_with_factory(create_submission, SUBMIT_TIMEOUT_SECONDS))
