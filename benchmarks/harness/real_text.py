@@ -6,7 +6,6 @@ import re
 import tarfile
 import zipfile
 from collections.abc import Callable
-from functools import cache
 from pathlib import Path
 from typing import NamedTuple
 
@@ -68,7 +67,6 @@ READERS: dict[str, Callable[[Path], dict[str, bool]]] = {
 }
 
 
-@cache
 def read_dataset(name: str, directory: Path) -> pa.Table:
     """Return the distinct truncated texts, so that no held-out text is also a training text."""
     labels = {text[:MAX_CHARACTER_COUNT]: label for text, label in READERS[name](directory).items() if text.strip()}
@@ -79,5 +77,7 @@ def read_dataset(name: str, directory: Path) -> pa.Table:
 def split_dataset(table: pa.Table, seed: int) -> Split:
     """The held-out records are the same for every seed, so no seed's validation records overlap them."""
     held_out, others = np.split(np.random.default_rng(0).permutation(len(table)), [round(HELD_OUT_SHARE * len(table))])
-    validation, training = np.split(np.random.default_rng(seed).permutation(others), [round(VALIDATION_SHARE * len(table))])
+    validation, training = np.split(
+        np.random.default_rng(seed).permutation(others), [round(VALIDATION_SHARE * len(table))]
+    )
     return Split(*map(table.take, (training, validation, held_out)))

@@ -15,7 +15,7 @@ MIN_QUORUM_SIZE = 3
 MAX_QUORUM_SIZE = 5
 FIRST_QUORUM_GENERATION = 1
 
-Aggregation = Literal["mean_logit", "mean_probability", "majority_vote", "confidence_weighted"]
+Aggregation = Literal["mean_logit", "mean_probability", "majority_vote", "confidence_weighted", "count_weighted"]
 IdType = Literal["auto", "string", "integer", "uuid"]
 Role = Literal["gateway", "controller", "trainer", "predictor", "store", "etcd"]
 # In `--roles` and `cluster.json`, the role "store" covers both the store process and the ledger process.

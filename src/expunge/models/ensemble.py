@@ -13,6 +13,8 @@ from expunge.models.kernels.aggregation import RULES, aggregate_logits
 from expunge.models.logistic import LogisticModel
 from expunge.models.logistic_fusions import ConfidenceWeightedFusion, MeanLogitFusion
 from expunge.models.registry import load_model
+from expunge.models.subword import SubwordModel
+from expunge.models.subword_fusion import CountWeightedFusion
 
 
 class ServedEnsemble(Protocol):
@@ -67,6 +69,10 @@ def create_fusion(specification: TrainingSpecification, model: Model) -> Fusion 
         return MeanLogitFusion(model)
     if type(model) is LogisticModel and aggregation == "confidence_weighted":
         return ConfidenceWeightedFusion(model)
+    if type(model) is SubwordModel and aggregation == "mean_logit":
+        return MeanLogitFusion(model)
+    if type(model) is SubwordModel and aggregation == "count_weighted":
+        return CountWeightedFusion(model, specification.ensemble.shard_count)
     return None
 
 

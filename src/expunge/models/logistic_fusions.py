@@ -1,4 +1,4 @@
-"""The fusions of `logistic`.
+"""The fusions of `logistic`. `subword` shares the one for `mean_logit`.
 
 With 4,096 = 2^12 voters, sums of weights (at most 20 bits each) and of confidences (16 bits) fit int32, and sums of
 their products need 48 bits.
@@ -13,6 +13,7 @@ from expunge.models.base import Weights
 from expunge.models.fused_ensemble import Accumulators, ScoreFunction
 from expunge.models.kernels import fixed_point
 from expunge.models.logistic import CONFIDENCE_SCALE, LogisticModel
+from expunge.models.subword import SubwordModel
 
 # The total confidence at which a merged weight is half of the voters' weighted mean.
 CONFIDENCE_PRIOR = 0.1
@@ -39,7 +40,7 @@ def check_weight_count(weights: Weights, expected_count: int) -> None:
 
 
 class MeanLogitFusion:
-    def __init__(self, model: LogisticModel) -> None:
+    def __init__(self, model: LogisticModel | SubwordModel) -> None:
         self._model = model
 
     def create_accumulators(self) -> Accumulators:

@@ -1,4 +1,4 @@
-"""Ranking metrics of a binary classifier. Records with equal scores are always classified together."""
+"""Metrics of a binary classifier. Records with equal scores are always classified together."""
 
 import numpy as np
 from msgspec import Struct
@@ -31,4 +31,23 @@ def compute_metrics(labels: ArrayLike, scores: ArrayLike) -> Metrics:
         average_precision=float(np.sum(np.diff(recall) * precision)),
         recall_at_1_percent_fpr=float(recall[first_rejected_group]),
         threshold_at_1_percent_fpr=float(np.nextafter(-negated_scores[first_rejected_group], np.inf)),
+    )
+
+
+class DecisionMetrics(Struct, frozen=True):
+    """A ratio whose denominator is 0 is reported as 0."""
+
+    precision: float
+    recall: float
+    f1: float
+
+
+def compute_decision_metrics(labels: ArrayLike, predicted_labels: ArrayLike) -> DecisionMetrics:
+    is_positive, is_flagged = np.asarray(labels) == 1, np.asarray(predicted_labels) == 1
+    true_positive_count = int((is_positive & is_flagged).sum())
+    positive_count, flagged_count = int(is_positive.sum()), int(is_flagged.sum())
+    return DecisionMetrics(
+        precision=true_positive_count / max(flagged_count, 1),
+        recall=true_positive_count / max(positive_count, 1),
+        f1=2 * true_positive_count / max(positive_count + flagged_count, 1),
     )

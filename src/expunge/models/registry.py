@@ -15,6 +15,7 @@ from expunge.errors import InvalidInputError
 from expunge.models.base import Model
 
 BUILT_IN_MODELS = {
+    "subword": "expunge.models.subword:SubwordModel",
     "logistic": "expunge.models.logistic:LogisticModel",
     "network": "expunge.models.network:NetworkModel",
 }
@@ -82,6 +83,11 @@ def _check_aggregation(specification: TrainingSpecification) -> None:
         raise InvalidInputError(
             f'placement "id_block" needs aggregation "confidence_weighted": with {aggregation!r}, the shards that '
             "never saw a campaign from adjacent accounts outvote the few that did"
+        )
+    if aggregation == "count_weighted" and specification.model.name != "subword":
+        raise InvalidInputError(
+            f'aggregation "count_weighted" needs the class counts of each feature, and works only with model '
+            f'"subword", not {specification.model.name!r}'
         )
     if aggregation == "confidence_weighted" and specification.model.name != "logistic":
         raise InvalidInputError(

@@ -9,6 +9,9 @@ from numba.extending import intrinsic
 
 COPY_SIZE = 128
 FOLD_SIZE = 64
+TOKEN_COPY_SIZE = 16
+# Characters that are written in place of a letter. "1" can stand for "i" or "l", so all three become one.
+LOOKALIKES = {"0": "o", "1": "i", "l": "i", "L": "i", "3": "e", "4": "a", "@": "a", "5": "s", "$": "s", "7": "t"}
 
 _BYTE = ir.IntType(8)
 
@@ -94,3 +97,29 @@ def fold_chunk(typing_context, address):
         return builder.bitcast(is_token_byte, ir.IntType(FOLD_SIZE))
 
     return types.uint64(types.int64), generate_code
+
+
+@intrinsic
+def replace_lookalikes(typing_context, address):
+    """Apply LOOKALIKES to FOLD_SIZE bytes in place."""
+
+    def generate_code(context, builder, signature, arguments):
+        chunk = result = _load(builder, arguments[0], ir.VectorType(_BYTE, FOLD_SIZE))
+        for pair in LOOKALIKES.items():
+            source, target = (chunk.type([_BYTE(ord(character))] * FOLD_SIZE) for character in pair)
+            result = builder.select(builder.icmp_unsigned("==", chunk, source), target, result)
+        _store(builder, arguments[0], result)
+        return context.get_dummy_value()
+
+    return types.none(types.int64), generate_code
+
+
+@intrinsic
+def copy_token_chunk(typing_context, source_address, target_address):
+    """Copy TOKEN_COPY_SIZE bytes."""
+
+    def generate_code(context, builder, signature, arguments):
+        _store(builder, arguments[1], _load(builder, arguments[0], ir.VectorType(_BYTE, TOKEN_COPY_SIZE)))
+        return context.get_dummy_value()
+
+    return types.none(types.int64, types.int64), generate_code

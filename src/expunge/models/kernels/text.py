@@ -33,12 +33,12 @@ _BLOCK_SIZE = 4096
 _MAX_BLOCK_TEXTS = 128
 # Folding and the spaces around a standalone character make a text at most this many times longer.
 _MAX_GROWTH = 3
-_SPACE = 0x20
+SPACE = 0x20
 _LOW_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
 _HIGH_MULTIPLIER = np.uint64(0xBF58476D1CE4E5B9)
 _PAIR_MULTIPLIER = np.uint64(0x94D049BB133111EB)
 _INDEX_SHIFT = np.uint64(64 - INDEX_BITS)
-_START_MASK = np.uint32(0x2B5A7)
+START_MASK = np.uint32(0x2B5A7)
 # Row `size` selects the first `size` bytes of a 16-byte chunk.
 _CHUNK_MASKS = np.frombuffer(b"".join((b"\xff" * size).ljust(16, b"\0") for size in range(17)), "<u8").reshape(17, 2)
 
@@ -47,11 +47,13 @@ TEXT_ARGUMENTS = (declare_input(np.uint8), declare_input(np.int64), declare_inpu
 
 # `indexes` and `bounds`, which are the results, and then the buffers of the passes.
 Workspace = tuple[Array, Array, Array, Array, Array, Array]
-_WORKSPACE = types.Tuple(tuple(map(declare_output, (np.uint32, np.int64, np.uint8, np.uint32, np.uint64, np.int64))))
+WORKSPACE_TYPE = types.Tuple(
+    tuple(map(declare_output, (np.uint32, np.int64, np.uint8, np.uint32, np.uint64, np.int64)))
+)
 
 
 @inline_kernel
-def _copy_texts(
+def copy_texts(
     data: Array, offsets: Array, first_row: int, character_table: Array, buffer: Array, bounds: Array
 ) -> int:
     """Copy a block of texts to `buffer`, each followed by a space, and write their positions to `bounds`."""
@@ -70,12 +72,12 @@ def _copy_texts(
         position += min(source, end) - start
         if source < end:
             position = _normalize_text(data, source, end, character_table, buffer, position)
-        buffer[position] = _SPACE
+        buffer[position] = SPACE
         position += 1
         text_count += 1
         bounds[text_count] = position
     for index in range(FOLD_SIZE):
-        buffer[np.uint64(position + index)] = _SPACE
+        buffer[np.uint64(position + index)] = SPACE
     return text_count
 
 
@@ -98,9 +100,9 @@ def _normalize_text(data: Array, source: int, end: int, character_table: Array, 
             source += 1
         entry = character_table[np.uint64(code)] if code < len(character_table) else code | STANDALONE_FLAG
         if entry & STANDALONE_FLAG:
-            buffer[np.uint64(position)] = _SPACE
+            buffer[np.uint64(position)] = SPACE
             position = _write_character(entry ^ STANDALONE_FLAG, buffer, position + 1)
-            buffer[np.uint64(position)] = _SPACE
+            buffer[np.uint64(position)] = SPACE
             position += 1
         elif entry != IGNORED:
             position = _write_character(entry, buffer, position)
@@ -121,7 +123,7 @@ def _write_character(code: int, buffer: Array, position: int) -> int:
 
 
 @inline_kernel
-def _find_edges(buffer: Array, size: int, edges: Array, edge_masks: Array, edge_counts: Array) -> int:
+def find_edges(buffer: Array, size: int, edges: Array, edge_masks: Array, edge_counts: Array) -> int:
     """Lowercase `buffer`, write the start and the end of each token to `edges`, and return their number."""
     edge_count: int = int64(0)
     carry = np.uint64(0)
@@ -143,7 +145,13 @@ def _find_edges(buffer: Array, size: int, edges: Array, edge_masks: Array, edge_
 
 
 @inline_kernel
-def _hash_tokens(buffer: Array, edges: Array, edge_count: int, indexes: Array, next_block_address: int) -> None:
+def count_edges_before(position: int, edge_masks: Array, edge_counts: Array) -> int:
+    chunk, bit = np.uint64(position) // np.uint64(FOLD_SIZE), np.uint64(position) % np.uint64(FOLD_SIZE)
+    return int(edge_counts[chunk] + count_set_bits(edge_masks[chunk] & ((np.uint64(1) << bit) - np.uint64(1))))
+
+
+@inline_kernel
+def hash_tokens(buffer: Array, edges: Array, edge_count: int, indexes: Array, next_block_address: int) -> None:
     address = int64(buffer.ctypes.data)
     previous_hash = np.uint64(0)
     for token in range(edge_count // 2):
@@ -185,20 +193,19 @@ def create_workspace(offsets: Array) -> Workspace:
     )
 
 
-@compile_kernel((*TEXT_ARGUMENTS, int64, _WORKSPACE))
+@compile_kernel((*TEXT_ARGUMENTS, int64, WORKSPACE_TYPE))
 def featurize_block(data: Array, offsets: Array, character_table: Array, first_row: int, workspace: Workspace) -> int:
     """Featurize one or more texts from `first_row` on, and return their number.
 
     The features of text `first_row + i` are `indexes[bounds[i]:bounds[i + 1]]`, until the next call.
     """
     indexes, bounds, buffer, edges, edge_masks, edge_counts = workspace
-    text_count = _copy_texts(data, offsets, first_row, character_table, buffer, bounds)
-    edge_count = _find_edges(buffer, bounds[text_count], edges, edge_masks, edge_counts)
-    _hash_tokens(buffer, edges, edge_count, indexes, int64(data.ctypes.data) + offsets[first_row + text_count])
+    text_count = copy_texts(data, offsets, first_row, character_table, buffer, bounds)
+    edge_count = find_edges(buffer, bounds[text_count], edges, edge_masks, edge_counts)
+    hash_tokens(buffer, edges, edge_count, indexes, int64(data.ctypes.data) + offsets[first_row + text_count])
     # A token has two edges and two features, so the edges before a text count the features before it.
     for row in range(text_count + 1):
-        chunk, bit = np.uint64(bounds[row]) // np.uint64(FOLD_SIZE), np.uint64(bounds[row]) % np.uint64(FOLD_SIZE)
-        bound = edge_counts[chunk] + count_set_bits(edge_masks[chunk] & ((np.uint64(1) << bit) - np.uint64(1)))
+        bound = count_edges_before(bounds[row], edge_masks, edge_counts)
         bounds[row] = bound
-        indexes[bound + 1] = indexes[bound] ^ _START_MASK
+        indexes[bound + 1] = indexes[bound] ^ START_MASK
     return text_count

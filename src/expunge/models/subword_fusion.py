@@ -1,0 +1,66 @@
+"""The aggregation `count_weighted`. journal/subword-model.md has the measurements behind its constants.
+
+With 4,096 = 2^12 voters, sums of weights and of counts (16 bits each) fit int32.
+"""
+
+import math
+from decimal import Context
+from functools import partial
+
+import numpy as np
+
+from expunge.models.base import Weights
+from expunge.models.fused_ensemble import Accumulators, ScoreFunction
+from expunge.models.kernels.count_weights import scale_weights, sum_weighted_squares
+from expunge.models.logistic_fusions import check_weight_count
+from expunge.models.subword import SubwordModel
+
+# The root mean square of the served weights, over the feature occurrences of the records with label 0.
+NEGATIVE_WEIGHT_RMS = 0.7
+# From this shard count on, most voters have never seen a rare feature, and a second factor of IDF offsets their zeros.
+MIN_SHARDS_FOR_SQUARED_IDF = 8
+_FEATURE_ARRAY_NAMES = ("weights", "negative_counts", "positive_counts")
+
+
+class CountWeightedFusion:
+    """Each weight is the voters' mean to the power 3/4, times a factor for the feature's class ratio and rarity.
+
+    The factor comes from the voters' summed counts, which do not depend on how the records are sharded. The weights are
+    then normalized, and the bias is the log-odds of the labels, so a threshold holds at any record and voter count.
+    """
+
+    def __init__(self, model: SubwordModel, shard_count: int) -> None:
+        self._model = model
+        self._squares_idf = shard_count >= MIN_SHARDS_FOR_SQUARED_IDF
+
+    def create_accumulators(self) -> Accumulators:
+        accumulators: Accumulators = {"record_counts": np.zeros(2, np.int64)}
+        return accumulators | {name: np.zeros(self._model.weight_count, np.int32) for name in _FEATURE_ARRAY_NAMES}
+
+    def add_terms(self, accumulators: Accumulators, weights: Weights, sign: int) -> None:
+        check_weight_count(weights, self._model.weight_count)
+        for name, accumulator in accumulators.items():
+            (np.add if sign > 0 else np.subtract)(accumulator, weights[name], out=accumulator)
+
+    def merge_accumulators(self, accumulators: Accumulators, voter_count: int) -> ScoreFunction:
+        weight_sums, negative_counts, positive_counts = (accumulators[name] for name in _FEATURE_ARRAY_NAMES)
+        negative_record_count, positive_record_count = accumulators["record_counts"].tolist()
+        negative_total, positive_total = int(negative_counts.sum()), int(positive_counts.sum())
+        weights = np.empty(self._model.weight_count, np.int32)
+        scale_weights(
+            weight_sums,
+            negative_counts,
+            positive_counts,
+            np.float32((positive_total + 1) / (negative_total + 1)),
+            np.float32(negative_record_count + positive_record_count),
+            self._squares_idf,
+            np.float32(1 / voter_count),
+            weights,
+        )
+        square_sum = sum_weighted_squares(weights, negative_counts)
+        # Without a feature of label 0 there is nothing to compare a text with, and the bias alone is the logit.
+        scale = NEGATIVE_WEIGHT_RMS * math.sqrt(negative_total / square_sum) if square_sum else 0.0
+        # Unlike libm's logarithm, that of `decimal` is correctly rounded on every platform.
+        context = Context(prec=17)
+        bias = float(context.ln(context.divide(positive_record_count + 1, negative_record_count + 1)))
+        return partial(self._model.evaluate_inputs, weights, scale, bias, True)
