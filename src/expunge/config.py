@@ -244,6 +244,7 @@ class Secrets(Struct, frozen=True, kw_only=True):
     receipt_key: str
     monitor_token: str | None = None
     export_token: str | None = None
+    worker_token: str | None = None
     # During a rotation, by field name: values that are accepted, but not yet used, and no longer used.
     next_values: dict[str, str] = field(default_factory=dict)
     previous_values: dict[str, str] = field(default_factory=dict)

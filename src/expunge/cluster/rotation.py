@@ -23,6 +23,7 @@ SecretName = Literal[
     "erase_token",
     "monitor_token",
     "export_token",
+    "worker_token",
     "internal_token",
     "receipt_key",
 ]

@@ -113,6 +113,7 @@ class Supervisor:
             erase_token=secrets.erase_token,
             monitor_token=secrets.monitor_token,
             export_token=secrets.export_token,
+            worker_token=secrets.worker_token,
             ca_file=cluster.tls.ca_file if cluster.tls else None,
             processes=[
                 ProcessDescription(process.settings.get_public_role(), process.settings.node.name, pid)

@@ -17,6 +17,7 @@ TOKEN_NAMES: dict[Scope, str] = {
     "erase": "erase_token",
     "monitor": "monitor_token",
     "export": "export_token",
+    "worker": "worker_token",
 }
 # The scope of each token, by its SHA-256 digest.
 TokenDigests = dict[bytes, Scope]
