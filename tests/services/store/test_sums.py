@@ -9,7 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from expunge.config import Config, EnsembleConfig
-from expunge.errors import AttemptClosedError, ObjectUnavailableError
+from expunge.errors import AttemptClosedError, ObjectUnavailableError, UnavailableError
 from expunge.formats import Voter
 from expunge.models.base import pack_texts
 from expunge.models.checksums import compute_checksum, compute_voter_checksum
@@ -24,7 +24,7 @@ from expunge.services.sums.voter_sums import VoterSum, decode_sum, encode_sum
 from tests.support.store_cluster import run_store_cluster
 
 SPECIFICATION = Config(ensemble=EnsembleConfig()).get_specification()
-NODE_COUNT = 6
+STORE_COUNT = 6
 SHARD_COUNT = 24
 
 
@@ -68,7 +68,7 @@ class Shards:
 
 @pytest.fixture
 async def shards(tmp_path):
-    async with run_store_cluster(tmp_path, NODE_COUNT) as cluster:
+    async with run_store_cluster(tmp_path, STORE_COUNT) as cluster:
         shards = Shards(cluster)
         await shards.publish_models(range(SHARD_COUNT))
         yield shards
@@ -76,7 +76,7 @@ async def shards(tmp_path):
 
 async def test_sums_are_exact_while_voters_change_and_stores_restart(shards):
     generator = random.Random(3)
-    for stopped_index in generator.sample(range(NODE_COUNT), NODE_COUNT):
+    for stopped_index in generator.sample(range(STORE_COUNT), STORE_COUNT):
         del shards.voters[generator.choice(sorted(shards.voters))]
         await shards.publish_models(generator.sample(range(SHARD_COUNT), 3))
         await shards.check_sums()
@@ -86,7 +86,7 @@ async def test_sums_are_exact_while_voters_change_and_stores_restart(shards):
         await shards.cluster.start_nodes(stopped_index)
 
 
-@pytest.mark.parametrize("frozen_index", [0, NODE_COUNT - 2, NODE_COUNT - 1], ids=["leaf", "inner", "root"])
+@pytest.mark.parametrize("frozen_index", [0, STORE_COUNT - 2, STORE_COUNT - 1], ids=["leaf", "inner", "root"])
 async def test_frozen_store_is_bypassed(shards, frozen_index):
     await shards.cluster.freeze_node(frozen_index)
     await shards.check_sums()
@@ -146,7 +146,7 @@ async def test_cached_sums_are_swept_with_their_models(shards):
     tainted_voters = list(shards.voters.values())
     del shards.voters[0]
     await shards.sweep()
-    for node_index in range(NODE_COUNT):
+    for node_index in range(STORE_COUNT):
         with pytest.raises(AttemptClosedError):
             await shards.get_sum(node_index, tainted_voters)
 
@@ -157,3 +157,13 @@ async def test_lost_model_fails_the_sum(shards):
         shards.cluster.get_path(node_index, key).unlink()
     with pytest.raises(ObjectUnavailableError):
         await shards.get_sum(0, shards.voters.values())
+
+
+async def test_store_that_starts_without_a_leader_refuses_sums_and_keeps_running(shards, monkeypatch):
+    monkeypatch.setattr("expunge.services.readiness._WAIT_SECONDS", 0.01)
+    await shards.cluster.stop_nodes(4)
+    shards.cluster.is_leader_up = False
+    await shards.cluster.start_nodes(4)
+    with pytest.raises(UnavailableError, match="first sweep"):
+        await shards.get_sum(4, shards.voters.values())
+    assert not shards.cluster.tasks[4].done()

@@ -56,13 +56,14 @@ class SumHandlers:
             await self._service.apply_view(self._references.view)
 
     async def _get_sum(self, request: GetSum) -> EncodedSum:
+        await self._is_swept.wait()
         return await (self._service or await self._load_service()).get_sum(request)
 
     async def _reduce_models(self, request: ReduceModels) -> EncodedSum:
+        await self._is_swept.wait()
         return await (self._service or await self._load_service()).reduce_models(request)
 
     async def _load_service(self) -> "SumService":
-        await self._is_swept.wait()
         async with self._load_lock:
             if self._service is None:
                 self._service = await asyncio.to_thread(self._create_service)
