@@ -65,6 +65,8 @@ class EnsembleConfig(SpecificationSection, frozen=True):
     record_id_type: IdType = _define_encoded_default("string")
     # Above 0, records and predictions carry `features`, a vector of this length, in place of `text`.
     feature_count: Annotated[int, Meta(ge=0, le=16384)] = _define_encoded_default(0)
+    # Above 0, a hash of each input selects this many of the voters, unless they are fused.
+    voters_per_prediction: Annotated[int, Meta(ge=0, le=4096)] = 0
 
     def get_aggregation(self) -> Aggregation:
         return self.aggregation or ("confidence_weighted" if self.placement == "id_block" else "mean_logit")
@@ -94,6 +96,9 @@ class ServingConfig(Section, frozen=True):
     processes_per_node: Annotated[int, Meta(ge=1, le=256)] = 1
     # After SIGTERM, gateways and predictors fail readiness and keep serving for this long.
     drain_seconds: Annotated[float, Meta(ge=0, le=5)] = 0.25
+    # Lets a new cluster start with a plug-in that fails `check-model`. It is off because such a model can break P3 and
+    # P5 (journal/plug-in-determinism.md). Turn it on while developing a plug-in.
+    allow_nonconforming_model: bool = False
 
 
 class TrainingConfig(Section, frozen=True):
@@ -274,6 +279,8 @@ class ProcessSettings(Struct, frozen=True, kw_only=True):
     secrets: Secrets
     # The `version` of the model in this machine's build.
     model_version: str = ""
+    # The first check that the plug-in failed when this machine started, if any.
+    model_error: str = ""
     # The store accepts the writes of `expunge restore` without a leader, and sweeps nothing.
     is_restoring: bool = False
     # Random, and the same for all processes of one start of a supervisor.
