@@ -26,7 +26,7 @@ class CrashPoint(NamedTuple):
 
 
 CRASH_POINTS = {
-    "object_write": CrashPoint("storage.durability:replace_file"),
+    "object_write": CrashPoint("storage.durability:replace_files"),
     "object_fsync": CrashPoint("storage.durability:sync_descriptor"),
     "object_deletion": CrashPoint("services.store.directory:ObjectDirectory.delete"),
     "sweep": CrashPoint("services.store.sweeper:Sweeper.sweep"),

@@ -1,59 +1,110 @@
-"""Print the CPU time of each kind of job on one medium shard. Objects are in memory, and are not hashed.
+"""Print the CPU time of each kind of job on one shard, with each variant of the data path by itself.
 
-Run it from the repository root: python -m journal.experiments.job_cost
+Objects are files, verified as in a trainer. Durable writes are hashed and then dropped, because stores perform them.
+Run it from the repository root: python -m journal.experiments.job_cost --records 236000 --processes 32
 """
 
-import itertools
+import argparse
+import contextlib
+import multiprocessing
+import os
 import statistics
+import tempfile
 import time
-from collections.abc import Callable
+from pathlib import Path
+from unittest import mock
 
 import numpy as np
 import pyarrow as pa
 
+from expunge.config import NodeConfig
 from expunge.data.records import validate_records
 from expunge.data.synthetic import SyntheticData
 from expunge.formats import ObjectReference
 from expunge.models.registry import load_model
+from expunge.services import object_access
+from expunge.storage.local_objects import LocalObjects
+from expunge.storage.objects import compute_digest
+from expunge.training.jobs import run_job
+from expunge.training.objects import create_completed_future
 from expunge.training.slice_training import train_table
+from journal.experiments.job_variants import VARIANTS
 from tests.support.in_memory_shard import ONE_SHARD, InMemoryShard
 
-synthetic, shard, numbers = SyntheticData(0.1 / 128, 0), InMemoryShard(), itertools.count()
-table = validate_records(pa.concat_tables(synthetic.iterate_chunks()), ONE_SHARD.ensemble).combine_chunks()
-generator, model, objects = np.random.default_rng(0), load_model(ONE_SHARD), shard.objects
+
+class FileAccess(object_access.LocalObjectAccess):
+    def __init__(self, directory: str) -> None:
+        super().__init__(None, None, LocalObjects(None, NodeConfig("node", "127.0.0.1"), directory), None, True)
+        self.directory = Path(directory, "objects")
+
+    def start_put(self, key, data, *, is_durable=True):
+        (self.directory / key).write_bytes(data)
+        return create_completed_future(ObjectReference(key, len(data), compute_digest(data), "node"))
+
+    def start_put_group(self, objects):
+        return create_completed_future(None)
+
+    def open_pack(self, key):
+        (self.directory / key).touch()
+        return object_access._ReservedPackWriter(self._local_objects, key, create_completed_future(None))
 
 
-def put_object(key: str, data: bytes, is_durable: bool = True) -> ObjectReference:
-    objects.data[key] = data
-    return ObjectReference(key, len(data), key.encode(), "" if is_durable else "node-0")
+def create_jobs(record_count: int) -> tuple[InMemoryShard, pa.Table, dict]:
+    synthetic, shard = SyntheticData(record_count / 3e8, 0), InMemoryShard()
+    table = validate_records(pa.concat_tables(synthetic.iterate_chunks()), ONE_SHARD.ensemble).combine_chunks()
+    shard.ingest(table)
+    jobs = {"import": shard.create_job("train")}
+    for round_number in range(2):
+        shard.train()
+        for number in range(8):
+            shard.ingest(synthetic.generate_live(2, 8 * round_number + number))
+    jobs["ingest"] = shard.create_job("train")
+    shard.train()
+    jobs["audit"] = shard.create_job("audit")
+    user_ids = np.random.default_rng(0).choice(synthetic.user_count, min(390, synthetic.user_count // 18))
+    for number, part in enumerate(np.array_split(user_ids, 3)):
+        shard.erase(**{f"e{number}": list(map(str, part))})
+    jobs["wave"] = shard.create_job("train")
+    shard.train()
+    return shard, table, jobs | {"rewrite": shard.create_job("rewrite")}
 
 
-def erase_wave() -> None:
-    shard.erase(**{f"e{next(numbers)}": list(map(str, generator.choice(synthetic.user_count, 39))) for _ in range(10)})
+def measure_cases(_: int) -> list[float]:
+    with tempfile.TemporaryDirectory(prefix="job-cost-") as directory:
+        access, durations = FileAccess(directory), {case: [] for case in arguments.cases}
+        for key, data in shard.objects.data.items():
+            (access.directory / key).parent.mkdir(parents=True, exist_ok=True)
+            (access.directory / key).write_bytes(data)
+        for case in arguments.cases * arguments.repeats:
+            kind, _, variant = case.partition(":")
+            with contextlib.ExitStack() as patches:
+                for target, value in VARIANTS[variant].items():
+                    patches.enter_context(mock.patch(f"expunge.{target}", value))
+                if kind != "kernel":
+                    job = type(jobs[kind])(10**6, jobs[kind].kind, jobs[kind].snapshot, 2)
+                    context = shard.create_context(job, model=model)
+                    object.__setattr__(context, "objects", access)
+                barrier.wait()
+                start_time = time.thread_time()
+                train_table(model, model.create_state(), table) if kind == "kernel" else run_job(context)
+                durations[case].append(time.thread_time() - start_time)
+                barrier.wait()
+            for path in access.directory.glob(f"*/{10**6}-*"):
+                os.unlink(path)
+        return [statistics.median(values) for values in durations.values()]
 
 
-def ingest_batches() -> None:
-    for _ in range(16):
-        shard.ingest(synthetic.generate_live(8, next(numbers)))
-
-
-def print_cost(name: str, run: Callable[[], object], prepare: Callable[[], object] = lambda: None) -> None:
-    durations = []
-    for _ in range(7):
-        prepare()
-        shard.sweep()
-        start_time = time.thread_time()
-        run()
-        durations.append(time.thread_time() - start_time)
-    print(f"{name}: {statistics.median(durations) * 1000:.1f} ms")
-
-
-objects.put = put_object
-objects.get_range = lambda item, part: memoryview(objects.data[item.key])[part.offset : part.offset + part.size]
-shard.ingest(table)
-shard.train()
-print_cost("kernel", lambda: train_table(model, model.create_state(), table))
-print_cost("wave", shard.train, erase_wave)
-print_cost("rewrite", shard.rewrite, lambda: (erase_wave(), shard.train()))
-print_cost("audit", shard.audit)
-print_cost("live ingest", shard.train, ingest_batches)
+parser = argparse.ArgumentParser(description=__doc__)
+parser.add_argument("cases", nargs="*", default=["kernel", "wave", "ingest", "rewrite", "audit", "import"])
+parser.add_argument("--records", type=int, default=236_000)
+parser.add_argument("--processes", type=int, default=1)
+parser.add_argument("--repeats", type=int, default=7)
+arguments = parser.parse_args()
+model, (shard, table, jobs) = load_model(ONE_SHARD), create_jobs(arguments.records)
+barrier = multiprocessing.Barrier(arguments.processes)
+with multiprocessing.get_context("fork").Pool(arguments.processes) as pool:
+    results = pool.map(measure_cases, range(arguments.processes), 1) if arguments.processes > 1 else [measure_cases(0)]
+print(
+    "; ".join(f"{case} {1000 * mean:.1f}" for case, mean in zip(arguments.cases, np.mean(results, 0), strict=True)),
+    "ms",
+)

@@ -38,10 +38,11 @@ def _read_bits(data: np.ndarray, row: int, width: int) -> int:
     return int64(word >> (row * width & uint64(7)) & mask)  # type: ignore[no-any-return]
 
 
+# Unpacking a segment takes microseconds, so it keeps the GIL, which a thread can wait 5 ms to get back.
 _UNPACK_SIGNATURE = types.int64[::1](READONLY_BYTES, int64, int64, uint64)
 
 
-@numba.njit(_UNPACK_SIGNATURE, cache=True, nogil=True)  # type: ignore[untyped-decorator]
+@numba.njit(_UNPACK_SIGNATURE, cache=True)  # type: ignore[untyped-decorator]
 def unpack_integers(data: np.ndarray, count: int, minimum: int, width: int) -> np.ndarray:
     values = np.empty(count, np.int64)
     for row in range(uint64(count)):
@@ -49,7 +50,7 @@ def unpack_integers(data: np.ndarray, count: int, minimum: int, width: int) -> n
     return values
 
 
-@numba.njit(_UNPACK_SIGNATURE, cache=True, nogil=True)  # type: ignore[untyped-decorator]
+@numba.njit(_UNPACK_SIGNATURE, cache=True)  # type: ignore[untyped-decorator]
 def unpack_offsets(data: np.ndarray, count: int, minimum: int, width: int) -> np.ndarray:
     """Return 0, followed by the cumulative sums of the `count` packed values."""
     offsets = np.empty(count + 1, np.int64)
@@ -58,3 +59,18 @@ def unpack_offsets(data: np.ndarray, count: int, minimum: int, width: int) -> np
         total += minimum + _read_bits(data, row, width)
         offsets[row + uint64(1)] = total
     return offsets
+
+
+@numba.njit((READONLY_BYTES, int64, int64, uint64, READONLY_BYTES, READONLY_BYTES), cache=True)  # type: ignore[untyped-decorator]
+def unpack_word_pairs(
+    data: np.ndarray, count: int, minimum: int, width: int, first_words: np.ndarray, second_words: np.ndarray
+) -> np.ndarray:
+    """Return uint64[count, 2]: for each packed index, that word of the bytes `first_words` and `second_words`."""
+    pairs, word_count = np.empty((count, 2), np.uint64), uint64(min(len(first_words), len(second_words)) // 8)
+    for row in range(uint64(count)):
+        index = uint64(minimum + _read_bits(data, row, width))
+        if index >= word_count:
+            raise IndexError("a packed index is out of range")
+        pairs[row, 0] = load_word(first_words, uint64(8) * index)
+        pairs[row, 1] = load_word(second_words, uint64(8) * index)
+    return pairs

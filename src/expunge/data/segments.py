@@ -21,7 +21,7 @@ from blake3 import blake3
 from expunge.config import EnsembleConfig
 from expunge.data.batches import get_batch_schema
 from expunge.data.columns import create_hash_column, get_hashes, get_packed_values
-from expunge.data.packed_integers import pack_integers, unpack_integers, unpack_offsets
+from expunge.data.packed_integers import pack_integers, unpack_integers, unpack_offsets, unpack_word_pairs
 from expunge.errors import InvariantError
 from expunge.format_versions import SEGMENT_FORMAT
 from expunge.formats import ByteRange, Message
@@ -98,6 +98,7 @@ def _write_parquet(table: pa.Table) -> tuple[np.ndarray, pq.FileMetaData]:
         sink,
         row_group_size=table.num_rows,
         max_rows_per_page=table.num_rows,
+        write_batch_size=table.num_rows,
         data_page_size=_MAX_PAGE_BYTES,
         compression={name: _COMPRESSION.get(name, "none") for name in table.column_names},
         use_dictionary=["label", "batch_number"],
@@ -137,7 +138,7 @@ class _SegmentWriter:
         data = data[offsets[0] : offsets[-1]]
         chunk = self._metadata.row_group(0).column(self._parquet_table.column_names.index(name))
         end = chunk.data_page_offset + chunk.total_compressed_size
-        if np.array_equal(self._file[max(0, end - len(data)) : end], data):
+        if pa.py_buffer(self._file[max(0, end - len(data)) : end]).equals(pa.py_buffer(data)):
             self.blocks[name] = _Block(end - len(data), len(data))
             self._add_block(f"{name}/lengths", *pack_integers(offsets[1:] - offsets[:-1]))
 
@@ -196,8 +197,11 @@ class SegmentReader:
         return self._read_integers("label").astype(np.int8)
 
     def read_user_hashes(self) -> np.ndarray:
-        hashes = np.column_stack([self._get_block(f"user_hash/{word}").view(np.uint64) for word in range(2)])
-        return hashes.take(self._read_integers("user_hash"), axis=0)
+        block, words = self._blocks["user_hash"], (self._get_block("user_hash/0"), self._get_block("user_hash/1"))
+        hashes: np.ndarray = unpack_word_pairs(
+            self._file[block.offset :], self.row_count, block.minimum, block.width, *words
+        )
+        return hashes
 
     def get_record_hashes(self) -> np.ndarray:
         return self._get_block("record_hash").view(np.uint64).reshape(self.row_count, 2)

@@ -11,10 +11,13 @@ from expunge.formats import ByteRange, ObjectReference
 from expunge.storage.local_objects import LocalObjects
 from expunge.storage.object_protocol import ObjectRange, get_whole_range
 from expunge.storage.objects import ObjectStore
+from expunge.storage.replicated import ReplicatedObjectStore
 from expunge.training.objects import Data, ObjectAccess, PackWriter, create_completed_future, split_write_stages
 
 Result = TypeVar("Result")
 _MAX_CONCURRENT_RANGES = 64
+# Linux gives an aligned write a few large folios of the page cache, and any other write many small ones.
+_PACK_ALIGNMENT_BYTES = 512 * 1024
 
 
 class BlockingObjectAccess(ObjectAccess):
@@ -37,11 +40,14 @@ class BlockingObjectAccess(ObjectAccess):
         return self.start_operation(self._object_store.put(key, data, is_durable=is_durable))
 
     def start_put_group(self, objects: list[tuple[ObjectReference, Data]]) -> Future[None]:
-        async def put_group() -> None:
+        async def put_in_stages() -> None:
             for stage in split_write_stages(objects):
                 await asyncio.gather(*(self._object_store.put(reference.key, data) for reference, data in stage))
 
-        return self.start_operation(put_group())
+        store = self._object_store
+        return self.start_operation(
+            store.put_group(objects) if isinstance(store, ReplicatedObjectStore) else put_in_stages()
+        )
 
     def start_operation(self, coroutine: Coroutine[Any, Any, Result]) -> Future[Result]:
         """Run `coroutine` on the loop until it ends or `cancel_operations` is called."""
@@ -108,10 +114,11 @@ class _ReservedPackWriter:
 
     def append(self, data: Data) -> None:
         self._size += len(data)
-        if self._reservation.done():
-            self._write_after_buffer(data)
-        else:
-            self._buffer += data
+        aligned_size = len(data) - self._size % _PACK_ALIGNMENT_BYTES
+        if aligned_size > 0 and self._reservation.done():
+            self._write_after_buffer(memoryview(data)[:aligned_size])
+            data = memoryview(data)[aligned_size:]
+        self._buffer += data
 
     def finish(self) -> Future[ObjectReference]:
         self._write_after_buffer(b"")
@@ -125,8 +132,7 @@ class _ReservedPackWriter:
             return
         try:
             self._reservation.result()
-            for part in filter(None, (memoryview(buffer), data)):
-                self._local_objects.append_reserved(self._key, part)
+            self._local_objects.append_reserved(self._key, memoryview(buffer), data)
         except ExpungeError as error:
             self._result.set_exception(error)
 

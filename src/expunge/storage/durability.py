@@ -6,6 +6,7 @@ import errno
 import fcntl
 import os
 import sys
+from collections.abc import Mapping
 from pathlib import Path
 
 from expunge.errors import DiskFullError, UnavailableError
@@ -91,7 +92,18 @@ def spread_subdirectories(path: str) -> None:
 
 
 def replace_file(path: str, data: bytes | memoryview, *, should_sync: bool) -> None:
-    """Write `data` to a temporary file and rename it to `path`. The caller excludes other writers of `path`."""
+    replace_files({path: data}, should_sync=should_sync)
+
+
+def replace_files(files: Mapping[str, bytes | memoryview], *, should_sync: bool) -> None:
+    """Write `files`, which are in one directory, atomically and in order. The caller excludes other writers of them."""
+    for path, data in files.items():
+        _write_and_rename(path, data, should_sync)
+    if should_sync:
+        sync_path(os.path.dirname(path) or os.curdir)
+
+
+def _write_and_rename(path: str, data: bytes | memoryview, should_sync: bool) -> None:
     temporary_path = get_temporary_path(path)
     try:
         # The built-in `open` makes three more system calls, and the thread waits for the GIL after each.
@@ -107,8 +119,6 @@ def replace_file(path: str, data: bytes | memoryview, *, should_sync: bool) -> N
     except OSError:
         Path(temporary_path).unlink(missing_ok=True)
         raise
-    if should_sync:
-        sync_path(os.path.dirname(path) or os.curdir)
 
 
 def get_temporary_path(path: str) -> str:

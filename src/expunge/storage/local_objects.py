@@ -54,13 +54,14 @@ class LocalObjects:
     def node_name(self) -> str:
         return self._node.name
 
-    def append_reserved(self, key: str, data: bytes | memoryview) -> None:
+    def append_reserved(self, key: str, *parts: bytes | memoryview) -> None:
         """Append to a recomputable object, once `reserve_keys` has returned for `key`."""
         try:
             # No descriptor stays open between calls, because it would keep the blocks of a swept file allocated.
             descriptor = os.open(get_object_path(self._directory, key), os.O_WRONLY | os.O_APPEND)
             try:
-                write_all(descriptor, data)
+                if (written_size := os.writev(descriptor, parts)) < sum(map(len, parts)):
+                    write_all(descriptor, b"".join(parts)[written_size:])
             finally:
                 os.close(descriptor)
         except FileNotFoundError:

@@ -1,15 +1,27 @@
 """The calls that a store process answers for objects."""
 
+from typing import TypeAlias
+
 from expunge.config import TrainingSpecification
 from expunge.formats import Message, ObjectReference
 from expunge.protocol import Request
 from expunge.transport.rpc import BulkRequest
+
+# Objects of one group, with their bytes.
+ObjectGroup: TypeAlias = list[tuple[ObjectReference, bytes | memoryview]]
 
 
 class WriteObject(BulkRequest[None], frozen=True):
     """Store a copy, and fsync it unless `reference.node` is set. Raises AttemptClosedError or DiskFullError."""
 
     reference: ObjectReference
+    data: memoryview
+
+
+class WriteObjects(BulkRequest[None], frozen=True):
+    """Store durable copies of objects of one group, in order, from protocol version 2 on. `data` joins them."""
+
+    references: list[ObjectReference]
     data: memoryview
 
 

@@ -12,7 +12,7 @@ from expunge.config import NodeConfig
 from expunge.control.replicas import REPLICA_COUNT, compute_quorum_size
 from expunge.errors import AttemptClosedError, DiskFullError, UnavailableError
 from expunge.storage.object_client import EXPECTED_BYTES_PER_SECOND, ObjectClient
-from expunge.storage.object_protocol import ObjectRange, WriteObject
+from expunge.storage.object_protocol import ObjectGroup, ObjectRange, WriteObject, WriteObjects
 from expunge.transport.quorum import QuorumError, gather_quorum
 from expunge.transport.rpc import RpcPool
 
@@ -33,8 +33,16 @@ class ReplicatedObjectStore(ObjectClient):
         await asyncio.gather(*tasks, return_exceptions=True)
         await super().close()
 
+    async def put_group(self, objects: ObjectGroup) -> None:
+        """Store durable objects of one shard in order, with one call to each owner."""
+        references, parts = zip(*objects, strict=True)
+        await self._replicate(WriteObjects(list(references), memoryview(b"".join(parts))), references[0].key)
+
     async def _write_durable(self, request: WriteObject) -> None:
-        key, size = request.reference.key, request.reference.size
+        await self._replicate(request, request.reference.key)
+
+    async def _replicate(self, request: WriteObject | WriteObjects, key: str) -> None:
+        size = len(request.data)
         nodes = sorted(self._rank_nodes(key), key=self._has_failed)
         required_count = compute_quorum_size(len(nodes))
         healthy_count = sum(not self._has_failed(node) for node in nodes)

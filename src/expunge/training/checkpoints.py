@@ -144,7 +144,7 @@ class CheckpointChain:
         if not self._encoder.has_same_layout(state):
             self._encoder = self._create_encoder(state)
             return None
-        delta, full_size = self._encoder.encode_delta(state), sum(array.nbytes for array in state.values())
+        delta, full_size = self._encoder.encode_delta(state), self._encoder.state_bytes
         is_costly_to_load = (
             sum(self._delta_sizes) + len(delta) > max_size_ratio * full_size
             or len(self._delta_sizes) >= _MAX_DELTA_COUNT

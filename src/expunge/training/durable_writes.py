@@ -6,10 +6,11 @@ from concurrent.futures import Future
 from blake3 import blake3
 
 from expunge.data.shard_manifest import ShardManifest
+from expunge.format_versions import PROTOCOL
 from expunge.formats import ObjectReference
 from expunge.training.context import JobContext
 from expunge.training.manifests import encode_manifest
-from expunge.training.objects import Data
+from expunge.training.objects import Data, put_separately
 
 _MAX_GROUP_BYTES = 4 * 1024**2
 _MAX_GROUP_OBJECTS = 64
@@ -50,7 +51,9 @@ class DurableWrites:
     def _start_group(self) -> None:
         if self._group:
             self._wait_for_writes(self._max_pending_count - 1)
-            self._pending_writes.append(self._context.objects.start_put_group(self._group))
+            objects, is_upgraded = self._context.objects, self._context.job.protocol_version > PROTOCOL.oldest_version
+            write = objects.start_put_group(self._group) if is_upgraded else put_separately(objects, self._group)
+            self._pending_writes.append(write)
             self._group = []
 
     def _wait_for_writes(self, max_pending_count: int) -> None:

@@ -1,7 +1,8 @@
 """Object access for code that runs in a worker thread."""
 
+import itertools
 from collections import deque
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from concurrent.futures import Future
 from typing import Protocol, TypeAlias, TypeVar
 
@@ -38,14 +39,8 @@ class ObjectAccess(Protocol):
         """Write an object."""
 
     def start_put_group(self, objects: list[tuple[ObjectReference, Data]]) -> Future[None]:
-        """Write durable objects of one shard. No disk gets a manifest among them before the segments among them exist.
-
-        This default returns or raises only when the writes have ended.
-        """
-        for stage in split_write_stages(objects):
-            for write in [self.start_put(reference.key, data) for reference, data in stage]:
-                write.result()
-        return create_completed_future(None)
+        """Write durable objects of one shard, at protocol version 2. No disk gets a manifest before its segments."""
+        return put_separately(self, objects)
 
     def open_pack(self, key: str) -> PackWriter:
         return BufferedPackWriter(self, key)
@@ -64,12 +59,19 @@ class BufferedPackWriter:
         return self._objects.start_put(self._key, memoryview(self._buffer), is_durable=False)
 
 
-def split_write_stages(objects: list[tuple[ObjectReference, Data]]) -> list[list[tuple[ObjectReference, Data]]]:
+def put_separately(access: ObjectAccess, objects: list[tuple[ObjectReference, Data]]) -> Future[None]:
+    """Write a group with one call for each object. This returns or raises only when the writes have ended."""
+    for stage in split_write_stages(objects):
+        for write in [access.start_put(reference.key, data) for reference, data in stage]:
+            write.result()
+    return create_completed_future(None)
+
+
+def split_write_stages(objects: Sequence[tuple[ObjectReference, Data]]) -> list[Sequence[tuple[ObjectReference, Data]]]:
     """Split a group, whose manifest comes last, into consecutive stages of concurrent writes."""
     kinds = [get_object_kind(reference.key) for reference, _ in objects]
-    return (
-        [objects[:-1], objects[-1:]] if kinds[-1] is ObjectKind.MANIFEST and ObjectKind.SEGMENT in kinds else [objects]
-    )
+    has_dependency = kinds[-1] is ObjectKind.MANIFEST and ObjectKind.SEGMENT in kinds
+    return [objects[:-1], objects[-1:]] if has_dependency else [objects]
 
 
 def create_completed_future(result: Result) -> Future[Result]:
@@ -90,7 +92,10 @@ def read_ahead(reads: Iterable[Future[Result]]) -> Iterator[Future[Result]]:
 
 
 def read_objects(objects: ObjectAccess, references: Iterable[ObjectReference]) -> Iterator[Data]:
-    return (read.result() for read in read_ahead(map(objects.start_get, references)))
+    """Yield the objects in order. Verifying one evicts the interpreter from the CPU cache, so several go in a row."""
+    reads = read_ahead(map(objects.start_get, references))
+    while results := [read.result() for read in itertools.islice(reads, READ_AHEAD_COUNT)]:
+        yield from results
 
 
 def read_ranges(objects: ObjectAccess, ranges: list[tuple[ObjectReference, ByteRange]]) -> list[Data]:

@@ -58,12 +58,14 @@ class SegmentWriter:
             return
         if self._unwritten is not None:
             table, start = pa.concat_tables([self._unwritten, table]), self._unwritten_start
-        keys, first_row = get_record_keys(table), 0
-        for key in self._list_split_keys(table, keys):
+        keys, offsets, first_row = get_record_keys(table), _estimate_row_offsets(table), 0
+        for key in self._list_split_keys(keys, offsets):
             if (end_row := keys.find_row(key)) > first_row:
                 self._write_partition(table.slice(first_row, end_row - first_row), start)
                 first_row, start = end_row, key
         self._unwritten, self._unwritten_start = table.slice(first_row), start
+        if self._is_packed and offsets[-1] - offsets[first_row] > MAX_SHARED_BYTES // 2:
+            self.finish()  # Later records would seldom fit, and trying them costs a copy.
 
     def write_segment(self, table: pa.Table) -> Segment:
         table = table.combine_chunks()
@@ -82,12 +84,11 @@ class SegmentWriter:
         start_hash_word = start.hash_word if start.slice_index == base.slice_indexes[0] else 0
         self._partitions.append(Partition(base, start_hash_word=start_hash_word))
 
-    def _list_split_keys(self, table: pa.Table, keys: RecordKeys) -> list[RecordKey]:
+    def _list_split_keys(self, keys: RecordKeys, offsets: np.ndarray) -> list[RecordKey]:
         """Return the keys at which segments start, in ascending order."""
         slice_indexes, first_rows = keys.list_slices()
         if not self._is_packed:
             return [RecordKey(index, 0) for index in slice_indexes]
-        offsets = _estimate_row_offsets(table)
         slice_offsets = itertools.pairwise(offsets[[*first_rows, -1]].tolist())
         split_keys, segment_offset = [], 0
         for index, (offset, end_offset) in zip(slice_indexes, slice_offsets, strict=True):

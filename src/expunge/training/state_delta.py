@@ -9,6 +9,8 @@ The rows of an incremental model's sparse arrays are those that it marks. Any ot
 bits, in rows of 8, 4 or 1 bytes.
 """
 
+from typing import NamedTuple
+
 import numba
 import numpy as np
 from numba import int64, types, uint64
@@ -185,18 +187,29 @@ def _describe_layout(state: State) -> list[tuple[str, object, object]]:
     return [(name, array.dtype, array.shape) for name, array in state.items()]
 
 
+class _Section(NamedTuple):
+    words: np.ndarray
+    row_words: int
+    masks: np.ndarray
+    # The words at the previous delta, or None if the model marks `masks` itself.
+    base_words: np.ndarray | None
+
+
 class DeltaEncoder:
     """Encodes the changes of a state since the construction or the previous delta.
 
-    The changes of the arrays `sparse_names` are the rows that the model has marked in the bitmap `changed_rows`.
+    With `changed_rows`, the state is that of an incremental model, which never replaces an array. The changes of its
+    arrays `sparse_names` are the rows that it has marked in that bitmap.
     """
 
     def __init__(
         self, state: State, sparse_names: tuple[str, ...] = (), changed_rows: np.ndarray | None = None
     ) -> None:
         self.changed_rows = changed_rows
+        self.state_bytes = sum(array.nbytes for array in state.values())
         self._layout = _describe_layout(state)
         self._base_words = {name: get_words(array).copy() for name, array in state.items() if name not in sparse_names}
+        self._fixed_sections = None if changed_rows is None else self._create_sections(state)
         # A bitmap has at most one bit for each byte. The system allocates only the pages that a delta touches.
         word_count = sum(_SECTION_HEADER_WORDS + 2 + array.nbytes // 8 + array.nbytes // 64 for array in state.values())
         self._output = np.empty(_HEADER_WORDS + word_count, np.uint64)
@@ -204,25 +217,30 @@ class DeltaEncoder:
         self._output_bytes = self._output.view(np.uint8).data
 
     def has_same_layout(self, state: State) -> bool:
-        return _describe_layout(state) == self._layout
+        return self._fixed_sections is not None or _describe_layout(state) == self._layout
 
     def encode_delta(self, state: State) -> Data:
         """`state` must have the same layout. The result is valid until the next call."""
         position = _HEADER_WORDS
-        for name in sorted(state):
-            array = state[name]
-            if name in self._base_words:
-                words = get_words(array)
-                masks = create_masks(words)
-                find_changes(words, self._base_words[name], masks)
-                position = _write_section(words, 1, masks, self._output, position)
-            else:
-                words = _get_row_words(array, array.nbytes // len(array))
-                position = _write_section(words, len(words) // len(array), self.changed_rows, self._output, position)
+        for words, row_words, masks, base_words in self._fixed_sections or self._create_sections(state):
+            if base_words is not None:
+                find_changes(words, base_words, masks)
+            position = _write_section(words, row_words, masks, self._output, position)
         if self.changed_rows is not None:
             self.changed_rows.fill(0)
         self._output[1] = 8 * position
         return self._output_bytes[: 8 * position]
+
+    def _create_sections(self, state: State) -> list[_Section]:
+        sections = []
+        for name, array in sorted(state.items()):
+            if self.changed_rows is None or name in self._base_words:
+                words = get_words(array)
+                sections.append(_Section(words, 1, create_masks(words), self._base_words[name]))
+            else:
+                words = _get_row_words(array, array.nbytes // len(array))
+                sections.append(_Section(words, len(words) // len(array), self.changed_rows, None))
+        return sections
 
 
 def apply_delta(state: State, data: Data) -> None:

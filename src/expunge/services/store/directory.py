@@ -15,6 +15,8 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import TypeVar
 
+from msgspec.structs import replace
+
 from expunge.errors import DiskFullError, InvalidInputError
 from expunge.formats import BATCH_GROUP, ObjectReference
 from expunge.services.store.references import References, get_group
@@ -24,12 +26,12 @@ from expunge.storage.durability import (
     create_disk_error,
     delete_file_in_steps,
     get_temporary_path,
-    replace_file,
+    replace_files,
     spread_subdirectories,
     sync_path,
 )
 from expunge.storage.object_files import KEY_PATTERN, CorruptCopyError, get_object_path, read_file_range
-from expunge.storage.object_protocol import ObjectRange, get_whole_range
+from expunge.storage.object_protocol import ObjectGroup, ObjectRange, get_whole_range
 from expunge.storage.objects import check_digest
 
 logger = logging.getLogger(__name__)
@@ -123,26 +125,40 @@ class ObjectDirectory:
         return True
 
     async def write(self, reference: ObjectReference, data: bytes | memoryview, *, should_sync: bool) -> None:
-        """Store a copy, unless the current view makes it garbage. Cancellation does not stop the write."""
-        key = reference.key
-        path = get_object_path(self._path, key)
-        while key in self._operations:
-            await asyncio.wait([self._operations[key]])
+        await self.write_group([(reference, data)], should_sync=should_sync)
+
+    async def write_group(self, objects: ObjectGroup, *, should_sync: bool) -> None:
+        """Store copies in order, unless the current view makes one garbage. Cancellation does not stop the write."""
+        sizes = {reference.key: reference.size for reference, _ in objects}
+        files = {get_object_path(self._path, reference.key): data for reference, data in objects}
+        if len(files) != len(objects) or len(set(map(get_group, sizes))) != 1:
+            raise InvalidInputError("the written keys must be distinct, and belong to one group")
+        while operations := [self._operations[key] for key in sizes if key in self._operations]:
+            await asyncio.wait(operations)
         # No await lies between this check and the registration of the operation, for which a later sweep waits.
-        self._references.check_write(reference)
-        self.check_free_space(reference)
-        self._set_size(key, INVALID_SIZE)
-        self._pending_write_bytes += reference.size
+        for reference, _ in objects:
+            self._references.check_write(reference)
+        group, total_size = get_group(reference.key), sum(sizes.values())
+        self.check_free_space(replace(reference, size=total_size))
+        for key in sizes:
+            self._set_size(key, INVALID_SIZE)
+        self._pending_write_bytes += total_size
+
+        def write_files() -> None:
+            for reference, data in objects:
+                # A recomputable object comes from this node and is verified when it is read.
+                if not reference.node:
+                    check_digest(reference, data)
+            self._write_files(group, files, should_sync)
 
         def finish_write(is_written: bool) -> None:
-            self._pending_write_bytes -= reference.size
-            self._set_size(key, reference.size if is_written else INVALID_SIZE)
+            self._pending_write_bytes -= total_size
+            for key, size in sizes.items():
+                self._set_size(key, size if is_written else INVALID_SIZE)
 
-        synced_executor = self._batch_executor if get_group(key) == BATCH_GROUP else self._synced_executor
+        synced_executor = self._batch_executor if group == BATCH_GROUP else self._synced_executor
         executor = synced_executor if should_sync else self._unsynced_executor
-        await self._run_operation(
-            [key], _run_in(executor, self._write_file, path, reference, data, should_sync), finish_write
-        )
+        await self._run_operation(sizes, _run_in(executor, write_files), finish_write)
 
     async def reserve(self, keys: list[str]) -> None:
         """Create empty files for `keys`, unless the current view makes one garbage. Their size in the index stays 0."""
@@ -208,16 +224,12 @@ class ObjectDirectory:
         self.sizes[group][key] = size
         self.change_counts[group] += 1
 
-    def _write_file(self, path: str, reference: ObjectReference, data: bytes | memoryview, should_sync: bool) -> None:
-        # A recomputable object comes from this node and is verified when it is read, so it is not hashed again here.
-        if not reference.node:
-            check_digest(reference, data)
-        group = get_group(reference.key)
+    def _write_files(self, group: str, files: dict[str, bytes | memoryview], should_sync: bool) -> None:
         if group not in self._created_groups:
-            create_directory(Path(path).parent)
+            create_directory(Path(self._path, group))
             self._created_groups.add(group)
         try:
-            replace_file(path, data, should_sync=should_sync)
+            replace_files(files, should_sync=should_sync)
         except FileNotFoundError:
             self._created_groups.discard(group)  # The directory was removed; the next write creates it.
             raise

@@ -1,6 +1,7 @@
 """Answers the object calls of one store. Every call for content waits for the first sweep."""
 
 import asyncio
+import itertools
 import weakref
 from collections.abc import Callable
 from typing import Any
@@ -18,6 +19,7 @@ from expunge.storage.object_protocol import (
     ReportCorruptCopy,
     ReserveObjects,
     WriteObject,
+    WriteObjects,
     get_whole_range,
 )
 from expunge.storage.objects import ObjectStore
@@ -38,6 +40,7 @@ class ObjectService:
     def get_handlers(self) -> dict[type[Request[Any]], Handler]:
         return {
             WriteObject: self._write_object,
+            WriteObjects: self._write_objects,
             ReserveObjects: self._reserve_objects,
             ObjectRange: self._read_range,
             CacheObject: self._cache_object,
@@ -53,6 +56,12 @@ class ObjectService:
     async def _write_object(self, request: WriteObject) -> None:
         await self.is_swept.wait()
         await self._directory.write(request.reference, request.data, should_sync=not request.reference.node)
+
+    async def _write_objects(self, request: WriteObjects) -> None:
+        await self.is_swept.wait()
+        bounds = itertools.accumulate((reference.size for reference in request.references), initial=0)
+        parts = [request.data[start:end] for start, end in itertools.pairwise(bounds)]
+        await self._directory.write_group(list(zip(request.references, parts, strict=True)), should_sync=True)
 
     async def _reserve_objects(self, request: ReserveObjects) -> None:
         await self.is_swept.wait()

@@ -1,0 +1,71 @@
+"""Import, run the waves at once, and print the recovery time and the cores of each role. It checks no promise.
+
+It takes the flags of `benchmarks/wave_recovery.py`, and uses the harness of the current directory, so that it also
+times an older checkout. It does not wait for the purge of the last wave.
+"""
+
+import os
+import subprocess
+import sys
+import threading
+import time
+from collections import Counter
+
+import psutil
+import uvloop
+
+sys.path.insert(0, os.getcwd())
+
+from benchmarks.harness.clusters import open_loaded_cluster
+from benchmarks.harness.dataset import Dataset
+from benchmarks.harness.gateway import GatewayClient
+from benchmarks.harness.profiles import create_parser, create_profile
+from benchmarks.harness.report import summarize_requests
+from benchmarks.harness.wave import WaveRun
+
+ROLES = ("trainer", "store", "controller", "gateway", "predictor")
+
+
+def find_roles() -> dict[psutil.Process, str]:
+    processes = psutil.Process().children(recursive=True)
+    return {process: role for process in processes for role in ROLES if role in process.cmdline()[-3:]}
+
+
+def sample_cpu_times() -> None:
+    while not stop.wait(0.1):
+        times = psutil.cpu_times()
+        sample = Counter(idle=times.idle + times.iowait, system=times.system)
+        for process, role in roles.items():
+            sample[role] += sum(process.cpu_times()[:2])
+        samples[time.monotonic_ns()] = sample
+
+
+async def run_wave(shape: str) -> None:
+    final_state = "retrained" if shape == profile.shapes[-1] else "purged"
+    async with GatewayClient(endpoints) as gateway:
+        run = WaveRun(profile, dataset, gateway, dataset.waves[shape], final_state)
+        history = await run.run(await gateway.list_predictor_urls())
+    start = min(trace.sent_at for trace in history.wave)
+    end, final = (max(trace.reached_at[state] for trace in history.wave) for state in ("retrained", final_state))
+    first, last = (min(list(samples), key=lambda sampled_at: abs(sampled_at - bound)) for bound in (start, end))
+    cpu_seconds = " ".join(f"{role} {value:.1f}" for role, value in (samples[last] - samples[first]).items())
+    scheduled_at = history.predictions["scheduled_at"]
+    p99_ms = summarize_requests(history.predictions[(scheduled_at >= start) & (scheduled_at <= end)]).get("p99_ms")
+    print(f"{shape}: recovery {(end - start) / 1e9:.2f} s, {final_state} {(final - start) / 1e9:.1f} s", end=", ")
+    print(f"p99 {p99_ms} ms; CPU s: {cpu_seconds}", flush=True)
+
+
+profile = create_profile(create_parser(__doc__).parse_args())
+dataset = Dataset(profile)
+with open_loaded_cluster(profile, dataset.iterate_initial_records()) as (endpoints, imported):
+    megabytes = subprocess.getoutput("du -smc ${TMPDIR:-/tmp}/expunge-benchmark-*/node-*/objects 2>/dev/null").split()[
+        -2
+    ]
+    print(f"{profile.slots_per_node} slots a node, {imported}, {megabytes} MiB of objects", flush=True)
+    roles, samples, stop = find_roles(), {}, threading.Event()
+    sampler = threading.Thread(target=sample_cpu_times, daemon=True)
+    sampler.start()
+    for wave_shape in profile.shapes:
+        uvloop.run(run_wave(wave_shape))
+    stop.set()
+    sampler.join()

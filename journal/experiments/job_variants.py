@@ -1,0 +1,60 @@
+"""Variants of a job's data path, as replacements for attributes of `expunge`. `job_cost.py wave:NAME` times one."""
+
+import mmap
+import os
+
+from expunge.storage import object_files
+from expunge.storage.local_objects import LocalObjects
+from expunge.storage.objects import compute_digest
+from expunge.training import objects, slice_training
+from expunge.training.checkpoints import CheckpointChain
+from expunge.training.state_delta import DeltaEncoder
+
+
+def map_range(directory, object_range):
+    if object_range.size < 256 * 1024 or object_range.offset:
+        return object_files.read_file_range(directory, object_range)
+    descriptor = os.open(object_files.get_object_path(directory, object_range.key), os.O_RDONLY)
+    data = memoryview(mmap.mmap(descriptor, object_range.size, mmap.MAP_SHARED | mmap.MAP_POPULATE, mmap.PROT_READ))
+    os.close(descriptor)
+    return data if compute_digest(data) == object_range.digest else None
+
+
+def append_preallocated(local_objects: LocalObjects, key, *parts):
+    descriptor = os.open(object_files.get_object_path(local_objects._directory, key), os.O_WRONLY)
+    os.posix_fallocate(descriptor, os.lseek(descriptor, 0, os.SEEK_END), sum(map(len, parts)))
+    os.writev(descriptor, parts)
+    os.close(descriptor)
+
+
+def append_every_ninth(chain, state, *, is_durable, append_checkpoint=CheckpointChain.append_checkpoint):
+    """The lower bound for any scheme that recomputes the other boundaries, such as a log of each record's gradient."""
+    if (len(chain._keys) - 2 - chain.position) % 9:
+        chain.position += 1
+    else:
+        chain._encode_delta = lambda *arguments: None
+        append_checkpoint(chain, state, is_durable=is_durable)
+
+
+def train_copies(model, state, parts, changed_rows):
+    (buffer,) = slice_training._join_parts(parts)
+    parts = slice_training.split_slices(*buffer.get_records(), [0], [0], slice_training.np.empty(0, "i8"))
+    return slice_training.train_parts(model, state, parts, changed_rows)
+
+
+VARIANTS = {
+    "": {},
+    "compare": {"training.checkpoints.CheckpointChain._create_encoder": lambda chain, state: DeltaEncoder(state)},
+    "copy_rows": {"training.jobs.train_parts": train_copies},
+    "file_each": {"training.checkpoint_packs._MAX_PACK_BYTES": 0},
+    "unaligned": {"services.object_access._PACK_ALIGNMENT_BYTES": 1},
+    "large_blocks": {"training.checkpoint_packs.MIN_BLOCK_BYTES": 4 * 1024**2},
+    "preallocate": {"storage.local_objects.LocalObjects.append_reserved": append_preallocated},
+    "map": {"storage.local_objects.read_file_range": map_range},
+    "read_singly": {
+        "training.shard_records.read_objects": lambda access, references: (
+            read.result() for read in objects.read_ahead(map(access.start_get, references))
+        )
+    },
+    "every_ninth": {"training.checkpoints.CheckpointChain.append_checkpoint": append_every_ninth},
+}

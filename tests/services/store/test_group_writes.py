@@ -1,0 +1,59 @@
+"""Several objects in one call, and packs that a trainer appends to a reserved file."""
+
+import asyncio
+import random
+
+import pytest
+
+from expunge.errors import AttemptClosedError, UnavailableError
+from expunge.formats import ObjectReference
+from expunge.services.object_access import LocalObjectAccess
+from expunge.storage.local_objects import LocalObjects
+from expunge.storage.object_protocol import ObjectGroup
+from expunge.storage.objects import compute_digest
+from tests.support.store_cluster import StoreCluster
+from tests.support.waiting import wait_until_async
+
+
+def create_group(*keys: str) -> ObjectGroup:
+    contents = [random.Random(key).randbytes(100_000 * index) for index, key in enumerate(keys)]
+    return [
+        (ObjectReference(key, len(data), compute_digest(data)), data) for key, data in zip(keys, contents, strict=True)
+    ]
+
+
+async def test_group_is_replicated_and_swept_like_single_objects(cluster: StoreCluster) -> None:
+    group = create_group("shard-0/1-segment-0", "shard-0/1-model", "shard-0/1-manifest")
+    await cluster.open_objects().put_group(group)
+    await wait_until_async(lambda: all(len(cluster.list_holders(reference.key)) == 3 for reference, _ in group))
+    assert [(reference, bytes(await cluster.open_objects(2).get(reference))) for reference, _ in group] == group
+    await cluster.sweep(last_attempt_id=1)
+    with pytest.raises(AttemptClosedError):
+        await cluster.open_objects().put_group([*create_group("shard-0/2-open"), *group])
+    assert not any(cluster.list_holders(reference.key) for reference, _ in group)
+
+
+@pytest.mark.parametrize("last_key", ["shard-0/1-truncated", "shard-0/1-first", "shard-1/1-other"])
+async def test_invalid_group_writes_no_file(cluster: StoreCluster, last_key: str) -> None:
+    first, (reference, data) = create_group("shard-0/1-first", last_key)
+    with pytest.raises(UnavailableError):
+        await cluster.open_objects().put_group([first, (reference, data[:-1] if "truncated" in last_key else data)])
+    assert not cluster.list_holders("shard-0/1-first") and not cluster.list_holders(last_key)
+
+
+async def test_pack_holds_its_parts_in_order_and_fails_once_its_attempt_is_closed(cluster: StoreCluster) -> None:
+    local_objects = LocalObjects(cluster.pool, cluster.nodes[0], str(cluster.get_directory(0)))
+    access = LocalObjectAccess(cluster.open_objects(), asyncio.get_running_loop(), local_objects, None, True)
+    parts = [random.Random(size).randbytes(size) for size in (700_000, 5, 2**20 - 700_005, 1_500_000, 9)]
+    pack = access.open_pack("shard-0/1-checkpoints-0")
+    for part in parts:
+        pack.append(part)
+        await asyncio.sleep(0.05)
+    reference = (await asyncio.to_thread(pack.finish)).result()
+    assert cluster.get_path(0, reference.key).read_bytes() == b"".join(parts)
+    assert reference.size == sum(map(len, parts))
+    await cluster.sweep(last_attempt_id=1)
+    pack = access.open_pack("shard-0/1-checkpoints-1")
+    pack.append(parts[0])
+    assert isinstance((await asyncio.to_thread(pack.finish)).exception(), AttemptClosedError)
+    assert list(cluster.get_path(0, "shard-0").iterdir()) == []
