@@ -47,6 +47,8 @@ Result = TypeVar("Result")
 
 _TIMEOUT_SECONDS = 5
 _HEDGE_SECONDS = 0.02
+# No node answers sooner than this after it has lost writes. A supervisor waits as long before it restarts a process.
+MIN_RECOVERY_SECONDS = 1
 MARK_KEY = "mark"
 ENTRY_PREFIX = "entry/"
 # The record of a finished erasure. An empty value means that a restore revoked the record.
@@ -245,10 +247,20 @@ class Ledger:
             start = last_key + " "  # The lowest printable successor.
 
     async def merge_items(self, items: list[LedgerItem]) -> None:
-        """Make `items` durable on a majority."""
-        await self._call_members(
-            lambda member: member.call(WriteItems(items)), "majority", self._track_background_write
-        )
+        """Make `items` durable on a majority.
+
+        During a slow write, a node can confirm, lose its disk, and catch up from peers that have not received the write
+        yet. Its confirmation then counts for a copy that does not exist, so a slow write is repeated once. One lost
+        disk affects only one of the two rounds.
+        """
+        loop = asyncio.get_running_loop()
+        for _ in range(2):
+            start_time = loop.time()
+            await self._call_members(
+                lambda member: member.call(WriteItems(items)), "majority", self._track_background_write
+            )
+            if loop.time() - start_time < MIN_RECOVERY_SECONDS:
+                return
 
     async def read_ancestors(self, after_sequence: int, head: LedgerHead) -> list[LedgerItem]:
         """Return one page of the chain, in descending order from `head`."""

@@ -23,6 +23,7 @@ from expunge.protocol import Request
 from expunge.services.ledger.database import DamagedLedgerError, LedgerDatabase, translate_errors
 from expunge.services.ledger.snapshot import SnapshotSource, download_snapshot
 from expunge.services.readiness import Readiness
+from expunge.storage.ledger import MIN_RECOVERY_SECONDS
 from expunge.storage.ledger_protocol import (
     ChangeCursor,
     ChangePage,
@@ -94,6 +95,7 @@ class LedgerNode:
                     await self._run_session()
                 except* DamagedLedgerError:
                     self._discard_damage()
+                await asyncio.sleep(MIN_RECOVERY_SECONDS)
         finally:
             self._is_open.clear()
             self._is_caught_up.clear()
