@@ -7,7 +7,7 @@ import time
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 
-from expunge.control.quorum import MAX_MEMBER_COUNT
+from expunge.control.quorum import MAX_MEMBER_COUNT, MIN_MEMBER_COUNT
 from expunge.errors import InvalidInputError, UnavailableError
 from faults.cluster import Node
 from faults.injection import (
@@ -29,6 +29,10 @@ async def _change_membership(target: Target, node: Node, is_added: bool) -> None
         while True:
             # The leader refuses a change while an overlapping fault keeps a necessary node from answering.
             with contextlib.suppress(InvalidInputError, UnavailableError):
+                members = target.cluster.list_quorum_nodes()
+                if not is_added and node in members and len(members) <= MIN_MEMBER_COUNT:
+                    other_nodes = [other for other in target.cluster.nodes if other not in members]
+                    await sdk.add_quorum_member(target.generator.choice(other_nodes).name)
                 await (sdk.add_quorum_member if is_added else sdk.remove_quorum_member)(node.name)
                 return
             await asyncio.sleep(_RETRY_DELAY_SECONDS)
@@ -44,9 +48,6 @@ async def change_quorum(target: Target) -> AsyncIterator[str]:
     if is_added and len(members) == MAX_MEMBER_COUNT:
         raise FaultMissedError
     yield f"{'joins' if is_added else 'leaves'} {len(members)} members"
-    if not is_added and len(members) <= 3:
-        other_nodes = [node for node in target.cluster.nodes if node not in members]
-        await _change_membership(target, target.generator.choice(other_nodes), is_added=True)
     await _change_membership(target, target.node, is_added)
 
 
