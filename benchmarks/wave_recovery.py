@@ -82,6 +82,8 @@ def main() -> int:
     print_progress("starting the cluster and importing")
     with open_loaded_cluster(profile, dataset.iterate_initial_records()) as (endpoints, imported):
         print_progress(f"imported and trained {imported.record_count:,} records in {imported.trained_seconds} s")
+        if profile.stage == "import":
+            return 0
         object_bytes = count_object_bytes(endpoints.temporary_cluster) if endpoints.temporary_cluster else None
         waves = {
             shape: uvloop.run(measure_wave(profile, dataset, endpoints, shape, imported.record_count))

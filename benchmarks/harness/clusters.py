@@ -77,6 +77,10 @@ def copy_logs(data_directory: Path, output_directory: Path) -> None:
 def open_loaded_cluster(profile: Profile, tables: Iterable[pa.Table]) -> Iterator[tuple[Endpoints, ImportResult]]:
     """Import `tables` into the attached cluster, or else into a temporary one."""
     if endpoints := read_attached_endpoints():
+        if profile.stage == "waves":
+            wait_until_settled(endpoints, profile.timeout_seconds)
+            yield endpoints, ImportResult(sum(table.num_rows for table in tables), 0, 0)
+            return
         if not profile.allow_existing_records:
             with endpoints.create_client() as client:
                 check_cluster_is_empty(client)

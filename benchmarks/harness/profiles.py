@@ -40,6 +40,14 @@ class Profile:
     allow_existing_records: bool = define_option(
         False, "use the cluster in EXPUNGE_GATEWAY_URLS even if it has records; their users may be erased permanently"
     )
+    stage: str = define_option(
+        "all",
+        "with an attached cluster, run one stage, so that it can be paced in between",
+        choices=["all", "import", "waves"],
+    )
+    worker_slots: int = define_option(0, "scale up to this many worker slots from the metric")
+    worker_start_seconds: float = define_option(60, "delay from the metric's request until a worker starts")
+    worker_loss_seconds: float = define_option(0, "above 0, kill a third of the workers this long into the wave")
 
     shapes: tuple[str, ...] = define_option(
         ("new", "adjacent", "uniform"), "wave shapes", nargs="+", type=str, choices=["new", "adjacent", "uniform"]

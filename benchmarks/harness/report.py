@@ -32,6 +32,16 @@ def summarize_ingest_to_vote(history: WaveHistory) -> dict[str, float]:
     )
 
 
+def summarize_slots(history: WaveHistory, started_at: int, recovered_at: int) -> dict[str, float]:
+    times, desired_counts, busy_counts, worker_counts = np.array(history.slot_samples).T
+    interval_seconds = np.diff(times.clip(started_at, recovered_at)) / 1e9
+    return {
+        "max_desired": int(desired_counts.max()),
+        "max_of_workers": int(worker_counts.max()),
+        "busy_slot_seconds": round(float(interval_seconds @ busy_counts[:-1]), 1),
+    }
+
+
 def summarize_wave(history: WaveHistory) -> dict[str, Any]:
     started_at = min(trace.sent_at for trace in history.wave)
     reached_at = {state: max(trace.reached_at[state] for trace in history.wave) for state in ERASURE_STATES}
@@ -58,6 +68,7 @@ def summarize_wave(history: WaveHistory) -> dict[str, Any]:
         "median_commit_ms": round(status.median_commit_seconds * 1000, 3),
         "harness_cpu_share": round(history.harness_cpu_share, 3),
         "predictions": {"quiet": summarize_requests(quiet), "during_wave": summarize_requests(during_wave)},
+        "slots": summarize_slots(history, started_at, recovered_at),
         "wave_erasures": summarize_erasures(history.wave),
         "lone_erasures_quiet": summarize_erasures([trace for trace in history.lone if trace.sent_at < started_at]),
         "lone_erasures_during_wave": summarize_erasures(
@@ -103,6 +114,8 @@ def create_timeline(history: WaveHistory) -> dict[str, list[Any]]:
     starts = np.arange(scheduled_at[0], scheduled_at[-1], step_ns)
     steps = np.split(predictions, np.searchsorted(scheduled_at, starts[1:]))
     sample_times, queue_lengths = np.array([(0, 0), *history.queue_samples]).T
+    slot_samples = np.array([(0, 0, 0, 0), *history.slot_samples])
+    _, *slot_columns = slot_samples[np.searchsorted(slot_samples[:, 0], starts) - 1].T.tolist()
     return {
         "seconds": ((starts - min(trace.sent_at for trace in history.wave)) / 1e9).round(3).tolist(),
         # A failed prediction has no voters.
@@ -110,6 +123,7 @@ def create_timeline(history: WaveHistory) -> dict[str, list[Any]]:
         "prediction_p99_ms": [
             summarize_seconds((step["replied_at"] - step["scheduled_at"]) / 1e9).get("p99_ms") for step in steps
         ],
+        **dict(zip(("desired_slots", "busy_slots", "worker_slots"), slot_columns, strict=True)),
         "queued_erasures": queue_lengths[np.searchsorted(sample_times, starts) - 1].tolist(),
         **{
             f"{state}_requests": np.searchsorted(

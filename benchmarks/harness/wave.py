@@ -20,6 +20,7 @@ from benchmarks.harness.load import LoadGenerator, LoadOptions, create_predict_b
 from benchmarks.harness.profiles import Profile
 from benchmarks.harness.resources import CpuSampler
 from benchmarks.harness.verification import map_concurrently
+from benchmarks.harness.workers import run_autoscalers
 from expunge.api import ClusterStatus, IngestResult
 from expunge.formats import ErasureState
 
@@ -44,6 +45,8 @@ class WaveHistory:
     queue_samples: list[tuple[int, int]] = field(default_factory=list)
     # The time and the `trained_batch_number` of each status reply.
     trained_batch_samples: list[tuple[int, int]] = field(default_factory=list)
+    # The time, and the desired, busy and worker slots, of each status reply.
+    slot_samples: list[tuple[int, int, int, int]] = field(default_factory=list)
     ingest_seconds: list[float] = field(default_factory=list)
     # The send time and the `batch_number` of each ingest request.
     ingested_batches: list[tuple[int, int]] = field(default_factory=list)
@@ -110,7 +113,7 @@ class WaveRun:
         )
         started_at, initial_cpu_seconds = time.monotonic(), time.process_time()
         stop_requests, stop_sampling = asyncio.Event(), asyncio.Event()
-        with load:
+        with load, run_autoscalers(profile, self._gateway.endpoints) as worker_machines:
             async with asyncio.timeout(profile.timeout_seconds), asyncio.TaskGroup() as sampling:
                 # Sampling outlasts the requests, because their last records reach the vote after them.
                 sampling.create_task(repeat_at_rate(self._sample_status, 1 / STATUS_INTERVAL_SECONDS, stop_sampling))
@@ -128,6 +131,10 @@ class WaveRun:
                         await asyncio.sleep(-time.time() % profile.wave_period_seconds)
                     if profile.killed_node != "none":
                         tasks.create_task(self._kill_node(await self._gateway.get_status()))
+                    if profile.worker_loss_seconds:
+                        asyncio.get_running_loop().call_later(
+                            profile.worker_loss_seconds, worker_machines[0].kill_members
+                        )
                     history.wave = await send_wave()
                     stop_requests.set()
                 stop_sampling.set()
@@ -204,6 +211,9 @@ class WaveRun:
         status = await self._gateway.get_status()
         self._history.queue_samples.append((time.monotonic_ns(), status.queued_erasures))
         self._history.trained_batch_samples.append((time.monotonic_ns(), status.trained_batch_number))
+        worker_count = sum(worker.trainer_count for worker in status.workers)
+        slot_counts = (status.desired_trainer_slots, status.busy_trainer_slots, worker_count)
+        self._history.slot_samples.append((time.monotonic_ns(), *slot_counts))
         return status
 
     async def _erase_lone_user(self) -> None:

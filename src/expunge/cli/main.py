@@ -17,6 +17,7 @@ COMMANDS = (
     ("demo", "demo", "Load, train, predict, erase and audit on a temporary cluster."),
     ("up", "up", "Run a cluster on this machine, in the foreground."),
     ("node", "node", "Run one machine's processes of a multi-machine cluster."),
+    ("worker", "worker", "Add trainers or predictors that store nothing to a running cluster."),
     ("init-secrets", "init_secrets", "Create the tokens and keys of a multi-machine cluster."),
     ("rotate-secrets", "rotate_secrets", "Replace tokens or the receipt key, one step at a time."),
     ("init-certificates", "init_certificates", "Create a certificate authority and TLS certificates."),

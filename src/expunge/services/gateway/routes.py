@@ -25,6 +25,7 @@ from expunge.services.gateway.quorum_routes import QuorumRoutes
 from expunge.services.gateway.shards import ShardService
 from expunge.services.gateway.status import StatusQuery, create_status_response
 from expunge.services.gateway.versions import read_voters
+from expunge.services.gateway.worker_routes import WorkerRoutes
 from expunge.services.openapi import Contract
 
 # RFC 7240: preferences are separated by commas, and a value may be quoted.
@@ -61,7 +62,7 @@ class CoreRoutes:
             ),
             Endpoint("POST", "/v1/records", "ingest", self.ingest_records, _INGEST_CONTRACT),
             Endpoint("GET", "/v1/specification", "ingest", self.get_specification, Contract(TrainingSpecification)),
-            Endpoint("GET", "/v1/predictors", "predict", self.list_predictors, Contract(api.PredictorList)),
+            *WorkerRoutes(self._context).list_endpoints(),
             Endpoint("GET", "/v1/status", "monitor", self.get_status, Contract(api.ClusterStatus, query=StatusQuery)),
             Endpoint("GET", "/v1/versions/{version:int}", "admin", self.get_version, Contract(api.VersionInfo)),
             Endpoint(
@@ -110,13 +111,6 @@ class CoreRoutes:
     async def get_specification(self, request: Request) -> Response:
         """Return the training specification."""
         return create_json_response(self._context.settings.config.get_specification())
-
-    async def list_predictors(self, request: Request) -> Response:
-        """List the predictors' URLs. This needs no leader."""
-        cluster = self._context.settings.config.cluster
-        return create_json_response(
-            api.PredictorList([cluster.get_url(node, "predictor") for node in self._context.nodes])
-        )
 
     async def get_status(self, request: Request) -> Response:
         """Return the cluster's health and state. Without a leader, the 503 body also has `health` and `problems`."""

@@ -24,9 +24,11 @@ from expunge.services.store.repairer import Repairer
 from expunge.services.store.restore_service import create_restore_handlers
 from expunge.services.store.sum_handlers import SumHandlers
 from expunge.services.store.sweeper import Sweeper
+from expunge.services.sums.protocol import GetSum
+from expunge.services.worker.relay import WorkerRelay
 from expunge.storage.object_backends import open_bucket, open_object_store
 from expunge.storage.object_files import get_objects_directory
-from expunge.storage.object_protocol import UploadObject
+from expunge.storage.object_protocol import ConfirmCopies, UploadObject
 from expunge.transport.rpc import Handler, RpcPool, RpcServer
 
 logger = logging.getLogger(__name__)
@@ -78,12 +80,20 @@ class Store:
         self.request_types = list(handlers)
         handlers = {request_type: self._refuse_while_draining(handler) for request_type, handler in handlers.items()}
         self._server = RpcServer(settings.secrets.list_accepted_values("internal_token"), cluster.tls, handlers)
+        self._relay = WorkerRelay(settings, pool, self._objects)
+        # A worker's predictor asks for sums, and probes a store that it has avoided, as a node's does.
+        worker_handlers = self._relay.get_handlers()
+        worker_handlers[GetSum], worker_handlers[ConfirmCopies] = handlers[GetSum], handlers[ConfirmCopies]
+        self._server.add_tokens(
+            self._relay.list_tokens(),
+            {request_type: self._refuse_while_draining(handler) for request_type, handler in worker_handlers.items()},
+        )
 
     async def run(self, stop: asyncio.Event) -> None:
         """Serve until `stop` is set. Raises ForbiddenError if this disk was removed from the cluster."""
         node = self._settings.node
         async with contextlib.AsyncExitStack() as stack:
-            for resource in (self._objects, self._directory, self._server):
+            for resource in (self._objects, self._directory, self._relay, self._server):
                 stack.push_async_callback(resource.close)
             stack.callback(self._sums.close)
             # The port is bound first, so that a second process of this node fails before it touches a file.
