@@ -1,10 +1,12 @@
 """The JSON bodies and limits of the public HTTP interface, shared by the servers and the SDK."""
 
 from datetime import UTC, datetime
-from typing import Annotated, Literal
+from typing import Annotated, Any, Literal
 
 from msgspec import Meta, Struct
 
+from expunge.catalog import FOUNDING_ENSEMBLE_NAME
+from expunge.config import TrainingSpecification
 from expunge.formats import ErasureState, ErasureStatus
 
 MAX_TEXT_BYTES = 64 * 1024
@@ -46,6 +48,7 @@ class Prediction(Struct, frozen=True):
     labels: list[int]
     voting_shards: int
     total_shards: int
+    ensemble: str = FOUNDING_ENSEMBLE_NAME
 
 
 class IngestResult(Struct, frozen=True):
@@ -150,6 +153,43 @@ class QuorumStatus(Struct, frozen=True):
     wait_reason: str | None = None
 
 
+class EnsembleBody(Struct, frozen=True, forbid_unknown_fields=True):
+    """The `[ensemble]` and `[model]` tables of a configuration file. Omitted keys get the defaults of a new cluster."""
+
+    ensemble: dict[str, Any] = {}
+    model: dict[str, Any] = {}
+
+
+class EnsembleStatus(Struct, frozen=True):
+    name: str
+    # Never reused, unlike the name.
+    id: int
+    # A `loading` ensemble is built, and some predictor has yet to load it.
+    state: Literal["building", "loading", "ready", "promoted"]
+    # From 0 to 1. Copying the records is the first half, and training the shards the second.
+    build_progress: float
+    voting_shards: int
+    total_shards: int
+    record_count: int
+    specification: TrainingSpecification
+    # The last failed job of any of its shards, until that shard's next job succeeds.
+    error: str | None = None
+
+
+class EnsembleList(Struct, frozen=True):
+    ensembles: list[EnsembleStatus]
+
+
+class Promotion(Struct, frozen=True):
+    ensemble: str
+    # A prediction at this version comes from `ensemble`, unless the request names another.
+    version: int
+
+
+class DeletedEnsemble(Struct, frozen=True):
+    deleted: str
+
+
 class ClusterStatus(Struct, frozen=True):
     version: int
     is_settled: bool
@@ -188,6 +228,9 @@ class ClusterStatus(Struct, frozen=True):
     # The slots, of nodes and workers together, that the pending retraining needs, and those that train now.
     desired_trainer_slots: int = 0
     busy_trainer_slots: int = 0
+    # The ensemble that `is_settled`, `trained_batch_number`, `shards` and the counts of shards and records describe.
+    ensemble: str = FOUNDING_ENSEMBLE_NAME
+    ensembles: list[EnsembleStatus] = []
 
 
 class ActivitySample(Struct, frozen=True):
@@ -214,6 +257,7 @@ class Voter(Struct, frozen=True):
 class VersionInfo(Struct, frozen=True):
     version: int
     voters: list[Voter]
+    ensemble: str = FOUNDING_ENSEMBLE_NAME
 
 
 class Liveness(Struct, frozen=True):

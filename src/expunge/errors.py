@@ -46,6 +46,25 @@ class AttemptClosedError(ExpungeError):
     http_status = 409
 
 
+class ConflictError(ExpungeError):
+    """The cluster's state does not allow the request. Nothing was applied."""
+
+    code = "conflict"
+    http_status = 409
+
+
+class EnsembleBusyError(ConflictError):
+    """The ensemble is being retrained, loaded or copied. The request succeeds once that has finished."""
+
+    code = "ensemble_busy"
+
+
+class CatalogChangedError(ConflictError):
+    """The request was routed by an outdated catalog. Read the current one, and retry."""
+
+    code = "catalog_changed"
+
+
 class RequestTooLargeError(InvalidInputError):
     """The request body exceeds a stated limit."""
 

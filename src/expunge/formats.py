@@ -8,6 +8,7 @@ from typing import Literal
 
 from msgspec import Struct, field
 
+from expunge.catalog import Catalog
 from expunge.config import TrainingSpecification
 
 # A restore starts a new epoch, which forms the high bits of versions, commit numbers and attempt ids.
@@ -39,6 +40,12 @@ class ObjectReference(Message, frozen=True):
 
 def get_shard_group(shard_index: int) -> str:
     return f"shard-{shard_index}"
+
+
+def parse_shard_group(group: str) -> int | None:
+    """Return the shard index of `group`, or None if it is not the group of a shard."""
+    prefix, _, digits = group.partition("-")
+    return int(digits) if prefix == "shard" and digits.isascii() and digits.isdigit() else None
 
 
 def create_object_key(group: str, attempt_id: int, name: str) -> str:
@@ -134,6 +141,10 @@ class ShardResult(Message, frozen=True):
     unmatched_count: int
     # The digest of the first clean model; empty if the shard has no records left.
     weights_digest: bytes = b""
+    # Outside the founding ensemble, a shard reports only on the tombstones that name a user whose records it matched,
+    # and the result is sealed (`data/sealing.py`).
+    ensemble_id: int = 0
+    sealed_fields: bytes = b""
 
 
 class ErasureStatus(Message, frozen=True):
@@ -153,6 +164,8 @@ class ErasureStatus(Message, frozen=True):
     requested_at: float | None = None
     # The results of some jobs were lost with the metadata, so `matched_records` is only a lower bound.
     has_partial_counts: bool = False
+    # The id and the name of each ensemble at admission. Empty while the catalog was the founding one.
+    ensembles: tuple[tuple[int, str], ...] = ()
 
     def get_state(self) -> ErasureState:
         if self.acknowledged_at is None:
@@ -209,13 +222,14 @@ class VersionHeader(Message, frozen=True):
     page_versions: list[int]
     # The label is 1 from this score up. None until a leader later than the first release has committed a version.
     threshold: float | None = None
-    # The remaining fields change without a new version.
+    # These two change without a new version.
     countdown: Countdown | None = None
     protocol_version: int = 1
+    catalog: Catalog | None = None
 
 
 class VoterPage(Message, frozen=True):
-    """The value of a voter page key: the voting models of a fixed range of shards, by shard index."""
+    """The value of a voter page key: the voting models of a range of each ready ensemble, by shard index."""
 
     voters: dict[int, ObjectReference]
     # `ModelReference.checksum` of each voter that has one.

@@ -4,7 +4,8 @@ from typing import Generic, Literal, TypeVar
 
 from msgspec import field
 
-from expunge.config import NodeConfig, Quorum, QuorumAction
+from expunge.catalog import Catalog, EnsembleDefinition, Routes
+from expunge.config import NodeConfig, Quorum, QuorumAction, TrainingSpecification
 from expunge.formats import (
     Batch,
     BatchObject,
@@ -39,7 +40,7 @@ def is_worker_name(node_name: str) -> bool:
 
 # Trainers
 
-JobKind = Literal["train", "rewrite", "audit"]
+JobKind = Literal["train", "rewrite", "audit", "copy"]
 # The leader ignores AnnounceJobEnd from a trainer that has this many announced jobs.
 MAX_ENDING_JOBS = 3
 
@@ -65,6 +66,7 @@ class Job(Message, frozen=True):
     train:   fold the batches, apply the tombstones, and train from the longest valid checkpoint prefix.
     rewrite: fold the batches and remove erased records from segments, without training.
     audit:   train from nothing on the records that `snapshot.model` states, and compare the weights.
+    copy:    write the remaining records as batches for the shards of `copy_targets`.
     """
 
     attempt_id: int
@@ -72,6 +74,9 @@ class Job(Message, frozen=True):
     snapshot: ShardSnapshot
     # The cluster's protocol version, which limits the formats that the job may write.
     protocol_version: int = 1
+    # The shard's ensemble. None while the catalog is the founding one.
+    ensemble: EnsembleDefinition | None = None
+    copy_targets: tuple[EnsembleDefinition, ...] = ()
 
 
 class PollJobs(Request["JobAssignment"], frozen=True):
@@ -135,6 +140,19 @@ class FinishAudit(Request[None], frozen=True):
     outcome: AuditOutcome
 
 
+class CopiedBatch(Message, frozen=True):
+    """The fields are those of CommitBatch."""
+
+    object: BatchObject
+    shard_indexes: bytes
+    routes: Routes
+
+
+class FinishCopy(Request[None], frozen=True):
+    attempt_id: int
+    batches: list[CopiedBatch]
+
+
 class FailJob(Request[None], frozen=True):
     attempt_id: int
     message: str
@@ -171,6 +189,8 @@ class PollVersion(Request["VersionUpdate"], frozen=True):
     known_prefetch_number: int
     loaded_prefetch_number: int
     predictions_per_second: float = 0
+    # The ready ensembles whose voters the predictor has loaded at least once.
+    loaded_ensemble_ids: tuple[int, ...] = ()
 
 
 class GetVersionBound(Request[int | None], frozen=True):
@@ -228,6 +248,7 @@ class SweepView(Message, frozen=True):
     # These two concern the receiving store alone. `control/membership.py` defines the terms.
     is_draining: bool = False
     previous_directories: tuple[str, ...] = ()
+    catalog: Catalog | None = None
 
 
 class PollSweep(Request[SweepView], frozen=True):
@@ -269,6 +290,8 @@ class IngestAttempt(Message, frozen=True):
     ledger_head: LedgerHead
     nodes: list[NodeConfig]
     protocol_version: int = 1
+    # The batch holds its records in the layout of each of these ensembles.
+    catalog: Catalog | None = None
 
 
 class OpenIngest(Request[IngestAttempt], frozen=True):
@@ -280,11 +303,12 @@ class CommitBatch(Request[int], frozen=True):
 
     attempt_id: int
     object: BatchObject | None
-    # Little-endian uint16.
+    # Those of the founding ensemble, as little-endian uint16.
     shard_indexes: bytes
     is_bulk: bool
     # The first four bytes of the keyed hash of each record's user. None if the batch may hold any user.
     user_prefixes: bytes | None = None
+    routes: Routes = field(default_factory=dict)
 
 
 class ErasureRequest(Message, frozen=True):
@@ -295,6 +319,7 @@ class ErasureRequest(Message, frozen=True):
     shard_indexes: bytes
     # The caller's own time of the request.
     requested_at: float | None = None
+    routes: Routes | None = None
 
 
 class SubmitErasures(Request[list[ErasureStatus]], frozen=True):
@@ -303,6 +328,8 @@ class SubmitErasures(Request[list[ErasureStatus]], frozen=True):
     erasures: list[ErasureRequest]
     # The gateway's Unix time, from which a leader that was stalled learns how long the request was in its socket.
     sent_at: float | None = None
+    # The ensembles that the erasures were routed for. If one is missing, the leader raises CatalogChangedError.
+    routed_ensemble_ids: tuple[int, ...] = (0,)
 
 
 class GetErasures(Request[list[ErasureStatus]], frozen=True):
@@ -323,6 +350,7 @@ class ErasureChanges(Message, frozen=True):
     statuses: list[ErasureStatus] | None
     nodes: list[NodeConfig]
     worker_predictor_urls: tuple[str, ...] = ()
+    catalog: Catalog | None = None
 
 
 class PollErasureChanges(Request[ErasureChanges], frozen=True):
@@ -376,12 +404,35 @@ class ChangeQuorum(Request[QuorumProgress], frozen=True):
     name: str
 
 
+class CreateEnsemble(Request[Catalog], frozen=True):
+    name: str
+    specification: TrainingSpecification
+    model_version: str
+
+
+class PromoteEnsemble(Request[Catalog], frozen=True):
+    name: str
+
+
+class DeleteEnsemble(Request[Catalog], frozen=True):
+    """It names the id, so that a late repeat cannot delete a new ensemble of the same name."""
+
+    ensemble_id: int
+
+
+class GetCatalog(Request[Catalog], frozen=True):
+    pass
+
+
 class GetLedgerHead(Request[LedgerHead], frozen=True):
     pass
 
 
 class GetClusterStatus(Request[bytes], frozen=True):
     """Return the JSON of `api.ClusterStatus`."""
+
+    # None stands for the promoted ensemble.
+    ensemble_name: str | None = None
 
 
 ACKNOWLEDGMENT_BOUNDS_SECONDS = (

@@ -15,9 +15,10 @@ def check_restore(cluster, backup_state):
     """Restore a backup that was made at the control state `backup_state`, as if the cluster had just stopped."""
     checker = cluster.checker
     plan = _plan_restore(cluster)
-    copies = [_copy_shard(shard.record, plan) for shard in load_shards(backup_state, cluster.config, 0)]
+    shards = load_shards(backup_state, cluster.config, 0)
+    copies = [_copy_shard(shard.record, plan) for shard in shards]
     state = restore.RestoredState(plan.epoch_start + 1, plan.ledger.head, 0)
-    state.add_shards(copies, cluster.config.serving.threshold)
+    state.add_shards(shards.catalog, copies, cluster.config.serving.threshold)
     state.add_erasures(plan.ledger.chain.values(), plan.find_finished_ids(), plan.erasures, [], counted_ids=())
     machine = ControlMachine(cluster.config, state.take_changes().state, plan.epoch_start + 2, 0, 0)
 

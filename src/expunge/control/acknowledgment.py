@@ -41,6 +41,7 @@ class Registration:
     contact_time: float
     confirmed_version: int = 0
     loaded_prefetch_number: int = 0
+    loaded_ensemble_ids: tuple[int, ...] = ()
     predictions_per_second: float = 0
     # The predictor's last poll, until it is answered.
     held_poll: PollVersion | None = None
@@ -109,6 +110,7 @@ class PredictorRegistry:
             registration.held_poll, registration.is_unresponsive = request, False
             registration.confirmed_version = max(registration.confirmed_version, request.confirmed_version)
             registration.loaded_prefetch_number = request.loaded_prefetch_number
+            registration.loaded_ensemble_ids = request.loaded_ensemble_ids
             registration.predictions_per_second = request.predictions_per_second
 
     def record_reply(self, request: PollVersion, now: float) -> None:

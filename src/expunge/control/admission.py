@@ -12,10 +12,11 @@ from collections import deque
 from collections.abc import Iterable
 from dataclasses import dataclass
 
+from expunge.catalog import FOUNDING_ENSEMBLE_ID, Routes
 from expunge.control.events import AppendEntry, Caller, Command, FinishedErasuresRead, ReadFinishedErasures, SendReply
 from expunge.control.machine import ControlMachine
 from expunge.control.state import Erasure
-from expunge.errors import OverloadedError
+from expunge.errors import CatalogChangedError, OverloadedError
 from expunge.format_versions import LEDGER_ENTRY_FORMAT
 from expunge.formats import TOMBSTONE_BYTES, ErasureStatus, LedgerEntry, LedgerErasure, LedgerHead
 from expunge.protocol import SubmitErasures
@@ -46,6 +47,8 @@ class _Submission:
     lookup: _Lookup
     # By erasure id, where the caller gave its own time of the request.
     requested_times: dict[str, float]
+    # By erasure id. The ledger never gets them.
+    routes: dict[str, Routes]
 
 
 @dataclass(slots=True)
@@ -90,7 +93,9 @@ class ErasureAdmission:
         return [submission.caller for submission in submissions]
 
     def submit_erasures(self, request: SubmitErasures, caller: Caller, unix_time: float) -> None:
-        """Queue `request`, or raise OverloadedError. P1 allows a refusal only here, before anything is durable."""
+        """Queue `request`, or raise ExpungeError. P1 allows a refusal only here, before anything is durable."""
+        if self._machine.shards.by_ensemble.keys() - {FOUNDING_ENSEMBLE_ID, *request.routed_ensemble_ids}:
+            raise CatalogChangedError(f"an ensemble is missing from {request.routed_ensemble_ids=}")
         tombstone_count = sum(len(erasure.tombstones) for erasure in request.erasures) // TOMBSTONE_BYTES
         if self._queued_tombstone_count + tombstone_count > MAX_QUEUED_TOMBSTONES:
             raise OverloadedError(f"{self._queued_tombstone_count} ids are waiting for the ledger")
@@ -101,8 +106,9 @@ class ErasureAdmission:
             for erasure in request.erasures
         ]
         requested_times = {item.id: item.requested_at for item in request.erasures if item.requested_at is not None}
+        routes = {item.id: item.routes for item in request.erasures if item.routes}
         self._queue.append(
-            _Submission(caller, erasures, tombstone_count, self._start_lookup(erasures), requested_times)
+            _Submission(caller, erasures, tombstone_count, self._start_lookup(erasures), requested_times, routes)
         )
         self._queued_tombstone_count += tombstone_count
 
@@ -129,7 +135,8 @@ class ErasureAdmission:
             requested_times = dict(
                 item for submission in group.submissions for item in submission.requested_times.items()
             )
-            self._machine.admit_entry(group.entry, group.entry_head, requested_times)
+            routes = dict(item for submission in group.submissions for item in submission.routes.items())
+            self._machine.admit_entry(group.entry, group.entry_head, requested_times, routes)
             self.admitted_count += len(group.entry.erasures)
             group.tracked_erasures |= self._find_unfinished(group.entry.erasures)
         group.statuses |= {key: erasure.record.status for key, erasure in group.tracked_erasures.items()}

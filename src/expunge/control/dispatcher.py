@@ -3,6 +3,8 @@
 An iteration examines only the shards that its events changed, and a bounded part of the others, so its cost depends
 little on the numbers of shards and of queued erasures. The queues are hints: an entry is checked again when it gets a
 slot.
+
+A dispatcher serves one revision of the catalog, and schedules the promoted ensemble. `background.py` has the others.
 """
 
 import heapq
@@ -14,10 +16,12 @@ from msgspec.structs import replace
 
 from expunge.config import Config
 from expunge.control import scheduler
+from expunge.control.background import BackgroundDispatcher
 from expunge.control.erasures import ErasureTracker
 from expunge.control.fences import FencePolicy
 from expunge.control.ingest import IngestTracker
 from expunge.control.job_queue import JobQueue
+from expunge.control.shard_table import ShardTable
 from expunge.control.shards import ShardTransitions
 from expunge.control.state import Shard
 from expunge.control.trainers import TrainerPool
@@ -44,7 +48,7 @@ class Dispatcher:
     def __init__(
         self,
         config: Config,
-        shards: list[Shard],
+        shards: ShardTable,
         versions: VersionTracker,
         erasures: ErasureTracker,
         ingest: IngestTracker,
@@ -53,13 +57,19 @@ class Dispatcher:
         create_job: Callable[[Shard, JobKind], Job],
     ) -> None:
         self._config = config
-        self._shards = shards
+        self._table = shards
+        self._shards = shards.promoted
         self._erasures = erasures
         self._ingest = ingest
         self._trainers = trainers
         self._transitions = transitions
         self._create_job = create_job
-        self._fences = FencePolicy(config, shards, versions, erasures, transitions, self._handle_fence)
+        self._fences = FencePolicy(config, shards.promoted, versions, erasures, transitions, self._handle_fence)
+        self._background = (
+            BackgroundDispatcher(config, shards, ingest, trainers, transitions, self._start_job)
+            if len(shards.by_ensemble) > 1
+            else None
+        )
         self._now = self._unix_time = 0.0
         self._review_time = self._scan_time = -math.inf
         self._scan_index = 0
@@ -86,10 +96,14 @@ class Dispatcher:
         admitted_erasures = self._erasures.take_admitted_erasures()
         self._fences.start_iteration(admitted_erasures, now, unix_time)
         changed_shards = dict.fromkeys(shard for erasure in admitted_erasures for shard in erasure.shards)
+        closed_shards = self._trainers.take_closed_shards()
+        if self._background is not None:
+            self._background.review_shards(changed_shards | closed_shards, now, unix_time)
+        changed_shards, closed_shards = self._select_promoted(changed_shards), self._select_promoted(closed_shards)
         for shard in changed_shards:
             self._cancel_superseded_job(shard)
         self._fences.fence_due_erasures()
-        for shard in changed_shards | self._trainers.take_closed_shards():
+        for shard in changed_shards | closed_shards:
             self._fences.review_shard(shard)
             self._queue_erasure_job(shard)
         if admitted_erasures:
@@ -98,13 +112,21 @@ class Dispatcher:
         if is_review_due:
             self._review_waiting_work()
         self._scan_shards()
+        if self._background is not None:
+            has_other_jobs = bool(self._fresh_jobs or self._audit_jobs)
+            self._background.release_slots(self._conditions, len(self._erasure_jobs), has_other_jobs)
         self._start_jobs()
         if is_review_due:
             self._start_backup_attempts()
+        if self._background is not None:
+            self._background.start_jobs()
         self._fences.update_countdown()
 
     def get_next_retry_time(self) -> float:
         return self._delayed_jobs[0].retry_time if self._delayed_jobs else math.inf
+
+    def _select_promoted(self, shards: dict[Shard, None]) -> dict[Shard, None]:
+        return {shard: None for shard in shards if shard.is_promoted}
 
     def _handle_fence(self, shard: Shard) -> None:
         self._cancel_superseded_job(shard)
@@ -183,13 +205,8 @@ class Dispatcher:
         return scheduler.is_fresh_job_due(shard, len(self._shards), conditions, bulk_end_time, self._now)
 
     def _is_audit_due(self, shard: Shard) -> bool:
-        """Background audits run one at a time, and never beside requested ones."""
-        is_due = scheduler.is_audit_requested(shard) or (
-            scheduler.is_background_audit_due(self._config, shard, self._unix_time)
-            and not self._audit_jobs
-            and not self._trainers.audited_shards
-        )
-        return is_due and scheduler.is_audit_possible(shard, self._now)
+        is_idle = not self._audit_jobs and not self._trainers.audited_shards
+        return scheduler.is_audit_due(self._config, shard, is_idle, self._now, self._unix_time)
 
     def _queue_erasure_job(self, shard: Shard) -> None:
         if shard.untrained and shard.attempt is None:
@@ -200,7 +217,7 @@ class Dispatcher:
 
     def _start_jobs(self) -> None:
         while self._delayed_jobs and self._delayed_jobs[0].retry_time <= self._now:
-            self._queue_erasure_job(self._shards[heapq.heappop(self._delayed_jobs).shard_index])
+            self._queue_erasure_job(self._table[heapq.heappop(self._delayed_jobs).shard_index])
         self._start_queued_jobs("rewrite", self._urgent_rewrite_jobs, self._is_rewrite_due)
         if self._wave_rewrite_jobs:
             max_count = self._count_allowed_rewrites()
@@ -265,14 +282,7 @@ class Dispatcher:
     def _start_queued_jobs(
         self, kind: JobKind, queue: JobQueue, is_due: Callable[[Shard], bool], max_count: float = math.inf
     ) -> int:
-        started_count = 0
-        while queue and started_count < max_count and self._trainers.count_free_slots(kind):
-            if (shard := queue.take_shard(self._trainers.get_node_loads(kind), self._now)) is None:
-                break
-            if is_due(shard):
-                self._start_job(shard, kind)
-                started_count += 1
-        return started_count
+        return queue.start_jobs(kind, is_due, self._start_job, max_count, self._now)
 
     def _start_job(self, shard: Shard, kind: JobKind) -> None:
         self._transitions.open_attempt(shard, self._create_job(shard, kind), self._now)

@@ -10,21 +10,23 @@ from typing import Any
 from msgspec.msgpack import Decoder
 from msgspec.structs import replace
 
+from expunge.catalog import Routes
 from expunge.control.acknowledgment import PredictorRegistry
 from expunge.control.ages import AgeTracker
 from expunge.control.archive_progress import ArchiveProgress
 from expunge.control.journal import Journal, load_values
+from expunge.control.shard_table import ShardTable
 from expunge.control.state import (
     Erasure,
     ErasureRecord,
     Shard,
     create_erasure_record,
-    decode_shard_indexes,
     encode_shard_indexes,
     get_erasure_key,
     get_result_key,
 )
 from expunge.control.wave import WaveCounters
+from expunge.data.sealing import RouteCipher
 from expunge.formats import ErasureDetails, ErasureStatus, LedgerEntry, ShardResult
 
 # An erasure is lone if it and the other small erasures of about the last second name at most this many ids.
@@ -51,14 +53,15 @@ class ErasureTracker:
         self,
         journal: Journal,
         stored: Mapping[str, bytes],
-        shards: list[Shard],
+        shards: ShardTable,
+        cipher: RouteCipher,
         deadline_seconds: float,
         now: float,
     ) -> None:
         self._deadline_seconds = deadline_seconds
         self._journal = journal
         self._shards = shards
-        self._single_shard_lists = {encode_shard_indexes([shard.record.index]): [shard] for shard in shards}
+        self._cipher = cipher
         self._admitted: list[Erasure] = []
         self._newly_enforced: list[Erasure] = []
         self._enforcements: deque[Enforcement] = deque()
@@ -85,13 +88,24 @@ class ErasureTracker:
         self.forgotten_count = 0
         # The highest sequence that has been in `clean`.
         self.last_clean_sequence = 0
-        # Shards with an erasure above their trained sequence.
+        # The promoted shards with an erasure above their trained sequence.
         self.untrained_shards: dict[int, Shard] = {}
         # When an erasure was last acknowledged after its deadline. It is durable, so that a new leader reports it too.
         self.last_deadline_miss_at = next(load_values(stored, LAST_DEADLINE_MISS_KEY, float), None)
         self.wave = WaveCounters()
         # A restore removes records, and counts them, before any train job. These are the indexes of its results.
         self._restored_indexes: dict[tuple[str, int], int] = {}
+        self.apply_catalog()
+
+    def apply_catalog(self) -> None:
+        """Call this after a change of the catalog. The new dispatcher gets every pending erasure as admitted."""
+        catalog, promoted = self._shards.stored_catalog, self._shards.promoted
+        self._ensembles = tuple((item.id, item.name) for item in catalog.ensembles) if catalog else ()
+        self._single_shard_lists = (
+            {} if catalog else {encode_shard_indexes([shard.record.index]): [shard] for shard in promoted}
+        )
+        self.untrained_shards = {shard.record.index: shard for shard in promoted if shard.untrained}
+        self._admitted = [erasure for erasure in self.unfinished.values() if erasure.unclean_count]
 
     def load_erasures(
         self, erasure_values: list[bytes], result_values: list[bytes], now: float, unix_time: float
@@ -100,15 +114,24 @@ class ErasureTracker:
         for record in sorted(map(Decoder(ErasureRecord).decode, erasure_values), key=attrgetter("status.sequence")):
             if record.status.deadline_seconds is None:  # A restore or release 0.1.0 created the record.
                 record.status = replace(record.status, deadline_seconds=self._deadline_seconds)
-            self._track_erasure(record, now, unix_time, is_lone=False)
+            if self._ensembles and not record.status.ensembles and record.status.retrained_at is None:
+                record.status = replace(record.status, ensembles=self._ensembles)
+            routes = self._cipher.open_routes(record.sealed_routes, record.status.id)
+            self._track_erasure(record, routes, now, unix_time, is_lone=False)
         for result in map(Decoder(ShardResult).decode, result_values):
             erasure = self.unfinished[result.erasure_id]
-            if erasure.untrained_count and self._shards[result.shard_index].record.trained_sequence < erasure.sequence:
+            shard = self._shards.find_shard(result.shard_index)  # None for a sealed result.
+            if erasure.unclean_count and (shard is None or shard.record.trained_sequence < erasure.sequence):
                 self._restored_indexes[result.erasure_id, result.shard_index] = len(erasure.results)
             erasure.results.append(result)
 
     def admit_entry(
-        self, entry: LedgerEntry, requested_times: Mapping[str, float | None], now: float, unix_time: float
+        self,
+        entry: LedgerEntry,
+        requested_times: Mapping[str, float | None],
+        erasure_routes: Mapping[str, Routes],
+        now: float,
+        unix_time: float,
     ) -> None:
         records = [create_erasure_record(erasure, entry.sequence) for erasure in entry.erasures]
         id_counts = [record.status.id_count for record in records]
@@ -121,16 +144,21 @@ class ErasureTracker:
                 record.status,
                 deadline_seconds=self._deadline_seconds,
                 requested_at=requested_times.get(record.status.id),
+                ensembles=self._ensembles,
             )
+            routes = erasure_routes.get(record.status.id, {})
+            record.sealed_routes = self._cipher.seal_routes(routes, record.status.id)
             self._journal.save(get_erasure_key(record.status.id), record)
             is_lone = max(record.status.id_count, self._recent_id_count) <= MAX_LONE_ID_COUNT
-            self._track_erasure(record, now, unix_time, is_lone)
+            self._track_erasure(record, routes, now, unix_time, is_lone)
 
-    def _track_erasure(self, record: ErasureRecord, now: float, unix_time: float, is_lone: bool) -> None:
+    def _track_erasure(
+        self, record: ErasureRecord, routes: Routes, now: float, unix_time: float, is_lone: bool
+    ) -> None:
         status = record.status
         shards = self._single_shard_lists.get(record.shard_indexes)
         if shards is None:
-            shards = [self._shards[index] for index in decode_shard_indexes(record.shard_indexes)]
+            shards = self._shards.select_shards(record.shard_indexes, routes, status.sequence)
         received_time = now - (unix_time - status.received_at) if status.received_at < unix_time else now
         erasure = self.unfinished[status.id] = Erasure(record, shards, received_time, is_lone)
         if status.acknowledged_at is None:
@@ -139,6 +167,7 @@ class ErasureTracker:
             self.unretrained.add_time(received_time)
         if status.purged_at is None:
             self.unpurged.add_time(received_time)
+        needs_job = False
         for shard in shards:
             if is_lone:
                 shard.last_lone_sequence = status.sequence
@@ -149,12 +178,16 @@ class ErasureTracker:
                 erasure.unenforced_count += 1
             if shard.record.trained_sequence < status.sequence:
                 shard.untrained.append(erasure)
-                erasure.untrained_count += 1
-                self.untrained_shards[shard.record.index] = shard
+                needs_job = True
+                # An ensemble that could not answer at the admission delays only the purge.
+                if shard.ready_sequence < status.sequence:
+                    erasure.untrained_count += 1
+                if shard.is_promoted:
+                    self.untrained_shards[shard.record.index] = shard
             if shard.record.clean_sequence < status.sequence:
                 shard.unclean.append(erasure)
                 erasure.unclean_count += 1
-        if erasure.unenforced_count or erasure.untrained_count:
+        if needs_job:
             self._admitted.append(erasure)
         if not is_lone and status.retrained_at is None:
             if not self.wave.unretrained_erasure_count:
@@ -183,7 +216,7 @@ class ErasureTracker:
                 if index is None:
                     index = len(erasure.results)
                     erasure.results.append(result)
-                if not erasure.results[index].weights_digest:
+                if not erasure.results[index].weights_digest and not result.sealed_fields:
                     erasure.results[index] = replace(erasure.results[index], weights_digest=weights_digest)
                 self._journal.save(get_result_key(result), erasure.results[index])
 
@@ -196,9 +229,11 @@ class ErasureTracker:
                 self._newly_enforced.append(erasure)
         is_wave_job = False
         for erasure in _pop_erasures(shard.untrained, shard.record.trained_sequence):
+            if erasure.sequence <= shard.ready_sequence:
+                continue
             erasure.untrained_count -= 1
             if not erasure.is_lone:
-                is_wave_job = True
+                is_wave_job = shard.is_promoted
                 self.wave.count_retrained_shards(erasure, 1)
             self._advance_erasure(erasure, unix_time)
         if is_wave_job and shard.attempt is not None and shard.attempt.result is not None:
@@ -209,6 +244,13 @@ class ErasureTracker:
             self._advance_erasure(erasure, unix_time)
         if not shard.untrained:
             self.untrained_shards.pop(shard.record.index, None)
+
+    def mark_partial_counts(self, shards: Iterable[Shard], max_sequence: float) -> None:
+        """Record that `shards` will never report on their pending erasures through `max_sequence`."""
+        for erasure in (erasure for shard in shards for erasure in shard.untrained if shard.is_ready):
+            status = erasure.record.status
+            if status.sequence <= max_sequence and status.retrained_at is None and not status.has_partial_counts:
+                self._update_status(erasure, has_partial_counts=True)
 
     def finish_turn(self, version: int) -> None:
         """Start the wait of I6 for the erasures that this turn enforced. `version` includes this turn's changes."""
@@ -280,6 +322,7 @@ class ErasureTracker:
             self.forgotten_count += 1
             for result in self.purged.pop(erasure_id).results:
                 self._journal.save(get_result_key(result), None)
+                self._restored_indexes.pop((erasure_id, result.shard_index), None)
             self._journal.save(get_erasure_key(erasure_id), None)
 
     def list_statuses(self, erasure_ids: Iterable[str] | None) -> list[ErasureStatus]:
@@ -304,11 +347,12 @@ class ErasureTracker:
         if status.retrained_at is None:
             if not erasure.is_lone:
                 self.wave.unretrained_erasure_count -= 1
+            matched_records, unmatched_count = _sum_results(status, erasure.results)
             self._update_status(
                 erasure,
                 retrained_at=max(unix_time, status.acknowledged_at),
-                matched_records=sum(result.matched_records for result in erasure.results),
-                unmatched_count=sum(result.unmatched_count for result in erasure.results),
+                matched_records=matched_records,
+                unmatched_count=unmatched_count,
             )
         if erasure.unclean_count == 0:
             self.clean.setdefault(status.sequence, {})[status.id] = erasure
@@ -326,6 +370,19 @@ class ErasureTracker:
             if len(self._feed) > MAX_FEED_LENGTH:
                 del self._feed[: MAX_FEED_LENGTH // 2]
                 self._feed_start += MAX_FEED_LENGTH // 2
+
+
+def _sum_results(status: ErasureStatus, results: list[ShardResult]) -> tuple[int, int]:
+    """Return the matched records and the unmatched ids. Each ensemble counts the same records, so the highest holds."""
+    if not status.ensembles:
+        return sum(result.matched_records for result in results), sum(result.unmatched_count for result in results)
+    totals: dict[int, tuple[int, int]] = {}
+    for result in results:
+        record_count, id_count = totals.get(result.ensemble_id, (0, 0))
+        matched_id_count = len(memoryview(result.match_counts).cast("I")) - result.unmatched_count
+        totals[result.ensemble_id] = record_count + result.matched_records, id_count + matched_id_count
+    record_count, id_count = max(totals.values(), default=(0, 0))
+    return record_count, status.id_count - id_count
 
 
 def _pop_erasures(erasures: deque[Erasure], sequence: int) -> Iterator[Erasure]:

@@ -12,12 +12,16 @@ from dataclasses import dataclass, field
 from itertools import islice
 
 from expunge.control.journal import Journal, load_values
-from expunge.control.state import BatchRecord, Shard, UnfoldedBatch, decode_shard_indexes
+from expunge.control.shard_table import ShardTable
+from expunge.control.state import BatchRecord, Shard, UnfoldedBatch
+from expunge.data.sealing import RouteCipher
 from expunge.errors import AttemptClosedError, OverloadedError
 from expunge.formats import TOMBSTONE_BYTES, Batch, BatchObject, LedgerEntry
 from expunge.protocol import CommitBatch
 
+# The limit of the batches that the promoted ensemble has yet to fold, and that of all batches.
 MAX_UNFOLDED_BATCHES = 4096
+MAX_TOTAL_BATCHES = 4 * MAX_UNFOLDED_BATCHES
 MAX_OPEN_ATTEMPTS = 1024
 ATTEMPT_TIMEOUT_SECONDS = 30
 # An importer that sends at least this fast never appears to have paused.
@@ -42,8 +46,11 @@ def _decode_prefixes(data: bytes, item_size: int) -> frozenset[int]:
 
 
 class IngestTracker:
-    def __init__(self, journal: Journal, stored: Mapping[str, bytes], shards: list[Shard], now: float) -> None:
+    def __init__(
+        self, journal: Journal, stored: Mapping[str, bytes], shards: ShardTable, cipher: RouteCipher, now: float
+    ) -> None:
         self._journal = journal
+        self._cipher = cipher
         self._shards = shards
         self.attempts: dict[int, OpenIngestAttempt] = {}
         self.batches: dict[int, UnfoldedBatch] = {}
@@ -56,8 +63,19 @@ class IngestTracker:
             self._track_batch(record, now)
 
     def check_capacity(self) -> None:
-        if len(self.batches) >= MAX_UNFOLDED_BATCHES or len(self.attempts) >= MAX_OPEN_ATTEMPTS:
+        is_full = len(self.batches) >= MAX_UNFOLDED_BATCHES and (
+            len(self.batches) >= MAX_TOTAL_BATCHES
+            or self.count_pending_batches(self._shards.promoted) >= MAX_UNFOLDED_BATCHES
+        )
+        if is_full or len(self.attempts) >= MAX_OPEN_ATTEMPTS:
             raise OverloadedError(f"{len(self.batches)} batches await the trainers, and {len(self.attempts)} are open")
+
+    def count_pending_batches(self, shards: list[Shard]) -> int:
+        """Return the number of batches from the oldest one that any of `shards` has yet to fold."""
+        first_number = min(
+            (shard.batches[0].record.batch.number for shard in shards if shard.batches), default=math.inf
+        )
+        return sum(number >= first_number for number in self.batches)
 
     def open_attempt(self, attempt_id: int, filtered_sequence: int, now: float) -> None:
         self.attempts[attempt_id] = OpenIngestAttempt(filtered_sequence, now + ATTEMPT_TIMEOUT_SECONDS)
@@ -67,6 +85,9 @@ class IngestTracker:
             raise AttemptClosedError(f"the ingest attempt is closed: {attempt_id=}")
         return self.attempts.pop(attempt_id)
 
+    def close_all_attempts(self) -> None:
+        self.attempts.clear()
+
     def add_batch(
         self, batch_number: int, batch_object: BatchObject, request: CommitBatch, attempt: OpenIngestAttempt, now: float
     ) -> list[Shard]:
@@ -74,9 +95,12 @@ class IngestTracker:
         record = BatchRecord(
             Batch(batch_number, batch_object), attempt.filtered_sequence, request.shard_indexes, request.is_bulk
         )
+        record.sealed_routes = self._cipher.seal_routes(request.routes, batch_object.reference.key)
         self._journal.save(f"batch/{batch_number}", record)
         shards = self._track_batch(record, now)
-        if request.user_prefixes is not None and self._prefix_count < MAX_TRACKED_USER_COUNT:
+        if not shards:  # A copy job wrote the batch for an ensemble that was deleted meanwhile.
+            self._release_batch(self.batches[batch_number])
+        elif request.user_prefixes is not None and self._prefix_count < MAX_TRACKED_USER_COUNT:
             batch = self.batches[batch_number]
             self._batch_prefixes[batch] = _decode_prefixes(request.user_prefixes, USER_PREFIX_BYTES)
             self._prefix_count += len(self._batch_prefixes[batch])
@@ -109,7 +133,8 @@ class IngestTracker:
         if record.is_bulk:
             upload_seconds = record.batch.object.reference.size / BULK_BYTES_PER_SECOND
             self.bulk_end_time = max(self.bulk_end_time, now + upload_seconds)
-        shards = [self._shards[shard_index] for shard_index in decode_shard_indexes(record.shard_indexes)]
+        routes = self._cipher.open_routes(record.sealed_routes, record.batch.object.reference.key)
+        shards = self._shards.select_shards(record.shard_indexes, routes)
         shards = [shard for shard in shards if shard.record.folded_batch_number < record.batch.number]
         for shard in shards:
             shard.batches.append(batch)
@@ -122,9 +147,12 @@ class IngestTracker:
             batch = shard.batches.popleft()
             batch.unfolded_count -= 1
             if batch.unfolded_count == 0:
-                del self.batches[batch.record.batch.number]
-                self._forget_prefixes(batch)
-                self._journal.save(f"batch/{batch.record.batch.number}", None)
+                self._release_batch(batch)
+
+    def _release_batch(self, batch: UnfoldedBatch) -> None:
+        del self.batches[batch.record.batch.number]
+        self._forget_prefixes(batch)
+        self._journal.save(f"batch/{batch.record.batch.number}", None)
 
     def close_expired_attempts(self, now: float) -> None:
         self.attempts = {key: attempt for key, attempt in self.attempts.items() if now < attempt.expiry_time}

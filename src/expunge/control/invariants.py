@@ -37,8 +37,10 @@ def _check_shard(machine: ControlMachine, shard: Shard, erasures: list[Erasure])
     ):
         if list(queue) != [erasure for erasure in erasures if erasure.sequence > sequence]:
             raise InvariantError(f"{name} of shard {record.index} is not its erasures after {sequence=}")
-    if bool(shard.untrained) != (record.index in machine.erasures.untrained_shards):
+    if bool(shard.untrained and shard.is_promoted) != (record.index in machine.erasures.untrained_shards):
         raise InvariantError(f"untrained_shards is wrong about shard {record.index}")
+    if shard.is_promoted and not shard.is_ready:
+        raise InvariantError(f"shard {record.index} is promoted before the end of its build")
     if shard.batches and shard.untrained_time is None:
         raise InvariantError(f"P7: shard {record.index} has new records, and no job is due for them")
 
@@ -48,7 +50,7 @@ def _check_erasure(machine: ControlMachine, erasure: Erasure) -> None:
     counts = (erasure.unenforced_count, erasure.untrained_count, erasure.unclean_count)
     expected_counts = (
         len([record for record in records if record.required_sequence < status.sequence]),
-        len([record for record in records if record.trained_sequence < status.sequence]),
+        sum(max(shard.record.trained_sequence, shard.ready_sequence) < status.sequence for shard in erasure.shards),
         len([record for record in records if record.clean_sequence < status.sequence]),
     )
     if counts != expected_counts:
@@ -72,8 +74,12 @@ def _check_counts(machine: ControlMachine, erasures: list[Erasure]) -> None:
     counts = (len(tracker.unacknowledged), len(tracker.unretrained), len(tracker.unpurged))
     if counts != (states["queued"], states["queued"] + states["acknowledged"], len(erasures) - states["purged"]):
         raise InvariantError(f"the age trackers have {counts=} for {states=}")
-    if machine.versions.voter_count != len([shard for shard in machine.shards if shard.is_voting]):
+    if machine.versions.voter_count != len([shard for shard in machine.shards.promoted if shard.is_voting]):
         raise InvariantError(f"{machine.versions.voter_count=} is not the number of shards with a model")
+    if +machine.shards.pending_copy_counts != Counter(
+        key for shard in machine.shards for key in shard.record.copy_target_ids
+    ):
+        raise InvariantError(f"{machine.shards.pending_copy_counts=} are not those of the shards")
     if {batch for shard in machine.shards for batch in shard.batches} != set(machine.ingest.batches.values()):
         raise InvariantError(f"the batches {list(machine.ingest.batches)} are not those that a shard still needs")
 

@@ -13,6 +13,7 @@ from typing import NamedTuple
 from expunge.control.scheduler import JobPriority, is_bound_by_reads
 from expunge.control.state import Shard
 from expunge.control.trainers import TrainerPool
+from expunge.protocol import JobKind
 
 # After this time in the queue, the order of the jobs counts for more than their locality.
 MAX_LOCALITY_DELAY_SECONDS = 3
@@ -71,6 +72,24 @@ class JobQueue:
             del priorities[bisect.bisect_left(priorities, entry.priority)]
             if not priorities:
                 del self._owned_priorities[name][entry.home_name]
+
+    def start_jobs(
+        self,
+        kind: JobKind,
+        is_due: Callable[[Shard], bool],
+        start_job: Callable[[Shard, JobKind], None],
+        max_count: float,
+        now: float,
+    ) -> int:
+        """Start up to `max_count` jobs in the free slots, for the shards that are still due. Return their number."""
+        started_count = 0
+        while self and started_count < max_count and self._trainers.count_free_slots(kind):
+            if (shard := self.take_shard(self._trainers.get_node_loads(kind), now)) is None:
+                break
+            if is_due(shard):
+                start_job(shard, kind)
+                started_count += 1
+        return started_count
 
     def take_shard(self, node_loads: Mapping[str, int], now: float) -> Shard | None:
         """Remove and return the shard to start next, or None if all should wait for a slot beside their data.

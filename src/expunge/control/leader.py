@@ -33,7 +33,14 @@ from expunge.control.history import HistoryOffloader
 from expunge.control.leader_lease import LeaderLease
 from expunge.control.machine import ControlMachine
 from expunge.control.polls import POLL_TYPES, answer_poll
-from expunge.errors import ExpungeError, InvariantError, NotLeaderError, OverloadedError, UnavailableError
+from expunge.errors import (
+    CatalogChangedError,
+    ExpungeError,
+    InvariantError,
+    NotLeaderError,
+    OverloadedError,
+    UnavailableError,
+)
 
 # The leader commits at least this often, which is how the standbys know that it is alive.
 HEARTBEAT_SECONDS = 0.25
@@ -148,7 +155,7 @@ class Leader:
         elif isinstance(request, protocol.SubmitErasures):
             try:
                 self.admission.submit_erasures(request, caller, self._estimate_arrival_time(request, clock))
-            except OverloadedError as error:
+            except (OverloadedError, CatalogChangedError) as error:
                 self._commands.append(SendReply(caller, error))
         elif read_state := self._create_query(request):
             self._queue_request(_PendingRequest(caller, read_state, is_linearizable=True))
@@ -172,6 +179,8 @@ class Leader:
                 return partial(machine.erasures.get_details, request.id)
             case protocol.GetLedgerHead():
                 return lambda: machine.header.ledger_head
+            case protocol.GetCatalog():
+                return lambda: machine.shards.catalog
             case protocol.GetVersionHistory():
                 return machine.versions.get_history
         return None

@@ -11,11 +11,13 @@ from collections.abc import Mapping
 from typing import Any, NamedTuple
 
 from expunge import protocol
+from expunge.catalog import Routes, get_ensemble_id
 from expunge.config import Config
 from expunge.control.acknowledgment import PredictorRegistry
 from expunge.control.archive_progress import ArchiveProgress
 from expunge.control.dispatcher import Dispatcher
-from expunge.control.ingest import IngestTracker
+from expunge.control.ensembles import EnsembleManager
+from expunge.control.ingest import IngestTracker, OpenIngestAttempt
 from expunge.control.journal import Changes, load_values
 from expunge.control.loading import LoadedState, load_state
 from expunge.control.membership import Membership
@@ -56,7 +58,8 @@ class ControlMachine:
         self.start_time = now
         self.now, self.unix_time = now, unix_time
         if not isinstance(state, LoadedState):
-            state = load_state(config, state, now, unix_time)
+            # Only simulations pass a mapping, and their state is never stored.
+            state = load_state(config, state, now, unix_time, tombstone_key=b"")
         stored = state.other_values
         self.header = state.header
         self.last_attempt_id = self.header.reserved_attempt_id
@@ -64,18 +67,30 @@ class ControlMachine:
         self.shards = state.shards
         self.erasures = state.erasures
         self.versions = VersionTracker(self.journal, stored, self.shards, config.serving.threshold)
-        self.ingest = IngestTracker(self.journal, stored, self.shards, now)
+        self.ingest = IngestTracker(self.journal, stored, self.shards, state.cipher, now)
         self.predictors = PredictorRegistry(self.journal, stored, config.serving.lease_seconds, now)
         self.membership = Membership(self.journal, stored, config.cluster, self.predictors, now)
         self.purge = PurgeTracker(self.membership, leader_term)
         self.unread_data = next(load_values(stored, UNREAD_DATA_KEY, protocol.UnreadData), None)
         self.archive = ArchiveProgress(has_archive, config.erasure.deadline_seconds)
         self.trainers = TrainerPool(are_segments_on_nodes=config.cluster.s3 is None)
-        self.transitions = ShardTransitions(self.journal, self.versions, self.erasures, self.ingest, self.trainers)
+        self.transitions = ShardTransitions(
+            self.journal, self.shards, self.versions, self.erasures, self.ingest, self.trainers
+        )
         self.transitions.record_new_records([shard for shard in self.shards if shard.batches], now)
         self.publisher = ModelPublisher(self.journal, self.trainers, self.predictors, self.transitions, leader_term)
-        self.dispatcher = Dispatcher(
-            config,
+        self.dispatcher = self._create_dispatcher()
+        self.ensembles = EnsembleManager(
+            config, state, self.versions, self.ingest, self.predictors, self.transitions, self._handle_catalog_change
+        )
+        # The leader writes a commit watermark to the ledger while the required number is above the written one.
+        self.required_mark = CommitWatermark(0, self.header.ledger_head)
+        self.marked_commit_number = 0
+        self._timeout_check_time = -math.inf
+
+    def _create_dispatcher(self) -> Dispatcher:
+        return Dispatcher(
+            self.config,
             self.shards,
             self.versions,
             self.erasures,
@@ -84,10 +99,11 @@ class ControlMachine:
             self.transitions,
             self._create_job,
         )
-        # The leader writes a commit watermark to the ledger while the required number is above the written one.
-        self.required_mark = CommitWatermark(0, self.header.ledger_head)
-        self.marked_commit_number = 0
-        self._timeout_check_time = -math.inf
+
+    def _handle_catalog_change(self) -> None:
+        self.dispatcher = self._create_dispatcher()
+        # The stores keep the catalog of the sweep view, for a restore without the metadata.
+        self.purge.request_round()
 
     def start_turn(self, now: float, unix_time: float) -> None:
         self.now, self.unix_time = now, unix_time
@@ -95,11 +111,16 @@ class ControlMachine:
     # Events
 
     def admit_entry(
-        self, entry: LedgerEntry, head: LedgerHead, requested_times: Mapping[str, float | None] | None = None
+        self,
+        entry: LedgerEntry,
+        head: LedgerHead,
+        requested_times: Mapping[str, float | None] | None = None,
+        erasure_routes: Mapping[str, Routes] | None = None,
     ) -> None:
         """Queue the erasures of `entry`, which is already durable in the ledger as `head`.
 
-        `requested_times` maps the id of an erasure to the `requested_at` of its caller.
+        `requested_times` maps the id of an erasure to the `requested_at` of its caller, and `erasure_routes` to its
+        shards outside the founding ensemble.
         """
         if LedgerHead(entry.sequence - 1, entry.parent_digest) != self.header.ledger_head:
             raise InvariantError(f"the entry does not extend the ledger: {entry.sequence=}, {self.header.ledger_head=}")
@@ -107,7 +128,7 @@ class ControlMachine:
         self.archive.recent_entries.append(entry)
         self._save_header()
         self.ingest.admit_entry(entry)
-        self.erasures.admit_entry(entry, requested_times or {}, self.now, self.unix_time)
+        self.erasures.admit_entry(entry, requested_times or {}, erasure_routes or {}, self.now, self.unix_time)
 
     def handle_mark(self, commit_number: int) -> None:
         self.marked_commit_number = max(self.marked_commit_number, commit_number)
@@ -138,6 +159,8 @@ class ControlMachine:
             case protocol.FinishAudit():
                 shard, attempt = self.trainers.get_attempt(request.attempt_id)
                 self.transitions.record_audit(shard, attempt.job.attempt_id, request.outcome, self.unix_time)
+            case protocol.FinishCopy():
+                self._finish_copy(request)
             case protocol.FailJob():
                 shard, attempt = self.trainers.get_attempt(request.attempt_id)
                 self.transitions.record_failure(shard, attempt, request.message, self.now)
@@ -146,9 +169,11 @@ class ControlMachine:
                 attempt_id = self._create_attempt_id()
                 self.ingest.open_attempt(attempt_id, self.header.ledger_head.sequence, self.now)
                 nodes = self.membership.list_storage_nodes()
-                return protocol.IngestAttempt(attempt_id, self.header.ledger_head, nodes, self.header.protocol_version)
+                return protocol.IngestAttempt(
+                    attempt_id, self.header.ledger_head, nodes, self.header.protocol_version, self.shards.stored_catalog
+                )
             case protocol.CommitBatch():
-                return self._commit_batch(request)
+                return self._commit_batch(request, self.ingest.close_attempt(request.attempt_id))
             case protocol.PinShard():
                 return self._pin_shard(self.get_shard(request.shard_index))
             case protocol.ReleasePin():
@@ -164,15 +189,27 @@ class ControlMachine:
             case protocol.RemoveNode():
                 self.membership.remove_node(request.name, self.now)
                 self.purge.require_next_round()
+            case protocol.CreateEnsemble() | protocol.PromoteEnsemble() | protocol.DeleteEnsemble():
+                self._change_ensembles(request)
+                return self.shards.catalog
         return None
 
     def get_shard(self, shard_index: int) -> Shard:
-        if not 0 <= shard_index < len(self.shards):
-            raise NotFoundError(f"the shard index must be below {len(self.shards)}: {shard_index=}")
-        return self.shards[shard_index]
+        if (shard := self.shards.find_shard(shard_index)) is None:
+            raise NotFoundError(f"no ensemble has {shard_index=}; its ensemble may have been deleted")
+        return shard
 
-    def _commit_batch(self, request: protocol.CommitBatch) -> int:
-        attempt = self.ingest.close_attempt(request.attempt_id)
+    def _change_ensembles(self, request: protocol.Request[Any]) -> None:
+        self._save_header()  # A request that changes nothing commits too, so that a deposed leader cannot answer it.
+        match request:
+            case protocol.CreateEnsemble():
+                self.ensembles.create_ensemble(request)
+            case protocol.PromoteEnsemble():
+                self.ensembles.promote_ensemble(request.name)
+            case protocol.DeleteEnsemble():
+                self.ensembles.delete_ensemble(request.ensemble_id, self.unix_time)
+
+    def _commit_batch(self, request: protocol.CommitBatch, attempt: OpenIngestAttempt) -> int:
         if request.object is not None:
             self.header.last_batch_number += 1
             self._save_header()
@@ -180,6 +217,18 @@ class ControlMachine:
             shards = self.ingest.add_batch(number, request.object, request, attempt, self.now)
             self.transitions.record_new_records(shards, self.now)
         return self.header.last_batch_number
+
+    def _finish_copy(self, request: protocol.FinishCopy) -> None:
+        shard, attempt = self.trainers.get_attempt(request.attempt_id)
+        # The batches hold only users of `shard`, so an erasure that does not name the shard cannot match them.
+        sequence = attempt.job.snapshot.erasure_sequence if shard.untrained else self.header.ledger_head.sequence
+        for batch in request.batches:
+            # A bulk batch would pause the training of the promoted ensemble.
+            commit = protocol.CommitBatch(
+                request.attempt_id, batch.object, batch.shard_indexes, is_bulk=False, routes=batch.routes
+            )
+            self._commit_batch(commit, OpenIngestAttempt(sequence, self.now))
+        self.transitions.finish_copy(shard, attempt)
 
     def _pin_shard(self, shard: Shard) -> protocol.Pin:
         snapshot = create_snapshot(shard, "train", self.header)
@@ -248,6 +297,7 @@ class ControlMachine:
         if self.erasures.unacknowledged and self.header.protocol_version > 1:
             self.predictors.suspend_unresponsive_predictors()
         self.ingest.close_expired_attempts(self.now)
+        self.ensembles.review_ensembles(self.unix_time)
         self.membership.remove_timed_out_draining_stores(self.now)
         self.trainers.set_storage_nodes(self.membership.list_storage_nodes())
         self.purge.advance_erasures(
@@ -255,8 +305,15 @@ class ControlMachine:
         )
 
     def _create_job(self, shard: Shard, kind: JobKind) -> protocol.Job:
-        attempt_id = self._create_attempt_id()
-        return protocol.Job(attempt_id, kind, create_snapshot(shard, kind, self.header), self.header.protocol_version)
+        catalog, target_ids = self.shards.stored_catalog, shard.record.copy_target_ids if kind == "copy" else ()
+        return protocol.Job(
+            self._create_attempt_id(),
+            kind,
+            create_snapshot(shard, kind, self.header),
+            self.header.protocol_version,
+            catalog.find_ensemble(get_ensemble_id(shard.record.index)) if catalog else None,
+            tuple(filter(None, map(self.shards.catalog.find_ensemble, target_ids))),
+        )
 
     def _create_attempt_id(self) -> int:
         """A deposed leader may still issue its reserved ids. To its successor, those attempts are closed."""
@@ -289,4 +346,5 @@ class ControlMachine:
             self.membership.list_storage_nodes(),
             self.header.protocol_version,
             self.unread_data,
+            catalog=self.shards.stored_catalog,
         )

@@ -126,7 +126,9 @@ class ModelPublisher:
             return False
         if now >= self._announcement_time + self._interval_seconds:
             return True
-        is_retraining = any(shard.untrained and attempt.result is None for shard, attempt in attempts)
+        is_retraining = any(
+            shard.is_promoted and shard.untrained and attempt.result is None for shard, attempt in attempts
+        )
         return not is_retraining and any(_serves_erasure(shard, attempt) for shard, attempt in finished)
 
     def _list_attempts(self) -> list[tuple[Shard, Attempt]]:

@@ -70,6 +70,10 @@ class PurgeTracker:
         """With s3, the other stores sweep a removed node's uploads only once they have seen the removal."""
         self.sweeping = deque(PendingPurge(self.round + 1, purge.erasures) for purge in self.sweeping)
 
+    def request_round(self) -> None:
+        """Start the next round without waiting for its interval."""
+        self._round_time = -math.inf
+
     def add_pin(self, pin_id: int, snapshot: ShardSnapshot, clean_sequence: int, now: float) -> None:
         if len(self.pins) >= MAX_PINS:
             raise OverloadedError(f"{MAX_PINS} shards are already pinned by exports and backups")

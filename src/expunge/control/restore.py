@@ -5,9 +5,11 @@ from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
+from expunge.catalog import FOUNDING_ENSEMBLE_ID, Catalog, get_ensemble_id
 from expunge.config import Config, NodeConfig
 from expunge.control.journal import Changes, Journal, load_values
 from expunge.control.membership import MemberRecord, load_members, load_previous_directories, save_restored_members
+from expunge.control.shard_table import CATALOG_KEY, ShardTable
 from expunge.control.shards import load_shards
 from expunge.control.state import (
     ERASURE_PREFIX,
@@ -64,6 +66,7 @@ class OldState:
     manifest_keys: list[str] = field(default_factory=list)
     batch_keys: list[str] = field(default_factory=list)
     unread_data: UnreadData | None = None
+    catalog: Catalog | None = None
 
 
 def load_erasures(stored: Mapping[str, bytes]) -> list[ErasureDetails]:
@@ -93,6 +96,7 @@ def load_old_state(stored: Mapping[str, bytes], commit_number: int, config: Conf
         manifest_keys=[shard.record.manifest.key for shard in shards if shard.record.manifest],
         batch_keys=[record.batch.object.reference.key for record in load_values(stored, "batch/", BatchRecord)],
         unread_data=next(load_values(stored, UNREAD_DATA_KEY, UnreadData), None),
+        catalog=shards.catalog,
     )
 
 
@@ -113,12 +117,19 @@ class RestoredState:
             ),
         )
 
-    def add_shards(self, copies: Sequence[ShardCopy], threshold: float) -> None:
-        """Add every shard. A copy without a model is fenced."""
-        records = [self._create_shard_record(copy) for copy in copies]
+    def add_shards(self, catalog: Catalog, copies: Sequence[ShardCopy], threshold: float) -> None:
+        """Add every shard of `catalog`. A copy without a model is fenced.
+
+        The ensembles may have different records now, since their shards were copied at different times, or lost
+        different objects. Each therefore copies its records to all others, which gives every one the union.
+        """
+        records = [self._create_shard_record(copy, catalog) for copy in copies]
         for record in records:
             self._journal.save(get_shard_key(record.index), record)
-        versions = VersionTracker(self._journal, {}, [Shard(record) for record in records], threshold)
+        shards = ShardTable(catalog, map(Shard, records))
+        if shards.stored_catalog:
+            self._journal.save(CATALOG_KEY, catalog)
+        versions = VersionTracker(self._journal, {}, shards, threshold)
         versions.start_version(self._first_number, set(range(len(versions.header.page_versions))))
 
     def add_erasures(
@@ -166,8 +177,13 @@ class RestoredState:
     def take_changes(self) -> Changes:
         return self._journal.take_changes()
 
-    def _create_shard_record(self, copy: ShardCopy) -> ShardRecord:
+    def _create_shard_record(self, copy: ShardCopy, catalog: Catalog) -> ShardRecord:
+        other_ids = tuple(item.id for item in catalog.ensembles if copy.shard_index not in item.shard_indexes)
         model = copy.model
+        if model and get_ensemble_id(copy.shard_index) != FOUNDING_ENSEMBLE_ID:
+            # The restored erasures have no routes, and so cover this shard. The copy has kept its model only because
+            # no tombstone names one of its users, so the model already enforces all of them.
+            model = replace(model, erasure_sequence=copy.ledger_head.sequence)
         has_untrained_records = model is not None and model.record_count != copy.record_count
         return ShardRecord(
             copy.shard_index,
@@ -181,4 +197,5 @@ class RestoredState:
             record_count=copy.record_count,
             slice_count=copy.slice_count,
             audited_at=self._unix_time,
+            copy_target_ids=other_ids if copy.record_count else (),
         )

@@ -10,6 +10,7 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
+from expunge.catalog import Routes
 from expunge.config import Config
 from expunge.control.journal import Changes, Journal, load_values
 from expunge.control.shards import fence_stored_shard, load_shards
@@ -22,7 +23,6 @@ from expunge.control.state import (
     HeaderRecord,
     ShardRecord,
     create_erasure_record,
-    decode_shard_indexes,
     get_erasure_key,
     get_result_key,
     get_shard_key,
@@ -96,6 +96,7 @@ def create_recovery_commit(
     for entry in lost.entries:
         erasures = (erasure for erasure in entry.erasures if erasure.id not in lost.purged_ids)
         records += (create_erasure_record(erasure, entry.sequence) for erasure in erasures)
+    unenforced_records = [record for record in records if record.status.acknowledged_at is None]
     for record in records:
         status = record.status
         if finished := lost.finished_erasures.get(status.id):
@@ -108,11 +109,15 @@ def create_recovery_commit(
         elif status.sequence > snapshot_sequence:
             record.status = replace(status, has_partial_counts=True)
         journal.save(get_erasure_key(record.status.id), record)
-        for shard_index in decode_shard_indexes(record.shard_indexes):
-            shard_record = shards[shard_index].record
-            if shard_record.required_sequence < record.status.sequence:
-                fence_stored_shard(shard_record, record.status.sequence)
-                journal.save(get_shard_key(shard_index), shard_record)
+    # In descending order, each shard is fenced once. The routes of the lost entries are unknown, so the first erasure
+    # fences every shard outside the founding ensemble, and the others need not visit those again.
+    routes: Routes = {}
+    for record in sorted(unenforced_records, key=lambda record: record.status.sequence, reverse=True):
+        for shard in shards.select_shards(record.shard_indexes, routes, record.status.sequence):
+            if shard.record.required_sequence < record.status.sequence:
+                fence_stored_shard(shard.record, record.status.sequence)
+                journal.save(get_shard_key(shard.record.index), shard.record)
+        routes = dict.fromkeys(shards.by_ensemble, b"")
 
     versions = VersionTracker(journal, stored, shards)
     versions.forget_history(versions.header.version)  # The caller has moved it to the ledger.

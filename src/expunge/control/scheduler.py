@@ -142,12 +142,12 @@ def should_cancel_job(shard: Shard, now: float) -> bool:
         return False
     if attempt.prefetch_number:
         return _has_new_individual_erasure(shard, attempt.job.snapshot.erasure_sequence, now)
-    if attempt.job.kind == "audit":
+    if attempt.job.kind in ("audit", "copy"):
         return True
     if attempt.job.kind == "rewrite":
         return not is_rewrite_overdue(shard, now)
     job_sequence = attempt.job.snapshot.erasure_sequence
-    if job_sequence < shard.record.required_sequence:
+    if job_sequence < shard.record.required_sequence and shard.is_promoted:
         return True
     return shard.untrained[-1].sequence > job_sequence and is_restart_allowed(shard, job_sequence, now)
 
@@ -325,6 +325,12 @@ def is_audit_requested(shard: Shard) -> bool:
 def is_background_audit_due(config: Config, shard: Shard, unix_time: float) -> bool:
     interval_seconds = config.training.audit_interval_seconds
     return interval_seconds > 0 and unix_time >= shard.record.audited_at + interval_seconds
+
+
+def is_audit_due(config: Config, shard: Shard, is_idle: bool, now: float, unix_time: float) -> bool:
+    """A background audit starts only if `is_idle`: no other audit is queued or running."""
+    is_due = is_audit_requested(shard) or (is_idle and is_background_audit_due(config, shard, unix_time))
+    return is_due and is_audit_possible(shard, now)
 
 
 def is_rewrite_overdue(shard: Shard, now: float) -> bool:

@@ -8,8 +8,9 @@ Invariants, which `invariants.py` checks:
   its result could reference objects that the change makes garbage.
 """
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 
+from expunge.catalog import Catalog, resolve_catalog
 from expunge.config import Config
 from expunge.control.erasures import ErasureTracker
 from expunge.control.ingest import IngestTracker
@@ -20,6 +21,7 @@ from expunge.control.scheduler import (
     get_train_attempt,
     is_restart_allowed,
 )
+from expunge.control.shard_table import CATALOG_KEY, ShardTable
 from expunge.control.state import SHARD_PREFIX, Attempt, HeaderRecord, Shard, ShardRecord, get_shard_key
 from expunge.control.trainers import TRAINER_TIMEOUT_SECONDS, Trainer, TrainerPool
 from expunge.control.versions import VersionTracker
@@ -30,27 +32,28 @@ RETRY_DELAY_SECONDS = 1
 HUNG_TRAINER_PENALTY_SECONDS = 86_400
 
 
-def load_shards(stored: Mapping[str, bytes], config: Config, now: float) -> list[Shard]:
-    shards = [Shard(ShardRecord(index)) for index in range(config.ensemble.shard_count)]
-    for record in load_values(stored, SHARD_PREFIX, ShardRecord):
-        shards[record.index] = Shard(
+def load_shards(stored: Mapping[str, bytes], config: Config, now: float) -> ShardTable:
+    shards = (
+        Shard(
             record,
             paced_training_seconds=record.slice_count * config.training.min_slice_seconds,
             untrained_time=None if record.untrained_batch_number is None else now,
             unclean_time=now if record.clean_sequence < record.trained_sequence else None,
         )
-    return shards
+        for record in load_values(stored, SHARD_PREFIX, ShardRecord)
+    )
+    return ShardTable(resolve_catalog(next(load_values(stored, CATALOG_KEY, Catalog), None), config), shards)
 
 
 def create_snapshot(shard: Shard, kind: JobKind, header: HeaderRecord) -> ShardSnapshot:
-    """A train job applies every tombstone. The other kinds must keep the records of the voting model."""
+    """A train or copy job applies every tombstone. The other kinds must keep the records of the voting model."""
     record = shard.record
     return ShardSnapshot(
         record.index,
         record.manifest,
         batches=[] if kind == "audit" else [batch.record.batch for batch in shard.batches],
         batch_number=record.folded_batch_number if kind == "audit" else header.last_batch_number,
-        erasure_sequence=header.ledger_head.sequence if kind == "train" else record.trained_sequence,
+        erasure_sequence=header.ledger_head.sequence if kind in ("train", "copy") else record.trained_sequence,
         ledger_head=header.ledger_head,
         model=record.model,
         ignores_checkpoints=record.needs_full_retrain,
@@ -70,12 +73,14 @@ class ShardTransitions:
     def __init__(
         self,
         journal: Journal,
+        shards: ShardTable,
         versions: VersionTracker,
         erasures: ErasureTracker,
         ingest: IngestTracker,
         trainers: TrainerPool,
     ) -> None:
         self._journal = journal
+        self._shards = shards
         self._versions = versions
         self._erasures = erasures
         self._ingest = ingest
@@ -142,12 +147,14 @@ class ShardTransitions:
                 # The late trainer may be dead. Until that is known, its free slot must not attract the next job.
                 self._trainers.penalize_trainer(shard.attempt.trainer_id, now, TRAINER_TIMEOUT_SECONDS)
             self._keep_only_attempt(shard, attempt)
-            if shard.untrained:
+            if shard.untrained and shard.is_promoted:
                 self._trainers.record_job_duration(now - attempt.start_time)
             if not shard.last_node_name or result.trained_slice_count >= result.slice_count / 2:
                 shard.last_node_name = self._trainers.trainers[attempt.trainer_id].node_name
             self._trainers.release_slot(attempt)
             attempt.result, attempt.finish_time = result, now
+            if not shard.is_ready:  # No predictor loads the model.
+                self.publish_model(shard, attempt, result, now, unix_time)
 
     def remove_timed_out_trainers(self, now: float) -> None:
         for trainer in self._trainers.list_timed_out_trainers(now):
@@ -172,7 +179,10 @@ class ShardTransitions:
         self, shard: Shard, attempt: Attempt, result: FinishShardJob, now: float, unix_time: float
     ) -> None:
         sequence = attempt.job.snapshot.erasure_sequence
-        if not self.is_publishable(shard, sequence):
+        is_publishable = self.is_publishable(shard, sequence)
+        # An unpromoted shard is fenced whatever its job is doing. The job is committed without its model, because a
+        # stream of erasures would otherwise stall every purge.
+        if not is_publishable and shard.is_promoted:
             self.close_attempt(shard)
             return
         record = shard.record
@@ -189,7 +199,7 @@ class ShardTransitions:
             record.has_failed_audit = record.needs_repair_audit = False  # An empty shard is never audited.
         record.last_trained_slice_count = result.trained_slice_count
         record.audited_at = record.audited_at or unix_time
-        self._replace_model(shard, result.model)
+        self._replace_model(shard, result.model if is_publishable else None)
         self._erasures.add_results(result.results, result.model.weights_digest if result.model else b"")
         self._commit_manifest(shard, attempt, result, now, unix_time)
         shard.untrained_time = shard.batches[0].commit_time if shard.batches else None
@@ -229,6 +239,40 @@ class ShardTransitions:
         shard.record.manifest = manifest
         self._save_shard(shard)
 
+    def add_copy_target(self, shard: Shard, ensemble_id: int) -> None:
+        self._shards.pending_copy_counts[ensemble_id] += 1
+        shard.record.copy_target_ids += (ensemble_id,)
+        self._save_shard(shard)
+
+    def remove_copy_targets(self, shard: Shard, ensemble_ids: Collection[int]) -> None:
+        target_ids = shard.record.copy_target_ids
+        if removed_ids := [key for key in target_ids if key in ensemble_ids]:
+            self._shards.pending_copy_counts.subtract(removed_ids)
+            shard.record.copy_target_ids = tuple(key for key in target_ids if key not in removed_ids)
+            self._save_shard(shard)
+
+    def finish_copy(self, shard: Shard, attempt: Attempt) -> None:
+        """The caller commits the job's batches."""
+        self.remove_copy_targets(shard, [target.id for target in attempt.job.copy_targets])
+        shard.error = None
+        self.close_attempt(shard)
+
+    def delete_shard(self, shard: Shard, header: HeaderRecord, unix_time: float) -> None:
+        """Empty the shard, so that no erasure and no batch waits for it. The caller removes it from the table."""
+        self.close_attempt(shard)
+        self._replace_model(shard, None)
+        sequence = header.ledger_head.sequence
+        shard.record = ShardRecord(
+            shard.record.index,
+            required_sequence=sequence,
+            trained_sequence=sequence,
+            clean_sequence=sequence,
+            folded_batch_number=header.last_batch_number,
+        )
+        self._ingest.advance_shard(shard)
+        self._erasures.advance_shard(shard, unix_time)
+        self._journal.save(get_shard_key(shard.record.index), None)
+
     def record_audit(self, shard: Shard, attempt_id: int, outcome: AuditOutcome, unix_time: float) -> None:
         """A shard that fails is retrained from nothing. The dispatcher decides whether it votes meanwhile."""
         shard.audited_attempt_id = attempt_id
@@ -251,6 +295,8 @@ class ShardTransitions:
                 shard.rewrite_retry_time = now + RETRY_DELAY_SECONDS
             case "audit":
                 shard.audit_retry_time = now + RETRY_DELAY_SECONDS
+            case "copy":
+                shard.copy_retry_time = now + RETRY_DELAY_SECONDS
         self._trainers.penalize_trainer(attempt.trainer_id, now)
         shard.last_node_name = ""
         self._abandon_attempt(shard, attempt)

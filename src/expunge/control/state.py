@@ -68,12 +68,16 @@ class ShardRecord(Struct, array_like=True):
     # The two steps of the repair after a failed audit.
     needs_full_retrain: bool = False
     needs_repair_audit: bool = False
+    # The ensembles to which a copy job has yet to copy this shard's records.
+    copy_target_ids: tuple[int, ...] = ()
 
 
 class ErasureRecord(Struct, array_like=True, gc=False):
     status: ErasureStatus
-    # Distinct, as little-endian uint16.
+    # Those of the founding ensemble. Distinct, as little-endian uint16.
     shard_indexes: bytes
+    # Empty if the erasure was recovered from the ledger, in which case it covers all shards of the other ensembles.
+    sealed_routes: bytes = b""
 
 
 class BatchRecord(Struct, array_like=True):
@@ -81,6 +85,7 @@ class BatchRecord(Struct, array_like=True):
     filtered_sequence: int
     shard_indexes: bytes
     is_bulk: bool
+    sealed_routes: bytes = b""
 
 
 @dataclass(slots=True, eq=False)
@@ -128,6 +133,9 @@ class Attempt:
 @dataclass(slots=True, eq=False)
 class Shard:
     record: ShardRecord
+    # These two are those of its ensemble. `ready_sequence` is infinite during the build.
+    is_promoted: bool = True
+    ready_sequence: float = 0
     # Erasures above the required, trained and clean sequences, in sequence order.
     unenforced: deque[Erasure] = field(default_factory=deque)
     untrained: deque[Erasure] = field(default_factory=deque)
@@ -151,9 +159,10 @@ class Shard:
     # The last node that trained at least half of the slices, and so has most of the checkpoints.
     last_node_name: str = ""
     retry_time: float = -math.inf
-    # A failed rewrite or audit delays only its own kind, so that it cannot starve the shard's train jobs.
+    # A failed rewrite, audit or copy delays only its own kind, so that it cannot starve the shard's train jobs.
     rewrite_retry_time: float = -math.inf
     audit_retry_time: float = -math.inf
+    copy_retry_time: float = -math.inf
     error: str | None = None
     # Jobs that have timed out since the last publication.
     timeout_count: int = 0
@@ -166,6 +175,11 @@ class Shard:
     def full_training_seconds(self) -> float:
         """The expected duration of a retrain from nothing."""
         return max(self.record.full_training_seconds, self.paced_training_seconds)
+
+    @property
+    def is_ready(self) -> bool:
+        """Whether the shard's ensemble can answer predictions."""
+        return self.ready_sequence < math.inf
 
     @property
     def is_voting(self) -> bool:

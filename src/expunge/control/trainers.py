@@ -25,7 +25,7 @@ DURATION_SAMPLE_COUNT = 63
 class SlotKind(enum.IntEnum):
     """A trainer has one slot of each kind, so that a purge never waits for a long retrain."""
 
-    # Train and audit jobs, which need a core.
+    # Train, audit and copy jobs, which need a core.
     TRAINING = enum.auto()
     # Rewrite jobs, which mostly wait for the disks.
     REWRITE = enum.auto()
@@ -34,6 +34,7 @@ class SlotKind(enum.IntEnum):
 JOB_SLOT_KINDS: dict[JobKind, SlotKind] = {
     "train": SlotKind.TRAINING,
     "audit": SlotKind.TRAINING,
+    "copy": SlotKind.TRAINING,
     "rewrite": SlotKind.REWRITE,
 }
 
@@ -107,10 +108,10 @@ class TrainerPool:
     # Free slots
 
     def _are_workers_excluded(self, kind: JobKind) -> bool:
-        """A worker may vanish, so it rewrites only if no node can. It lacks the key for an audit."""
+        """A worker may vanish, so it rewrites only if no node can. It lacks the key for an audit or a copy."""
         if kind == "train" or not self._worker_trainer_count:
             return False
-        return kind == "audit" or self._worker_trainer_count < len(self.trainers)
+        return kind != "rewrite" or self._worker_trainer_count < len(self.trainers)
 
     def _get_free_trainers(self, kind: JobKind) -> dict[str, dict[str, Trainer]]:
         free_trainers = self._free_trainers[JOB_SLOT_KINDS[kind]]
@@ -221,6 +222,10 @@ class TrainerPool:
         if (shard := self.backup_shards.get(attempt_id)) and shard.backup_attempt:
             return shard, shard.backup_attempt
         raise AttemptClosedError(f"the attempt is closed: {attempt_id=}")
+
+    def holds_training_slot(self, attempt: Attempt) -> bool:
+        trainer = self.trainers.get(attempt.trainer_id)
+        return trainer is not None and trainer.slots.get(SlotKind.TRAINING) is attempt.job
 
     def list_open_attempt_ids(self) -> list[int]:
         return [*self.open_shards, *self.backup_shards]

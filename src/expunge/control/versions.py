@@ -6,7 +6,9 @@ from collections.abc import Mapping
 import msgspec
 from msgspec.structs import replace
 
+from expunge.catalog import get_ensemble_id, get_local_index
 from expunge.control.journal import Journal, load_values
+from expunge.control.shard_table import ShardTable
 from expunge.control.state import Shard
 from expunge.formats import (
     VERSION_KEY,
@@ -20,7 +22,8 @@ from expunge.formats import (
     get_voter_page_key,
 )
 
-# A version writes only the pages that it changes, and all of them must fit into one etcd transaction.
+# A version writes only the pages that it changes, and all of them must fit into one etcd transaction. The ensembles
+# therefore share the pages.
 MAX_PAGE_COUNT = 64
 MIN_PAGE_SIZE = 16
 # The history moves to the ledger in parts of this many versions.
@@ -37,33 +40,45 @@ class VersionStep(Message, frozen=True):
 
 class VersionTracker:
     def __init__(
-        self, journal: Journal, stored: Mapping[str, bytes], shards: list[Shard], threshold: float | None = None
+        self, journal: Journal, stored: Mapping[str, bytes], shards: ShardTable, threshold: float | None = None
     ) -> None:
         """A leader passes its `threshold`. If the stored version has another, a new version replaces it."""
         self._threshold = threshold
         self._countdown: Countdown | None = None
         self._journal = journal
         self._shards = shards
-        self._page_size = max(MIN_PAGE_SIZE, math.ceil(len(shards) / MAX_PAGE_COUNT))
         self._steps = {step.version: step.replaced for step in load_values(stored, "step/", VersionStep)}
         self._replaced: dict[int, VoterRecord | None] = {}
-        page_count = math.ceil(len(shards) / self._page_size)
-        self._pages = {index: self._create_page(index) for index in range(page_count)}
-        self.voter_count = sum(shard.is_voting for shard in shards)
+        self._changed_pages: set[int] = set()
+        self._pages: dict[int, VoterPage] = {}
         if VERSION_RECORD_KEY in stored:
             self.header = msgspec.msgpack.decode(stored[VERSION_RECORD_KEY], type=VersionHeader)
-        else:
-            self.start_version(1, set(self._pages))
+            self._pages = {index: self._create_page(index) for index in range(len(self.header.page_versions))}
+        self.apply_catalog()
+        if VERSION_RECORD_KEY not in stored:
+            self.start_version(1, self._changed_pages)
+
+    def apply_catalog(self) -> None:
+        """Call this after a change of the catalog, which the end of the iteration then commits as a version."""
+        # Those of the promoted ensemble.
+        self.voter_count = sum(shard.is_voting for shard in self._shards.promoted)
+        for shards in self._shards.by_ensemble.values():
+            for index in range(len(self._pages), math.ceil(len(shards) / _compute_page_size(shards))):
+                self._pages[index] = VoterPage({})
+                self._changed_pages.add(index)
 
     def record_replacement(
         self, shard_index: int, old_model: ModelReference | None, new_model: ModelReference | None
     ) -> None:
+        shard = self._shards[shard_index]
+        if not shard.is_ready:
+            return
         # After several replacements in one iteration, the first old model is the one that the last version had.
         self._replaced.setdefault(shard_index, _create_voter_record(old_model))
-        if old_model is not None:
-            self.voter_count -= 1
-        if new_model is not None:
-            self.voter_count += 1
+        page_size = _compute_page_size(self._shards.by_ensemble[get_ensemble_id(shard_index)])
+        self._changed_pages.add(get_local_index(shard_index) // page_size)
+        if shard.is_promoted:
+            self.voter_count += (new_model is not None) - (old_model is not None)
 
     def set_countdown(self, countdown: Countdown | None) -> None:
         """Commit `countdown` with the header, unless the committed one is for the same deadline and is recent."""
@@ -78,9 +93,14 @@ class VersionTracker:
 
     def finish_turn(self, protocol_version: int) -> None:
         """Make one new version of all the changes of this turn."""
-        if self._replaced or self._threshold != self.header.threshold:
+        stored_revision = self.header.catalog.revision if self.header.catalog else 0
+        if (
+            self._replaced
+            or self._threshold != self.header.threshold
+            or self._shards.catalog.revision != stored_revision
+        ):
             version = self.header.version + 1
-            self.start_version(version, {shard_index // self._page_size for shard_index in self._replaced})
+            self.start_version(version, self._changed_pages)
             self._steps[version], self._replaced = self._replaced, {}
             self._journal.save(f"step/{version}", VersionStep(version, self._steps[version]))
         elif self._countdown != self.header.countdown:
@@ -95,7 +115,9 @@ class VersionTracker:
         page_versions = [
             version if index in changed_pages else self.header.page_versions[index] for index in self._pages
         ]
-        self._save_header(VersionHeader(version, page_versions, self._threshold, self._countdown))
+        self._changed_pages = set()
+        catalog = self._shards.stored_catalog
+        self._save_header(VersionHeader(version, page_versions, self._threshold, self._countdown, catalog=catalog))
 
     def _save_header(self, header: VersionHeader) -> None:
         self.header = header
@@ -110,7 +132,9 @@ class VersionTracker:
 
     def get_history(self) -> VersionHistory:
         """Return the history through the last finished turn."""
-        voters = {shard.record.index: _create_voter_record(shard.record.model) for shard in self._shards}
+        voters = {
+            shard.record.index: _create_voter_record(shard.record.model) for shard in self._shards if shard.is_ready
+        }
         voters |= self._replaced
         current_voters = {index: voter for index, voter in voters.items() if voter}
         return VersionHistory(self.header.version, current_voters, dict(self._steps))
@@ -121,12 +145,19 @@ class VersionTracker:
             self._journal.save(f"step/{version}", None)
 
     def _create_page(self, page_index: int) -> VoterPage:
-        shards = self._shards[page_index * self._page_size : (page_index + 1) * self._page_size]
-        models = {shard.record.index: shard.record.model for shard in shards if shard.record.model}
+        models: dict[int, ModelReference] = {}
+        for shards in self._shards.by_ensemble.values():
+            page_size = _compute_page_size(shards)
+            page_shards = shards[page_index * page_size : (page_index + 1) * page_size] if shards[0].is_ready else []
+            models |= {shard.record.index: shard.record.model for shard in page_shards if shard.record.model}
         return VoterPage(
             {index: model.reference for index, model in models.items()},
             {index: model.checksum for index, model in models.items() if model.checksum is not None},
         )
+
+
+def _compute_page_size(ensemble_shards: list[Shard]) -> int:
+    return max(MIN_PAGE_SIZE, math.ceil(len(ensemble_shards) / MAX_PAGE_COUNT))
 
 
 def _create_voter_record(model: ModelReference | None) -> VoterRecord | None:

@@ -7,7 +7,7 @@ from blake3 import blake3
 from expunge.errors import ForbiddenError
 
 # A train job reads the hashes of its users from the segments, so it needs no key that turns a user id into a tombstone.
-_TRAINING_PURPOSES = ("record id", "key fingerprint")
+_TRAINING_PURPOSES = ("record id", "key fingerprint", "results")
 
 
 class RestrictedKey(bytes):

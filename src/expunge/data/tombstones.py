@@ -6,10 +6,12 @@ from typing import NamedTuple
 import numpy as np
 import pyarrow as pa
 
+from expunge.catalog import FOUNDING_ENSEMBLE_ID, get_ensemble_id
 from expunge.config import EnsembleConfig
 from expunge.data.columns import get_validity
 from expunge.data.keys import compute_key_fingerprint, derive_key
 from expunge.data.placement import compute_shard_indexes
+from expunge.data.sealing import ResultCipher
 from expunge.data.siphash import hash_column
 from expunge.data.sorted_index import NOT_FOUND
 from expunge.data.tombstone_runs import TombstoneRun, create_run, get_targets, group_runs_for_merging, merge_runs
@@ -44,6 +46,12 @@ def compute_tombstones(
     user_hashes = compute_user_hashes(user_column, key)
     record_id_hashes = _compute_record_id_hashes(user_hashes, pa.array(record_ids, pa.large_string()), key)
     return np.hstack([user_hashes, record_id_hashes]).view(np.uint8), compute_shard_indexes(user_column, ensemble)
+
+
+def compute_tombstone_fingerprints(words: np.ndarray) -> np.ndarray:
+    """Return a uint64 that identifies each tombstone (uint64[n, 4]) within its erasure."""
+    fingerprints: np.ndarray = words[:, 0] ^ words[:, 2]
+    return fingerprints
 
 
 class Matches(NamedTuple):
@@ -179,11 +187,25 @@ class TombstoneIndex:
     ) -> tuple[ShardResult, ...]:
         """Return a result for each erasure in (`after_sequence`, `sequence`] that lists `shard_index`.
 
+        The ledger lists only the founding ensemble's shards. Any other shard returns sealed results, for the tombstones
+        that name a user of `matches`.
+
         `matches` lists each erased record once. A record counts for the earliest sequence that matches it.
         """
         word_arrays, sequences, erasure_ids = [], [], []
+        is_listed = get_ensemble_id(shard_index) == FOUNDING_ENSEMBLE_ID
+        matched_users = None if is_listed else self._find_matched_users(matches, sequence)
+        if matched_users is not None and not len(matched_users):
+            return ()
         for run, _, start, end in self._list_ranges(after_sequence, sequence):
-            if len(rows := start + np.flatnonzero(run.arrays["shard_indexes"][start:end] == shard_index)):
+            if matched_users is None:
+                is_selected = run.arrays["shard_indexes"][start:end] == shard_index
+            else:
+                first_words = run.arrays["words"][start:end, 0]
+                is_selected = (
+                    matched_users.take(np.searchsorted(matched_users, first_words), mode="clip") == first_words
+                )
+            if len(rows := start + np.flatnonzero(is_selected)):
                 word_arrays.append(run.arrays["words"][rows])
                 sequences += run.arrays["sequences"][rows].tolist()
                 erasure_ids += run.list_erasure_ids(rows)
@@ -213,7 +235,22 @@ class TombstoneIndex:
             results.append(
                 ShardResult(erasure_id, shard_index, matched_records, encoded_counts, counts.count(0), weights_digest)
             )
-        return tuple(results)
+        if is_listed:
+            return tuple(results)
+        cipher, fingerprints = ResultCipher(self.key), compute_tombstone_fingerprints(words)
+        return tuple(
+            cipher.seal_result(result, fingerprints[indexes_by_erasure[result.erasure_id]].tobytes())
+            for result in results
+        )
+
+    def _find_matched_users(self, matches: Sequence[Matches], sequence: int) -> np.ndarray:
+        """Return the first word of the hash of each user with a record in `matches`, sorted and distinct."""
+        positions = np.unique(np.concatenate([np.empty((0, 2), np.int32), *(match.positions for match in matches)]))
+        first_words = [
+            run.arrays["words"][positions[(positions >= offset) & (positions < offset + end)] - offset, 0]
+            for run, offset, _, end in self._list_ranges(0, sequence)
+        ]
+        return np.unique(np.concatenate([np.empty(0, np.uint64), *first_words]))
 
     def _count_matches(
         self, matches: Sequence[Matches], after_sequence: int, sequence: int

@@ -7,6 +7,7 @@ import numpy as np
 import pyarrow as pa
 from msgspec.structs import replace
 
+from expunge.catalog import get_local_index
 from expunge.config import EnsembleConfig, TrainingSpecification
 from expunge.data.columns import get_contiguous_array
 from expunge.data.placement import (
@@ -109,7 +110,9 @@ def _select_training_records(context: JobContext, served: ModelReference, record
     user_hashes = compute_user_hashes(table["user_id"], tombstones.key)
     matches = tombstones.match_records(user_hashes, table["record_id"], served.erasure_sequence)
     is_selected = matches.create_remaining_mask(table.num_rows)
-    is_selected &= compute_shard_indexes(table["user_id"], ensemble) == context.job.snapshot.shard_index
+    is_selected &= compute_shard_indexes(table["user_id"], ensemble) == get_local_index(
+        context.job.snapshot.shard_index
+    )
     is_selected &= keys.slice_indexes == np.asarray(get_contiguous_array(table["slice_index"]))
     is_selected &= keys.create_range_mask(record_range.start, record_range.end)
     is_selected &= np.asarray(get_contiguous_array(table["batch_number"])) <= served.batch_number

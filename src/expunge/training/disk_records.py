@@ -12,6 +12,7 @@ import msgspec
 import numpy as np
 import pyarrow as pa
 
+from expunge.catalog import get_local_index
 from expunge.config import EnsembleConfig
 from expunge.data.batches import verify_batch
 from expunge.data.columns import get_hashes
@@ -68,7 +69,7 @@ def read_stored_segment(
         records = table.select(schema.names).cast(schema).combine_chunks()
         if not np.array_equal(compute_record_hashes(records, ensemble), get_hashes(table["record_hash"])):
             raise InvariantError(f"a record of {key} does not match its hash")
-        if (compute_shard_indexes(records["user_id"], ensemble) != shard_index).any():
+        if (compute_shard_indexes(records["user_id"], ensemble) != get_local_index(shard_index)).any():
             raise InvariantError(f"a record of {key} belongs to another shard than {shard_index=}")
         return records
 

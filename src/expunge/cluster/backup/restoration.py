@@ -17,6 +17,7 @@ from typing import Literal, TypeVar
 
 import msgspec
 
+from expunge.catalog import resolve_catalog
 from expunge.cluster.backup.directory import Backup
 from expunge.cluster.backup.ledger_history import (
     LedgerSource,
@@ -165,7 +166,9 @@ class Restoration:
         missing_keys, unread_data = self._find_unread_data(plan, old_state, records)
         members = {node.name: node for node in (*(record.node for record in old_state.members), *self._cluster.nodes)}
         state = restore.RestoredState(plan.epoch_start + 1, plan.ledger.head, time.time())
-        state.add_shards(records.copies, self._settings.config.serving.threshold)
+        state.add_shards(
+            resolve_catalog(None, self._settings.config), records.copies, self._settings.config.serving.threshold
+        )
         # For an erasure that both have applied, the backup has the count.
         copies = [*records.copies, *(self._backup.shards if self._backup else ())]
         results = [result for copy in copies for result in copy.results]

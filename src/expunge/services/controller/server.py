@@ -89,7 +89,7 @@ class Controller:
             await asyncio.sleep(POLL_SECONDS)
 
     async def _run_term(self) -> None:
-        standby = Standby(self._settings.config, self._store)
+        standby = Standby(self._settings.config, self._store, bytes.fromhex(self._settings.secrets.tombstone_key))
         position = await self._check_state(await self._wait_for_vacancy(standby))
         state = await standby.take_over(position, self._create_leader_id())
         self._log = standby.log

@@ -23,7 +23,8 @@ LOG_READ_INTERVAL_SECONDS = 1
 class Standby:
     """Serves for one election."""
 
-    def __init__(self, config: Config, store: MetadataStore) -> None:
+    def __init__(self, config: Config, store: MetadataStore, tombstone_key: bytes) -> None:
+        self._tombstone_key = tombstone_key
         self._config = config
         self._store = store
         self.log = CommitLog(store, Position(None, 0))
@@ -59,7 +60,7 @@ class Standby:
     async def _start_loading(self, position: Position) -> asyncio.Task[LoadedState]:
         if self._loading is None or self.log.position != position:
             await self._read_log(position)
-            arguments = (self._config, self.log.state, time.monotonic(), time.time())
+            arguments = (self._config, self.log.state, time.monotonic(), time.time(), self._tombstone_key)
             self._loading = asyncio.create_task(asyncio.to_thread(load_state, *arguments))
         return self._loading
 

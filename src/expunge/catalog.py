@@ -1,0 +1,101 @@
+"""The ensembles of a cluster. They share one ledger, one ingest, one version counter and one lease.
+
+Each ensemble owns MAX_SHARD_COUNT consecutive indexes of one cluster-wide shard index space. Jobs, object keys, voter
+pages and the control state use that `shard_index`. Placement and the public interface use the `local_index`, which
+counts from 0 in each ensemble. For the founding ensemble, the one of the configuration file, the two are equal.
+
+A ledger entry lists the founding ensemble's shard indexes even after that ensemble is deleted. Those of other ensembles
+are called routes, and are stored only encrypted (`data/sealing.py`).
+"""
+
+import re
+
+from msgspec import Struct
+
+from expunge.config import Config, TrainingSpecification
+from expunge.errors import InvalidInputError, NotFoundError
+
+MAX_SHARD_COUNT = 4096
+# Every batch holds each record once for each ensemble.
+MAX_ENSEMBLE_COUNT = 4
+FOUNDING_ENSEMBLE_ID = 0
+FOUNDING_ENSEMBLE_NAME = "default"
+# The model name of the promoted ensemble in the Open Inference Protocol.
+PROMOTED_MODEL_NAME = "expunge"
+# These `[ensemble]` keys decide what a valid record and its tombstone are, so all ensembles have the same values.
+CLUSTER_WIDE_KEYS = ("user_id_type", "record_id_type", "feature_count")
+_NAME_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,62}")
+
+# By the id of each ensemble but the founding one, local shard indexes as little-endian uint16.
+Routes = dict[int, bytes]
+
+
+class EnsembleDefinition(Struct, frozen=True, array_like=True):
+    # Never reused, so the objects and the jobs of a deleted ensemble cannot be mistaken for those of a later one.
+    id: int
+    name: str
+    specification: TrainingSpecification
+    # Empty for the founding ensemble, whose model version is part of the cluster's identity.
+    model_version: str = ""
+    # The ensemble has never held a record that was erased through this sequence.
+    created_sequence: int = 0
+    # The ledger's sequence when the build finished. None until then, while the ensemble answers no prediction.
+    ready_sequence: int | None = 0
+
+    @property
+    def is_ready(self) -> bool:
+        return self.ready_sequence is not None
+
+    @property
+    def shard_indexes(self) -> range:
+        """The cluster-wide shard indexes, by local index."""
+        first_index = self.id * MAX_SHARD_COUNT
+        return range(first_index, first_index + self.specification.ensemble.shard_count)
+
+
+class Catalog(Struct, frozen=True, array_like=True):
+    """A message or a stored value has None in place of the founding catalog, which each process derives itself."""
+
+    # The version that last changed the catalog, or 0 for the founding one.
+    revision: int
+    last_id: int
+    promoted_id: int
+    ensembles: tuple[EnsembleDefinition, ...]
+
+    def find_ensemble(self, ensemble_id: int) -> EnsembleDefinition | None:
+        return next((ensemble for ensemble in self.ensembles if ensemble.id == ensemble_id), None)
+
+    def get_ensemble(self, name: str | None) -> EnsembleDefinition:
+        """Return the ensemble `name`, or the promoted one for None. Raises NotFoundError."""
+        for ensemble in self.ensembles:
+            if ensemble.id == self.promoted_id if name is None else ensemble.name == name:
+                return ensemble
+        names = ", ".join(ensemble.name for ensemble in self.ensembles)
+        raise NotFoundError(f"the cluster has no such ensemble; its ensembles are: {names}")
+
+
+def create_founding_catalog(specification: TrainingSpecification) -> Catalog:
+    ensemble = EnsembleDefinition(FOUNDING_ENSEMBLE_ID, FOUNDING_ENSEMBLE_NAME, specification)
+    return Catalog(revision=0, last_id=ensemble.id, promoted_id=ensemble.id, ensembles=(ensemble,))
+
+
+def resolve_catalog(catalog: Catalog | None, config: Config) -> Catalog:
+    return catalog or create_founding_catalog(config.get_specification())
+
+
+def get_ensemble_id(shard_index: int) -> int:
+    return shard_index // MAX_SHARD_COUNT
+
+
+def get_local_index(shard_index: int) -> int:
+    return shard_index % MAX_SHARD_COUNT
+
+
+def check_ensemble_name(name: str) -> None:
+    if not _NAME_PATTERN.fullmatch(name):
+        raise InvalidInputError(
+            "an ensemble's name has 1 to 63 letters, digits, dots, underscores and hyphens, and starts with a letter"
+            " or a digit"
+        )
+    if name == PROMOTED_MODEL_NAME:
+        raise InvalidInputError(f"the name {name!r} is reserved for the promoted ensemble in /v2/models")

@@ -1,0 +1,209 @@
+"""Schedules the shards of unpromoted ensembles, and the copy jobs, in the slots that the promoted ensemble leaves.
+
+1. An unpromoted shard is fenced as soon as an erasure names it, so it never delays an acknowledgment.
+2. A retrain of the promoted ensemble takes any of these slots at once. Its other jobs take those of long jobs.
+3. A share of the slots is guaranteed, so that builds and purges finish under any load (P7, P8).
+"""
+
+import dataclasses
+import itertools
+import math
+from collections.abc import Callable, Iterable
+
+from expunge.catalog import get_ensemble_id
+from expunge.config import Config
+from expunge.control import scheduler
+from expunge.control.ingest import MAX_UNFOLDED_BATCHES, IngestTracker
+from expunge.control.job_queue import JobQueue
+from expunge.control.shard_table import ShardTable
+from expunge.control.shards import ShardTransitions
+from expunge.control.state import Attempt, Shard
+from expunge.control.trainers import TrainerPool
+from expunge.protocol import JobKind
+
+SCAN_INTERVAL_SECONDS = 0.05
+MAX_SCANNED_SHARDS = 128
+GUARANTEED_SLOT_SHARE = 1 / 4
+# A wave gets every slot for this long, and then leaves this share, which lengthens it by 14% at most.
+WAVE_PAUSE_SECONDS = 15
+WAVE_SLOT_SHARE = 1 / 8
+# A shorter job frees its slot soon enough by itself.
+MIN_PREEMPTED_JOB_SECONDS = 0.5
+# After a preemption, the slot stays with the promoted ensemble for this long, so that long jobs do not thrash.
+SLOT_RETURN_SECONDS = 10
+REWRITE_SLOT_SHARE = 1 / 2
+# Copy jobs wait from this many batches on, which leaves the rest of the capacity to ingest.
+MAX_COPY_BATCH_COUNT = MAX_UNFOLDED_BATCHES // 2
+
+
+class BackgroundDispatcher:
+    """Serves one revision of the catalog. The queues are hints: an entry is checked again when it gets a slot."""
+
+    def __init__(
+        self,
+        config: Config,
+        shards: ShardTable,
+        ingest: IngestTracker,
+        trainers: TrainerPool,
+        transitions: ShardTransitions,
+        start_job: Callable[[Shard, JobKind], None],
+    ) -> None:
+        self._config = config
+        self._table = shards
+        self._ingest = ingest
+        self._trainers = trainers
+        self._transitions = transitions
+        self._start_job = start_job
+        self._shards = [shard for shard in shards if not shard.is_promoted or shard.record.copy_target_ids]
+        self._unpromoted_count = len(shards) - len(shards.promoted)
+        self._unreviewed_shards = self._shards
+        self._scanned_shards = itertools.cycle(self._shards)
+        self._now = self._unix_time = 0.0
+        self._scan_time = -math.inf
+        self._conditions = scheduler.ClusterConditions(False, 0, 0)
+        # Since when the promoted ensemble has needed every slot for erasures, or None.
+        self._wave_start_time: float | None = None
+        # The running jobs that the last preemption left, and its time.
+        self._remaining_job_count, self._preemption_time = 0, -math.inf
+        self._erasure_jobs = JobQueue(trainers)
+        self._ingest_jobs = JobQueue(trainers)
+        self._copy_jobs = JobQueue(trainers)
+        self._audit_jobs = JobQueue(trainers)
+        self._rewrite_jobs = JobQueue(trainers)
+
+    def review_shards(self, changed_shards: Iterable[Shard], now: float, unix_time: float) -> None:
+        """Call this first in an iteration, with the shards that have a new erasure or a closed attempt."""
+        self._now, self._unix_time = now, unix_time
+        for shard in itertools.chain(self._unreviewed_shards, changed_shards):
+            if shard not in self._table:
+                continue
+            if not shard.is_promoted:
+                if shard.unenforced or (shard.record.needs_full_retrain and shard.is_voting):
+                    sequence = shard.unenforced[-1].sequence if shard.unenforced else 0
+                    self._transitions.fence_shard(shard, sequence, unix_time)
+                if scheduler.should_cancel_job(shard, now):
+                    self._transitions.cancel_job(shard, now)
+            self._queue_due_jobs(shard)
+        self._unreviewed_shards = []
+
+    def release_slots(self, conditions: scheduler.ClusterConditions, retrain_count: int, has_other_jobs: bool) -> None:
+        """Call this before the promoted ensemble starts its `retrain_count` waiting retrains and its other jobs."""
+        if not conditions.is_wave_running and not retrain_count:
+            self._wave_start_time = None
+        elif self._wave_start_time is None:
+            self._wave_start_time = self._now
+        if self._now >= self._scan_time + SCAN_INTERVAL_SECONDS:
+            self._scan_shards(conditions)
+
+        running, guaranteed_count = self._list_running_jobs(), self._count_guaranteed_slots()
+        # The job that started last loses the least work.
+        while len(running) > guaranteed_count and self._trainers.count_free_slots("train") < retrain_count:
+            self._transitions.close_attempt(running.popitem()[0])
+        if has_other_jobs and len(running) > guaranteed_count and not self._trainers.count_free_slots("train"):
+            shard, attempt = running.popitem()
+            if self._now >= attempt.start_time + MIN_PREEMPTED_JOB_SECONDS:
+                self._transitions.close_attempt(shard)
+                self._remaining_job_count, self._preemption_time = len(running), self._now
+        else:
+            self._start_training_jobs(guaranteed_count - len(running))
+
+    def start_jobs(self) -> None:
+        """Call this after the promoted ensemble has started its jobs."""
+        max_rewrite_count = math.ceil(self._trainers.count_slots("rewrite") * REWRITE_SLOT_SHARE)
+        rewrite_count = max_rewrite_count - len(self._trainers.rewritten_shards)
+        self._start_queued_jobs("rewrite", self._rewrite_jobs, self._is_rewrite_due, rewrite_count)
+        if self._wave_start_time is None and self._trainers.count_free_slots("train"):
+            returned_count = (self._now - self._preemption_time) / SLOT_RETURN_SECONDS
+            max_count = int(min(self._remaining_job_count + returned_count, self._trainers.count_slots("train")))
+            self._start_training_jobs(max_count - len(self._list_running_jobs()))
+
+    def _count_guaranteed_slots(self) -> int:
+        slot_count = self._trainers.count_slots("train")
+        if self._wave_start_time is None:
+            return min(math.ceil(slot_count * GUARANTEED_SLOT_SHARE), max(0, slot_count - 1))
+        wave_seconds = self._now - self._wave_start_time
+        if wave_seconds < WAVE_PAUSE_SECONDS:
+            return 0
+        # In a small cluster one slot is a large share, so it is taken only from erasures that never stop.
+        return max(int(slot_count * WAVE_SLOT_SHARE), int(wave_seconds >= self._config.erasure.deadline_seconds))
+
+    def _list_running_jobs(self) -> dict[Shard, Attempt]:
+        """Return the jobs of this dispatcher that hold a training slot, oldest first."""
+        return {
+            shard: attempt
+            for shard in self._trainers.open_shards.values()
+            if (attempt := shard.attempt)
+            and (not shard.is_promoted or attempt.job.kind == "copy")
+            and self._trainers.holds_training_slot(attempt)
+        }
+
+    def _scan_shards(self, conditions: scheduler.ClusterConditions) -> None:
+        self._scan_time = self._now
+        interval_seconds = scheduler.get_fresh_interval_seconds(self._unpromoted_count)
+        self._conditions = dataclasses.replace(conditions, fresh_interval_seconds=interval_seconds)
+        for shard in itertools.islice(self._scanned_shards, min(len(self._shards), MAX_SCANNED_SHARDS)):
+            if not shard.is_promoted and scheduler.get_train_attempt(shard) and self._holds_excess_batches(shard):
+                # A rewrite job compacts the batches, and the next train job resumes from the committed checkpoints.
+                self._transitions.close_attempt(shard)
+            self._queue_due_jobs(shard)
+
+    def _holds_excess_batches(self, shard: Shard) -> bool:
+        return (
+            len(self._ingest.batches) >= MAX_UNFOLDED_BATCHES
+            and bool(shard.batches)
+            and shard.batches[0].record.batch.number <= self._conditions.excess_batch_number
+        )
+
+    def _queue_due_jobs(self, shard: Shard) -> None:
+        if shard.attempt is not None:
+            return
+        if self._is_copy_due(shard):
+            self._copy_jobs.append_shard(shard, self._now)
+        if shard.is_promoted:
+            return
+        for queue, is_due in (
+            (self._rewrite_jobs, self._is_rewrite_due),
+            (self._erasure_jobs, self._is_erasure_job_due),
+            (self._ingest_jobs, self._is_ingest_job_due),
+            (self._audit_jobs, self._is_audit_due),
+        ):
+            if is_due(shard):
+                queue.append_shard(shard, self._now)
+
+    def _is_copy_due(self, shard: Shard) -> bool:
+        return (
+            bool(shard.record.copy_target_ids)
+            and not shard.untrained
+            and scheduler.is_ready(shard, self._now)
+            and self._now >= shard.copy_retry_time
+            and len(self._ingest.batches) < MAX_COPY_BATCH_COUNT
+        )
+
+    def _is_rewrite_due(self, shard: Shard) -> bool:
+        return scheduler.is_rewrite_due(shard, self._conditions, self._now)
+
+    def _is_erasure_job_due(self, shard: Shard) -> bool:
+        return bool(shard.untrained) and scheduler.is_ready(shard, self._now) and not self._is_rewrite_due(shard)
+
+    def _is_ingest_job_due(self, shard: Shard) -> bool:
+        """Each batch of a copy job invalidates most checkpoints, so a build trains once all have been committed."""
+        if not shard.is_ready and self._table.pending_copy_counts[get_ensemble_id(shard.record.index)]:
+            return False
+        return not self._holds_excess_batches(shard) and scheduler.is_fresh_job_due(
+            shard, self._unpromoted_count, self._conditions, self._ingest.bulk_end_time, self._now
+        )
+
+    def _is_audit_due(self, shard: Shard) -> bool:
+        is_idle = not self._audit_jobs and not self._trainers.audited_shards
+        return scheduler.is_audit_due(self._config, shard, is_idle, self._now, self._unix_time)
+
+    def _start_training_jobs(self, max_count: float) -> None:
+        max_count -= self._start_queued_jobs("copy", self._copy_jobs, self._is_copy_due, max_count)
+        max_count -= self._start_queued_jobs("train", self._erasure_jobs, self._is_erasure_job_due, max_count)
+        max_count -= self._start_queued_jobs("audit", self._audit_jobs, self._is_audit_due, max_count)
+        self._start_queued_jobs("train", self._ingest_jobs, self._is_ingest_job_due, max_count)
+
+    def _start_queued_jobs(
+        self, kind: JobKind, queue: JobQueue, is_due: Callable[[Shard], bool], max_count: float
+    ) -> int:
+        return queue.start_jobs(kind, is_due, self._start_job, max_count, self._now)

@@ -1,0 +1,194 @@
+"""Creates, promotes and deletes ensembles. Each change of the catalog is one version.
+
+A new ensemble receives every record by one of two paths, and a record that takes both collapses into one (I1):
+- Each batch that is committed after the creation holds its records in the new layout too. An ingest attempt that was
+  opened before is closed, and its gateway repeats it.
+- Each shard of the promoted ensemble gets a copy job, which commits the shard's remaining records as batches in the new
+  layout. From there on they are trained, erased and purged like any other batch.
+"""
+
+from collections.abc import Callable
+
+from msgspec.structs import replace
+
+from expunge.catalog import (
+    CLUSTER_WIDE_KEYS,
+    MAX_ENSEMBLE_COUNT,
+    Catalog,
+    EnsembleDefinition,
+    check_ensemble_name,
+)
+from expunge.config import Config
+from expunge.control.acknowledgment import PredictorRegistry
+from expunge.control.ingest import MAX_UNFOLDED_BATCHES, IngestTracker
+from expunge.control.loading import LoadedState
+from expunge.control.scheduler import compute_minimum_voter_counts
+from expunge.control.shard_table import CATALOG_KEY
+from expunge.control.shards import ShardTransitions
+from expunge.control.state import Shard
+from expunge.control.versions import VersionTracker
+from expunge.errors import ConflictError, EnsembleBusyError, InvalidInputError
+from expunge.formats import EPOCH_SHIFT
+from expunge.protocol import CreateEnsemble
+
+MIN_PROTOCOL_VERSION = 2
+# A restore may forget ensembles whose objects still exist, so each epoch has its own range of ids.
+IDS_PER_EPOCH = 10**6
+# An unpromoted ensemble that is this many batches behind is built again, so that it never makes ingest fail.
+MAX_LAGGING_BATCHES = 2 * MAX_UNFOLDED_BATCHES
+
+
+class EnsembleManager:
+    def __init__(
+        self,
+        config: Config,
+        state: LoadedState,
+        versions: VersionTracker,
+        ingest: IngestTracker,
+        predictors: PredictorRegistry,
+        transitions: ShardTransitions,
+        handle_change: Callable[[], None],
+    ) -> None:
+        """`handle_change` is called after each change of the catalog."""
+        self._config = config
+        self._journal = state.journal
+        self._header = state.header
+        self._shards = state.shards
+        self._erasures = state.erasures
+        self._versions = versions
+        self._ingest = ingest
+        self._predictors = predictors
+        self._transitions = transitions
+        self._handle_change = handle_change
+        # By the id of a building ensemble whose copy jobs have finished, a batch number that follows all their batches.
+        self._copied_batch_numbers: dict[int, int] = {}
+
+    def create_ensemble(self, request: CreateEnsemble) -> None:
+        """A repeat with the same specification succeeds, and changes nothing."""
+        catalog = self._shards.catalog
+        check_ensemble_name(request.name)
+        if self._header.protocol_version < MIN_PROTOCOL_VERSION:
+            raise ConflictError(
+                f"the cluster has protocol_version={self._header.protocol_version}, and a second ensemble needs"
+                f" {MIN_PROTOCOL_VERSION}: upgrade and start every node first"
+            )
+        for key in CLUSTER_WIDE_KEYS:
+            if getattr(request.specification.ensemble, key) != (value := getattr(self._config.ensemble, key)):
+                raise InvalidInputError(f"[ensemble] {key} belongs to the cluster, and must be {value!r} or omitted")
+        if existing := next((item for item in catalog.ensembles if item.name == request.name), None):
+            if existing.specification != request.specification:
+                raise ConflictError(f"ensemble {request.name} exists with another specification")
+        elif len(catalog.ensembles) >= MAX_ENSEMBLE_COUNT:
+            raise ConflictError(f"a cluster has at most {MAX_ENSEMBLE_COUNT} ensembles: delete one first")
+        else:
+            self._start_build(EnsembleDefinition(0, request.name, request.specification, request.model_version))
+
+    def promote_ensemble(self, name: str) -> None:
+        catalog = self._shards.catalog
+        ensemble = catalog.get_ensemble(name)
+        if ensemble.id == catalog.promoted_id:
+            return
+        if not ensemble.is_ready:
+            raise ConflictError(f"ensemble {name} is still being built; `expunge ensemble list` shows its progress")
+        shards = self._shards.by_ensemble[ensemble.id]
+        nonempty_count = sum(not shard.is_empty for shard in shards)
+        floor_count, _ = compute_minimum_voter_counts(self._config, nonempty_count)
+        if nonempty_count and (voter_count := sum(shard.is_voting for shard in shards)) < floor_count:
+            raise EnsembleBusyError(
+                f"only {voter_count} of the {nonempty_count} shards of ensemble {name} vote, and min_voting_share"
+                f" requires {floor_count}; repeat the promotion once they are retrained"
+            )
+        if node_names := self.list_loading_nodes(ensemble):
+            raise EnsembleBusyError(f"the predictors on {', '.join(node_names)} have not loaded ensemble {name}")
+        self._change_catalog(replace(catalog, promoted_id=ensemble.id))
+
+    def delete_ensemble(self, ensemble_id: int, unix_time: float) -> None:
+        """The ensemble's objects become garbage, and the next sweep round, which every purge awaits, deletes them."""
+        catalog = self._shards.catalog
+        if (ensemble := catalog.find_ensemble(ensemble_id)) is None:
+            return
+        if ensemble_id == catalog.promoted_id:
+            raise ConflictError(f"ensemble {ensemble.name} is promoted: promote another one first")
+        if self._is_copy_source(ensemble_id):
+            raise EnsembleBusyError(f"the records of ensemble {ensemble.name} are still being copied to another one")
+        shards = self._shards.by_ensemble[ensemble_id]
+        # The promoted ensemble was built without the records of earlier erasures, so it cannot count those.
+        self._erasures.mark_partial_counts(shards, self._shards.promoted[0].ready_sequence)
+        for shard in self._shards:
+            self._transitions.remove_copy_targets(shard, [ensemble_id])
+        for shard in shards:
+            self._transitions.delete_shard(shard, self._header, unix_time)
+        ensembles = tuple(item for item in catalog.ensembles if item is not ensemble)
+        self._change_catalog(replace(catalog, ensembles=ensembles))
+
+    def review_ensembles(self, unix_time: float) -> None:
+        """Finish the builds that are complete, and rebuild an ensemble that holds too many batches."""
+        catalog = self._shards.catalog
+        for ensemble in catalog.ensembles:
+            if ensemble.id != catalog.promoted_id and self._is_lagging(ensemble.id):
+                self.delete_ensemble(ensemble.id, unix_time)
+                self._start_build(ensemble)
+            elif not ensemble.is_ready and not self._shards.pending_copy_counts[ensemble.id]:
+                self._copied_batch_numbers.setdefault(ensemble.id, self._header.last_batch_number)
+                if all(self._is_built(shard, ensemble.id) for shard in self._shards.by_ensemble[ensemble.id]):
+                    self._finish_build(ensemble)
+
+    def count_built_shards(self, ensemble: EnsembleDefinition) -> int:
+        shards = self._shards.by_ensemble[ensemble.id]
+        return len(shards) if ensemble.is_ready else sum(self._is_built(shard, ensemble.id) for shard in shards)
+
+    def list_loading_nodes(self, ensemble: EnsembleDefinition) -> list[str]:
+        """Return the nodes with a predictor that would stall if the unpromoted `ensemble` were promoted now."""
+        registrations = self._predictors.list_registered()
+        return sorted({item.record.node_name for item in registrations if ensemble.id not in item.loaded_ensemble_ids})
+
+    def _is_built(self, shard: Shard, ensemble_id: int) -> bool:
+        copied_number, untrained_number = (
+            self._copied_batch_numbers.get(ensemble_id),
+            shard.get_untrained_batch_number(),
+        )
+        return copied_number is not None and (untrained_number is None or untrained_number > copied_number)
+
+    def _is_copy_source(self, ensemble_id: int) -> bool:
+        return any(shard.record.copy_target_ids for shard in self._shards.by_ensemble[ensemble_id])
+
+    def _is_lagging(self, ensemble_id: int) -> bool:
+        return (
+            len(self._ingest.batches) >= MAX_LAGGING_BATCHES
+            and self._ingest.count_pending_batches(self._shards.by_ensemble[ensemble_id]) >= MAX_LAGGING_BATCHES
+            and not self._is_copy_source(ensemble_id)
+        )
+
+    def _start_build(self, template: EnsembleDefinition) -> None:
+        catalog, epoch = self._shards.catalog, self._versions.header.version >> EPOCH_SHIFT
+        ensemble = replace(
+            template,
+            id=max(catalog.last_id, epoch * IDS_PER_EPOCH) + 1,
+            created_sequence=self._header.ledger_head.sequence,
+            ready_sequence=None,
+        )
+        self._ingest.close_all_attempts()
+        for shard in self._shards.promoted:
+            if not shard.is_empty:
+                self._transitions.add_copy_target(shard, ensemble.id)
+        # After a restore, the promoted ensemble may itself still await records from the others.
+        for shard in self._shards:
+            if catalog.promoted_id in shard.record.copy_target_ids:
+                self._transitions.add_copy_target(shard, ensemble.id)
+        self._change_catalog(replace(catalog, last_id=ensemble.id, ensembles=(*catalog.ensembles, ensemble)))
+
+    def _finish_build(self, ensemble: EnsembleDefinition) -> None:
+        catalog, ready = self._shards.catalog, replace(ensemble, ready_sequence=self._header.ledger_head.sequence)
+        ensembles = tuple(ready if item.id == ensemble.id else item for item in catalog.ensembles)
+        self._change_catalog(replace(catalog, ensembles=ensembles))
+        del self._copied_batch_numbers[ensemble.id]
+        for shard in self._shards.by_ensemble[ensemble.id]:
+            if shard.record.model is not None:
+                self._versions.record_replacement(shard.record.index, None, shard.record.model)
+
+    def _change_catalog(self, catalog: Catalog) -> None:
+        self._shards.apply_catalog(replace(catalog, revision=self._versions.header.version + 1))
+        self._journal.save(CATALOG_KEY, self._shards.catalog)
+        self._versions.apply_catalog()
+        self._erasures.apply_catalog()
+        self._handle_change()
