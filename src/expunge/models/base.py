@@ -17,6 +17,7 @@ Weights = dict[str, Array]
 Options = TypeVar("Options")
 
 MAX_FEATURE_VALUE = np.float32(1e6)
+MAX_LINEAR_WEIGHT = 2.0**20
 
 
 class Texts(NamedTuple):
@@ -62,6 +63,25 @@ class MultiVoterModel(Protocol):
         """Return a matrix whose row `i` equals `compute_logits(voters[i], inputs)`."""
 
 
+@runtime_checkable
+class StackedModel(Protocol):
+    """An optional method of a model whose weights have fixed shapes, which evaluates many voters in one call."""
+
+    def compute_stacked_logits(
+        self, stack: Weights, voter_indexes: NDArray[np.int64], inputs: Inputs
+    ) -> NDArray[np.float64]:
+        """Return a matrix whose element `[i, j]` is the logit that voter `voter_indexes[i, j]` gives input `i`.
+
+        `stack[name][voter]` is one voter's contiguous, read-only array. The first axis has gaps and unused entries, so
+        index it before any operation that would copy it.
+        """
+
+
+def is_linear(model: Model) -> bool:
+    """Return whether `model` declares that its logit is linear in its exported weights, so that they can be summed."""
+    return bool(getattr(model, "is_linear", False))
+
+
 def pack_texts(texts: Sequence[str]) -> Texts:
     joined_text = "".join(texts)
     sizes = map(len, texts if joined_text.isascii() else [text.encode("utf-8", "replace") for text in texts])
@@ -81,6 +101,14 @@ def count_inputs(inputs: Inputs) -> int:
 def select_inputs(inputs: Inputs, start: int, end: int) -> Inputs:
     """Return a view of the rows from `start` up to `end`."""
     return Texts(inputs.data, inputs.offsets[start : end + 1]) if isinstance(inputs, Texts) else inputs[start:end]
+
+
+def take_inputs(inputs: Inputs, rows: Array) -> Inputs:
+    """Return a copy of the rows at the indexes `rows`, of which there is at least one."""
+    if not isinstance(inputs, Texts):
+        return np.take(inputs, rows, axis=0)
+    texts = [inputs.data[inputs.offsets[row] : inputs.offsets[row + 1]] for row in rows.tolist()]
+    return Texts(np.concatenate(texts), np.fromiter(accumulate(map(len, texts), initial=0), np.int64))
 
 
 def clamp_features(vectors: Array) -> Array:

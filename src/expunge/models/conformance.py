@@ -1,8 +1,10 @@
-"""The rules of the `Model` protocol, as checks. Every comparison is of bytes, without a tolerance."""
+"""The rules of the `Model` protocol, as checks. Only the check of `is_linear` has a tolerance."""
 
+import math
 import os
 import subprocess
 import sys
+import time
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from itertools import pairwise
@@ -12,9 +14,25 @@ import numpy as np
 
 from expunge.config import TrainingSpecification
 from expunge.errors import InvalidInputError
-from expunge.models.base import Array, Inputs, Model, MultiVoterModel, State, count_inputs, pack_texts, select_inputs
+from expunge.models.base import (
+    Array,
+    Inputs,
+    Model,
+    MultiVoterModel,
+    StackedModel,
+    State,
+    Weights,
+    count_inputs,
+    is_linear,
+    pack_texts,
+    select_inputs,
+)
+from expunge.models.fused_ensemble import FusedEnsemble
+from expunge.models.kernels.aggregation import RULES, aggregate_logits
+from expunge.models.linear_fusion import LinearFusion
 from expunge.models.registry import load_model
 from expunge.models.validation import find_weights_error
+from expunge.models.weight_memory import WeightStack, create_memory_file
 from expunge.models.weights import compute_weights_digest, decode_weights, encode_weights
 
 Slice = tuple[Inputs, Array]
@@ -22,6 +40,7 @@ Slice = tuple[Inputs, Array]
 _SLICE_SIZES = (150, 1, 67, 300)
 _WORDS = ("free", "Money", "hello", "lunch?", "WIN", "2024", "привет", "Straße", "免费", "😀", "a.example/x", "")
 _PROCESS_TIMEOUT_SECONDS = 600
+_LINEARITY_TOLERANCE = 1e-5
 
 
 class CheckResult(msgspec.Struct, frozen=True):
@@ -30,11 +49,14 @@ class CheckResult(msgspec.Struct, frozen=True):
     error: str | None
 
 
-def check_model(specification: TrainingSpecification) -> list[CheckResult]:
-    """Run every check, or raise InvalidInputError if the model cannot be loaded."""
+def check_model(specification: TrainingSpecification, max_seconds: float = math.inf) -> list[CheckResult]:
+    """Raise InvalidInputError if the model cannot be loaded. After `max_seconds`, checks of training are skipped."""
     load_model(specification)
     results = []
+    deadline = time.monotonic() + max_seconds
     for name, run_check in CHECKS.items():
+        if time.monotonic() > deadline and name not in _SERVING_CHECKS:
+            continue
         try:
             run_check(specification)
             results.append(CheckResult(name, None))
@@ -172,16 +194,57 @@ def _check_predictions(specification: TrainingSpecification) -> None:
         served_logits = np.concatenate([served_model.compute_logits(served_weights, batch) for batch in batches])
         _require_condition(
             served_logits.tobytes() == logits.tobytes(),
-            f"another instance gives other logits with {batch_size=}: a logit must depend only on `weights` and its "
-            "own input, and BLAS rounds differently for each batch size and memory alignment",
+            f"with {batch_size=}, {_describe_difference(served_logits, logits)}: a logit must depend only on `weights`"
+            " and its own input. If the cause is rounding, which differs for each batch size and memory alignment, make"
+            " the sums exact with `round_to_fixed_point` (docs/plug-ins.md)",
         )
+
+
+def _check_ensemble(specification: TrainingSpecification) -> None:
+    model, slices = load_model(specification), create_slices(specification)
+    if not (isinstance(model, MultiVoterModel | StackedModel) or is_linear(model)):
+        return
+    inputs = slices[-1][0]
+    voters = [model.export_weights(train_slices(model, part)) for part in (slices[:1], slices[1:])]
+    expected_logits = np.stack([model.compute_logits(voter, inputs) for voter in voters])
     if isinstance(model, MultiVoterModel):
-        voters = [model.export_weights(train_slices(model, slices[:1])), served_weights]
-        expected_logits = np.stack([model.compute_logits(voter, inputs) for voter in voters])
+        _require_equal_logits("compute_voter_logits", model.compute_voter_logits(voters, inputs), expected_logits)
+    if isinstance(model, StackedModel):
+        _check_stacked_logits(model, voters, inputs, expected_logits)
+    if is_linear(model):
+        scores = FusedEnsemble(LinearFusion(model)).replace_voters(dict(enumerate(voters))).compute_scores(inputs)
+        expected_scores = aggregate_logits(expected_logits, RULES.index("mean_logit"))
         _require_condition(
-            np.array_equal(model.compute_voter_logits(voters, inputs), expected_logits),
-            "compute_voter_logits differs from compute_logits",
+            np.allclose(scores, expected_scores, rtol=0, atol=_LINEARITY_TOLERANCE),
+            f"is_linear is set, but the mean weights do not give the mean logit: "
+            f"{_describe_difference(scores, expected_scores)}",
         )
+
+
+def _check_stacked_logits(model: StackedModel, voters: list[Weights], inputs: Inputs, expected_logits: Array) -> None:
+    stack, mapped_voters = WeightStack(voters[0], len(voters)), []
+    for weights in voters:
+        with create_memory_file(weights) as file:
+            mapped_voters.append(stack.map_memory_file(file))
+    for shape in ((count_inputs(inputs), 3), (7, 1), (1, 2)):
+        voter_indexes = np.random.default_rng(0).integers(len(voters), size=shape)
+        batch = select_inputs(inputs, 0, shape[0])
+        logits = model.compute_stacked_logits(stack.get_arrays(len(voters)), voter_indexes, batch)
+        expected = np.take_along_axis(expected_logits.T[: shape[0]], voter_indexes, axis=1)
+        _require_equal_logits("compute_stacked_logits", logits, expected)
+
+
+def _require_equal_logits(method_name: str, logits: Array, expected: Array) -> None:
+    _require_condition(logits.shape == expected.shape, f"{method_name}: {logits.shape=}, {expected.shape=}")
+    _require_condition(
+        np.array_equal(logits, expected),
+        f"{method_name} differs from compute_logits: {_describe_difference(logits, expected)}",
+    )
+
+
+def _describe_difference(actual: Array, expected: Array) -> str:
+    differences = np.abs(actual - expected)
+    return f"{np.count_nonzero(differences)} of {differences.size} values differ, by up to {differences.max():.2g}"
 
 
 CHECKS: dict[str, Callable[[TrainingSpecification], None]] = {
@@ -191,7 +254,10 @@ CHECKS: dict[str, Callable[[TrainingSpecification], None]] = {
     "shard_isolation": _check_shard_isolation,
     "separate_process": _check_separate_process,
     "predictions": _check_predictions,
+    "ensemble": _check_ensemble,
 }
+# These run without a time limit. The others only anticipate what an audit would find.
+_SERVING_CHECKS = ("predictions", "ensemble")
 
 if __name__ == "__main__":
     print(_compute_straight_digests(msgspec.json.decode(sys.stdin.read(), type=TrainingSpecification)))

@@ -1,6 +1,5 @@
 """The built-in model that is not linear: a tiny neural network over the same features as the logistic model."""
 
-from collections.abc import Sequence
 from typing import Annotated
 
 import numpy as np
@@ -21,7 +20,7 @@ from expunge.models.base import (
     select_inputs,
 )
 from expunge.models.character_table import CHARACTER_TABLE
-from expunge.models.kernels.network import evaluate_network, featurize_texts, train_network
+from expunge.models.kernels.network import evaluate_networks, featurize_texts, train_network
 from expunge.models.kernels.text import INDEX_BITS
 
 # Bounds the memory of a slice's features.
@@ -72,15 +71,12 @@ class NetworkModel:
         return {"embeddings": state["embeddings"].copy(), "head": state["head"].copy()}
 
     def compute_logits(self, weights: Weights, inputs: Inputs) -> Array:
-        return self.compute_voter_logits([weights], inputs).ravel()
+        stack = {name: array[np.newaxis] for name, array in weights.items()}
+        return self.compute_stacked_logits(stack, np.zeros((count_inputs(inputs), 1), np.int64), inputs).ravel()
 
-    def compute_voter_logits(self, voters: Sequence[Weights], inputs: Inputs) -> Array:
+    def compute_stacked_logits(self, stack: Weights, voter_indexes: Array, inputs: Inputs) -> Array:
         check_inputs(inputs, self._feature_count)
-        indexes, values, bounds = self._featurize_inputs(inputs)
-        logits = np.empty((len(voters), count_inputs(inputs)))
-        for voter, weights in enumerate(voters):
-            evaluate_network(weights["embeddings"], weights["head"], indexes, values, bounds, logits, voter)
-        return logits
+        return evaluate_networks(stack["embeddings"], stack["head"], voter_indexes, *self._featurize_inputs(inputs))
 
     def _featurize_inputs(self, inputs: Inputs) -> tuple[Array, Array, Array]:
         if isinstance(inputs, Texts):

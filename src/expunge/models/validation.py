@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from expunge.models.base import Inputs, Model, Weights, pack_texts
+from expunge.models.base import MAX_LINEAR_WEIGHT, Inputs, Model, Weights, is_linear, pack_texts
 
 # Sums of the voters' products of such values stay finite in float64.
 MAX_WEIGHT = float(np.finfo(np.float32).max)
@@ -15,15 +15,23 @@ def create_probe_input(feature_count: int) -> Inputs:
     return np.zeros((1, feature_count), np.float32) if feature_count else pack_texts(["text"])
 
 
+def _describe_layout(weights: Weights) -> str:
+    return ", ".join(f"{name}: {array.dtype}{list(array.shape)}" for name, array in sorted(weights.items()))
+
+
 def find_weights_error(model: Model, weights: Weights, feature_count: int) -> str | None:
     """Return why `weights` must not vote, or None if they are valid."""
+    if is_linear(model) or hasattr(model, "compute_stacked_logits"):
+        layout, expected = _describe_layout(weights), _describe_layout(model.export_weights(model.create_state()))
+        if layout != expected:
+            return f"summed or stacked weights must keep their initial layout ({expected}), not ({layout})"
+    limit = MAX_LINEAR_WEIGHT if is_linear(model) else MAX_WEIGHT
     for name, array in weights.items():
         # NaN propagates through `min` and `max`, and fails the comparison.
-        if (
-            array.dtype.kind == "f"
-            and not -MAX_WEIGHT <= float(array.min(initial=0)) <= float(array.max(initial=0)) <= MAX_WEIGHT
-        ):
-            return f"the exported array {name!r} has a value that is not finite or exceeds {MAX_WEIGHT:.1e}"
+        if (array.dtype.kind == "f" or is_linear(model)) and not -limit <= float(array.min(initial=0)) <= float(
+            array.max(initial=0)
+        ) <= limit:
+            return f"the exported array {name!r} has a value that is not finite or exceeds {limit:.1e}"
     logit = float(model.compute_logits(weights, create_probe_input(feature_count))[0])
     if not abs(logit) <= MAX_PROBE_LOGIT:
         return f"the exported weights give a probe input the logit {logit:g}; the limit is {MAX_PROBE_LOGIT:g}"

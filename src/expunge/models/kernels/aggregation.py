@@ -9,6 +9,7 @@ from expunge.models.kernels.compiler import compile_kernel, declare_input
 
 RULES = ("mean_logit", "mean_probability", "majority_vote")
 _MEAN_LOGIT, _MEAN_PROBABILITY, _MAJORITY_VOTE = range(len(RULES))
+_HASH_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
 
 
 @compile_kernel((declare_input(np.float64, 2), int64), allocates=True)
@@ -30,3 +31,29 @@ def aggregate_logits(logits: Array, rule: int) -> Array:
                 total += 1
         scores[row] = compute_sigmoid(total / voter_count) if rule == _MEAN_LOGIT else total / voter_count
     return scores
+
+
+@compile_kernel((declare_input(np.uint8), declare_input(np.int64), declare_input(np.int64), int64), allocates=True)
+def select_voters(data: Array, offsets: Array, positions: Array, selected_count: int) -> Array:
+    """Return int64[row_count, selected_count] of distinct values of `positions`, chosen by a hash of each row's bytes.
+
+    `positions` is indexed by shard, has a power of two as its length, and is -1 where the shard does not vote. At least
+    `selected_count` must vote. A row's order of shards does not depend on the voters, so dropping a shard changes the
+    scores of only those inputs that had selected it.
+    """
+    selected = np.empty((len(offsets) - 1, selected_count), np.int64)
+    mask = np.uint64(len(positions) - 1)
+    for row in range(len(selected)):
+        state = _HASH_MULTIPLIER
+        for index in range(offsets[row], offsets[row + 1]):
+            state = (state ^ np.uint64(data[index])) * _HASH_MULTIPLIER
+        state = (state ^ state >> np.uint64(32)) * _HASH_MULTIPLIER
+        # An odd step visits every index once.
+        shard_index, step = state >> np.uint64(48), state >> np.uint64(32) | np.uint64(1)
+        count = 0
+        while count < selected_count:
+            if positions[shard_index & mask] >= 0:
+                selected[row, count] = positions[shard_index & mask]
+                count += 1
+            shard_index += step
+    return selected

@@ -6,18 +6,26 @@ float64[2 * hidden_size + 1]: the hidden biases, the output weights and the outp
 All sums run in index order.
 """
 
+from typing import Any
+
 import numpy as np
 from numba import float64, int64
 
 from expunge.models.base import Array
 from expunge.models.kernels.arithmetic import compute_feature_value, compute_sigmoid, estimate_inverse_root
 from expunge.models.kernels.compiler import compile_kernel, declare_input, declare_output, inline_kernel
+from expunge.models.kernels.intrinsics import prefetch_address
 from expunge.models.kernels.text import BIGRAM_SCALE, TEXT_ARGUMENTS, create_workspace, featurize_block
 
 _NEGATIVE_SLOPE = 0.125
 _HEAD_LEARNING_RATE = 0.05
 _ACCUMULATOR_OFFSET = 0.01
 _SPARSE_ARGUMENTS = (declare_input(np.uint32), declare_input(np.float32), declare_input(np.int64))
+
+
+def _declare_stack(dtype: type, dimension_count: int) -> Any:
+    """Return the type of a read-only array with any strides."""
+    return declare_input(dtype, dimension_count).copy(layout="A")
 
 
 @compile_kernel((*TEXT_ARGUMENTS, int64), allocates=True)
@@ -115,14 +123,43 @@ def train_network(
 
 
 @compile_kernel(
-    (declare_input(np.float32, 2), declare_input(np.float64), *_SPARSE_ARGUMENTS, declare_output(np.float64, 2), int64),
+    (_declare_stack(np.float32, 3), _declare_stack(np.float64, 2), declare_input(np.int64, 2), *_SPARSE_ARGUMENTS),
     allocates=True,
 )
-def evaluate_network(
-    embeddings: Array, head: Array, indexes: Array, values: Array, bounds: Array, logits: Array, voter: int
-) -> None:
-    """Write the logit of each input to row `voter` of `logits`."""
-    hidden = np.empty(embeddings.shape[1], np.float32)
-    for row in range(len(bounds) - 1):
-        start, end = bounds[row], bounds[row + 1]
-        logits[voter, row] = _compute_logit(embeddings, head, indexes[start:end], values[start:end], hidden)
+def evaluate_networks(
+    embeddings: Array, heads: Array, voter_indexes: Array, indexes: Array, values: Array, bounds: Array
+) -> Array:
+    """Return the logit that voter `voter_indexes[i, j]` of the stacked `embeddings` and `heads` gives input `i`."""
+    logits = np.empty(voter_indexes.shape)
+    hidden = np.empty(embeddings.shape[2], np.float32)
+    voter_count = voter_indexes.shape[1]
+    for row in range(len(logits)):
+        row_indexes, row_values = indexes[bounds[row] : bounds[row + 1]], values[bounds[row] : bounds[row + 1]]
+        for column in range(-1, voter_count):
+            # Nearly every embedding misses the cache, so the next voter's are requested while this one computes.
+            if column + 1 < voter_count:
+                address = int64(embeddings.ctypes.data) + voter_indexes[row, column + 1] * embeddings.strides[0]
+                for index in row_indexes:
+                    prefetch_address(address + int64(index) * embeddings.strides[1])
+            if column >= 0:
+                voter = voter_indexes[row, column]
+                logits[row, column] = _compute_logit(embeddings[voter], heads[voter], row_indexes, row_values, hidden)
+    return logits
+
+
+@compile_kernel((declare_input(np.int64), declare_input(np.int64), declare_input(np.int64, 2)), allocates=True)
+def repeat_bags(indexes: Array, bounds: Array, first_rows: Array) -> tuple[Array, Array]:
+    """Return `(indexes, offsets)` of one bag for each `first_rows[i, j]`: the indexes of input `i`, plus that value."""
+    row_count, voter_count = first_rows.shape
+    bag_indexes = np.empty((bounds[-1] - bounds[0]) * voter_count, np.int64)
+    offsets = np.empty(first_rows.size, np.int64)
+    target = 0
+    for row in range(row_count):
+        row_indexes = indexes[bounds[row] : bounds[row + 1]]
+        for column in range(voter_count):
+            offsets[row * voter_count + column] = target
+            first_row, bag = first_rows[row, column], bag_indexes[target:]
+            for position in range(len(row_indexes)):
+                bag[position] = row_indexes[position] + first_row
+            target += len(row_indexes)
+    return bag_indexes, offsets

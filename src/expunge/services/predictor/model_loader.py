@@ -2,21 +2,25 @@
 
 An ensemble that is not fused needs this, and so does any while the cluster has a store that computes no sums.
 
-A mapping shows whatever its file holds now. So the models that a swap has added or subtracted are verified again after
-it has read them, and after a mismatch the next ensemble is built from no voters.
+A mapping shows whatever its file holds now. So a voter that is evaluated for each input is copied to sealed memory,
+once for each machine. The models that a fused ensemble adds or subtracts are verified again after it has read them, and
+after a mismatch the next ensemble is built from no voters.
 """
 
 import asyncio
 import logging
 from collections import deque
-from collections.abc import Sequence
-from typing import NamedTuple
+from collections.abc import Iterable, Sequence
+from contextlib import ExitStack
+from typing import IO, NamedTuple
 
 from expunge.control.lease import NO_VERSION
-from expunge.errors import UnavailableError
+from expunge.errors import ObjectUnavailableError, UnavailableError
 from expunge.formats import ObjectReference
 from expunge.models.base import Weights
 from expunge.models.ensemble import Ensemble
+from expunge.models.voter_ensemble import VoterEnsemble
+from expunge.models.weight_memory import create_memory_file
 from expunge.models.weights import decode_weights
 from expunge.protocol import VersionUpdate
 from expunge.services.clock import read_lease_clock
@@ -26,6 +30,7 @@ from expunge.services.predictor.committed_versions import (
     CommittedVersion,
     LoadListener,
 )
+from expunge.services.predictor.weight_sharing import open_shared_file
 from expunge.storage.objects import ObjectStore, compute_digest
 
 logger = logging.getLogger(__name__)
@@ -38,8 +43,10 @@ MAX_CONCURRENT_LOAD_COUNT = 32
 
 class MappedModel(NamedTuple):
     reference: ObjectReference
-    data: memoryview
+    # The mapped file, or None if the weights are in sealed memory.
+    data: memoryview | None
     weights: Weights
+    resources: ExitStack
 
 
 class Swap(NamedTuple):
@@ -52,7 +59,23 @@ class Swap(NamedTuple):
     def compute_ensemble(self) -> tuple[Ensemble, list[str]]:
         """Return the new ensemble, and the keys of the corrupt models that make it unusable."""
         ensemble = self.ensemble.replace_voters(self.changes)
-        return ensemble, [item.key for item, data, _ in self.models if compute_digest(data) != item.digest]
+        return ensemble, [
+            model.reference.key
+            for model in self.models
+            if model.data is not None and compute_digest(model.data) != model.reference.digest
+        ]
+
+
+def _create_verified_file(reference: ObjectReference, mapping: memoryview) -> IO[bytes]:
+    data = bytes(mapping)
+    if compute_digest(data) != reference.digest:
+        raise ObjectUnavailableError(f"the file of {reference.key} changed after it was mapped")
+    return create_memory_file(decode_weights(data))
+
+
+def _close_models(models: Iterable[MappedModel]) -> None:
+    for model in models:
+        model.resources.close()
 
 
 class ModelLoader:
@@ -81,6 +104,7 @@ class ModelLoader:
     def close(self) -> None:
         for load in self._loads.values():
             load.cancel()
+        _close_models(self._models.values())
 
     def add_version(self, version: CommittedVersion) -> None:
         self._load_version(version)
@@ -115,6 +139,7 @@ class ModelLoader:
         self._report_prefetch()
         unused_models = [self._models.pop(key) for key in self._models.keys() - used_keys]
         if unused_models:
+            _close_models(unused_models)
             await asyncio.to_thread(unused_models.clear)
 
     def _load_version(self, version: CommittedVersion) -> None:
@@ -135,8 +160,7 @@ class ModelLoader:
         while key not in self._models:
             try:
                 async with self._load_slots:
-                    data = await self._object_store.map(reference)
-                self._models[key] = MappedModel(reference, data, decode_weights(data))
+                    self._models[key] = await self._map_model(reference)
             except UnavailableError as error:
                 attempt_count += 1
                 if attempt_count == 10:
@@ -151,6 +175,19 @@ class ModelLoader:
         for version in self._pending:
             version.missing_keys.discard(key)
         self._apply_newest_loaded_version()
+
+    async def _map_model(self, reference: ObjectReference) -> MappedModel:
+        _, ensemble = self._empty_base
+        if not isinstance(ensemble, VoterEnsemble):
+            data = await self._object_store.map(reference)
+            return MappedModel(reference, data, decode_weights(data), ExitStack())
+
+        async def create_file() -> IO[bytes]:
+            return await asyncio.to_thread(_create_verified_file, reference, await self._object_store.map(reference))
+
+        with ExitStack() as resources:
+            file = await open_shared_file(reference.digest, create_file, resources)
+            return MappedModel(reference, None, ensemble.map_voter(file), resources.pop_all())
 
     def _report_prefetch(self) -> None:
         """Report each prefetch without waiting for later ones, because in a wave some model is always loading."""
