@@ -31,7 +31,10 @@ class EncodedBatch:
     index_digest: bytes
     # The shards that have records in the batch, ascending, as little-endian uint16.
     shard_indexes: bytes
+    shard_ranges: dict[int, ByteRange]
     accepted_count: int
+    # The first four bytes of each accepted record's user hash.
+    user_prefixes: bytes
     # The indexes of the suppressed rows in the input table, ascending.
     suppressed_rows: np.ndarray
 
@@ -75,7 +78,9 @@ def encode_batch(
         index_size=index_size,
         index_digest=blake3(index).digest(),
         shard_indexes=encoded_shard_indexes,
+        shard_ranges={shard_index: ByteRange(offset, size, digest) for shard_index, offset, size, digest in entries},
         accepted_count=len(accepted_rows),
+        user_prefixes=user_hashes[accepted_rows, 0].astype("<u4").tobytes(),
         suppressed_rows=matches.rows,
     )
 

@@ -4,9 +4,13 @@ import enum
 
 from expunge.formats import BATCH_GROUP, is_model_key, parse_object_key
 
+# The group of the objects of `storage/partial_copies.py`.
+PARTIAL_COPY_GROUP = "partial-batches"
+
 
 class ObjectKind(enum.Enum):
     BATCH = enum.auto()
+    PARTIAL_COPY = enum.auto()
     SEGMENT = enum.auto()
     MANIFEST = enum.auto()
     CHECKPOINT = enum.auto()
@@ -23,6 +27,8 @@ def get_object_kind(key: str) -> ObjectKind:
     group, _ = parse_object_key(key)
     if group == BATCH_GROUP:
         return ObjectKind.BATCH
+    if group == PARTIAL_COPY_GROUP:
+        return ObjectKind.PARTIAL_COPY
     if is_model_key(key):
         return ObjectKind.MODEL
     if "-checkpoint" in key:

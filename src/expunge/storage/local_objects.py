@@ -12,6 +12,7 @@ from expunge.errors import AttemptClosedError
 from expunge.storage.durability import create_disk_error, write_all
 from expunge.storage.object_files import CorruptCopyError, get_object_path, get_objects_directory, read_file_range
 from expunge.storage.object_protocol import ObjectRange, ReserveObjects
+from expunge.storage.partial_copies import read_partial_copy
 from expunge.transport.rpc import RpcPool
 
 # A timeout loses all checkpoints of a job, which makes later erasures replay more slices.
@@ -42,7 +43,7 @@ class LocalObjects:
     def read_range(self, object_range: ObjectRange) -> bytes | None:
         """Return the verified bytes, or None if this node has no valid copy."""
         try:
-            return read_file_range(self._directory, object_range)
+            return read_file_range(self._directory, object_range) or read_partial_copy(self._directory, object_range)
         except CorruptCopyError:
             return None
 

@@ -80,6 +80,13 @@ class ObjectClient(ABC):
             await self._call(self._node, request, reference.size)
         return reference
 
+    async def put_on_node(self, node_name: str, key: str, data: Buffer) -> None:
+        node, view = self._nodes.get(node_name), memoryview(data).cast("B")
+        if node is None or self._has_failed(node):
+            raise UnavailableError(f"{key}: {node_name=} is no member, or has just failed")
+        reference = ObjectReference(key, len(view), await self._compute_digest(view), node_name)
+        await self._call(node, WriteObject(reference, view), reference.size)
+
     async def get(self, reference: ObjectReference) -> memoryview | bytes:
         return await self._read(get_whole_range(reference), reference.node)
 

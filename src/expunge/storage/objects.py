@@ -37,6 +37,9 @@ class ObjectStore(Protocol):
         Raises AttemptClosedError, DiskFullError or UnavailableError.
         """
 
+    async def put_on_node(self, node_name: str, key: str, data: Buffer) -> None:
+        """Store one copy without fsync on another node, unless that has just failed. Raises like `put`."""
+
     async def get(self, reference: ObjectReference) -> memoryview | bytes:
         """Return the whole object."""
 

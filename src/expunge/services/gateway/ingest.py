@@ -7,12 +7,14 @@ import numpy as np
 import pyarrow as pa
 
 from expunge.api import IngestResult
+from expunge.control.ingest import MAX_BATCH_USER_COUNT
 from expunge.data.arrow_records import decode_arrow_records
 from expunge.data.batches import EncodedBatch, encode_batch
 from expunge.data.json_records import decode_json_bodies, decode_json_records
 from expunge.errors import AttemptClosedError, ExpungeError, UnavailableError
 from expunge.formats import BATCH_GROUP, BatchObject, create_object_key
 from expunge.protocol import CommitBatch, IngestAttempt, OpenIngest
+from expunge.services.gateway.batch_placement import BatchPlacement
 from expunge.services.gateway.context import GatewayContext
 from expunge.services.gateway.grouping import GroupQueue
 
@@ -30,6 +32,7 @@ class Ingestor:
         self.queue = GroupQueue(self._ingest_tables, GROUP_BYTES, MAX_QUEUED_BYTES)
         self.decoding_queue = GroupQueue(self._decode_bodies, MIN_THREAD_BYTES, MAX_QUEUED_BYTES)
         self._decoding_lock = asyncio.Lock()
+        self._placement = BatchPlacement()
 
     async def ingest_json(self, body: bytes) -> IngestResult:
         if len(body) < MIN_THREAD_BYTES:
@@ -76,7 +79,9 @@ class Ingestor:
             with contextlib.suppress(ExpungeError):
                 await leader.call(CommitBatch(attempt.attempt_id, None, b"", is_bulk), timeout_seconds=1)
             raise
-        return batch, await leader.call(CommitBatch(attempt.attempt_id, batch_object, batch.shard_indexes, is_bulk))
+        user_prefixes = batch.user_prefixes if batch.accepted_count <= MAX_BATCH_USER_COUNT else None
+        request = CommitBatch(attempt.attempt_id, batch_object, batch.shard_indexes, is_bulk, user_prefixes)
+        return batch, await leader.call(request)
 
     async def _write_batch(self, table: pa.Table, attempt: IngestAttempt) -> tuple[EncodedBatch, BatchObject | None]:
         context = self._context
@@ -87,7 +92,11 @@ class Ingestor:
         if batch.accepted_count == 0:
             return batch, None
         context.objects.set_nodes(attempt.nodes)
-        reference = await context.objects.put(create_object_key(BATCH_GROUP, attempt.attempt_id, "batch"), batch.data)
+        key = create_object_key(BATCH_GROUP, attempt.attempt_id, "batch")
+        # With a bucket, no node's disk holds records.
+        if context.settings.config.cluster.s3 is None:
+            self._placement.start_writes(context.objects, batch, key, attempt)
+        reference = await context.objects.put(key, batch.data)
         return batch, BatchObject(reference, batch.index_size, batch.index_digest)
 
 

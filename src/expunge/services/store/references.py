@@ -9,6 +9,7 @@ from expunge.errors import AttemptClosedError, InvalidInputError, ObjectUnavaila
 from expunge.formats import ObjectReference, parse_object_key
 from expunge.protocol import SweepView
 from expunge.storage.objects import ObjectStore
+from expunge.storage.partial_copies import get_partial_copy_key
 from expunge.training.manifests import decode_manifest
 
 
@@ -53,6 +54,7 @@ class References:
         self.view_count = 0
         self.groups: dict[str, GroupReferences] = {}
         self._open_attempt_ids: frozenset[int] = frozenset()
+        self._partial_copy_keys: set[str] = set()
         self._no_references = GroupReferences(GroupRoots())
 
     def apply_view(self, view: SweepView) -> bool:
@@ -67,6 +69,7 @@ class References:
         self.view = view
         self.view_count += 1
         self._open_attempt_ids = frozenset(view.open_attempt_ids)
+        self._partial_copy_keys = {get_partial_copy_key(batch.key) for batch in view.batches}
         return True
 
     def get_group(self, group: str) -> GroupReferences:
@@ -81,7 +84,7 @@ class References:
 
     def is_known_live(self, key: str) -> bool:
         """Return whether `key` is certainly not garbage. False is conclusive once the group's manifests are read."""
-        return self.get_reference(key) is not None or self.is_attempt_open(key)
+        return self.get_reference(key) is not None or key in self._partial_copy_keys or self.is_attempt_open(key)
 
     def check_key_is_live(self, key: str) -> None:
         if not self.is_known_live(key):

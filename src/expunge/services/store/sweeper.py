@@ -96,7 +96,7 @@ class Sweeper:
         unreferenced_keys = self._directory.sizes[group].keys() - self._references.get_group(group).by_key.keys()
         if not unreferenced_keys:
             self._clean_states[group] = self._get_state(group)
-        return [key for key in unreferenced_keys if not self._references.is_attempt_open(key)]
+        return [key for key in unreferenced_keys if not self._references.is_known_live(key)]
 
     def _is_unread(self, key: str) -> bool:
         """Return whether `key` holds records that the last restore could not read."""
