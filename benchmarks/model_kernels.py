@@ -21,7 +21,12 @@ from expunge.models.registry import load_model
 from expunge.models.weights import encode_weights
 from expunge.training.audit import train_records
 
-CASES = (("logistic", "mean_logit"), ("logistic", "confidence_weighted"), ("network", "mean_logit"))
+CASES = (
+    ("subword", "count_weighted"),
+    ("logistic", "mean_logit"),
+    ("logistic", "confidence_weighted"),
+    ("network", "mean_logit"),
+)
 HELD_OUT_COUNT = 64_000
 BATCH_COUNT = 1000
 

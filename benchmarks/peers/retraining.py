@@ -3,6 +3,9 @@
 All learners get the same remaining records in the same order, from files in the page cache, and the same cores. Each
 fits logistic regression on 2^18 hashed unigrams and bigrams in one pass. The accuracy of the mean logit shows that the
 models are equivalent. Selecting, sorting and writing the records is not timed.
+
+With --model subword, the peers read the 5-grams from their files, so computing those is not timed for them. The files
+then need about 20 GB at the medium size.
 """
 
 import os
@@ -35,13 +38,29 @@ from expunge.models.metrics import compute_metrics
 HELD_OUT_COUNT = 50_000
 
 
-def write_records(table: pa.Table, path: Path) -> None:
+def format_ngrams(texts: pa.StringArray) -> pa.StringArray:
+    """Return the 5-grams of each ASCII text, each followed by a space. An underscore replaces a space within them."""
+    padded = pc.utf8_rpad(pc.binary_join_element_wise("_", pc.replace_substring(texts, " ", "_"), "_", ""), 5, "_")
+    offsets = np.frombuffer(padded.buffers()[1], np.int32, len(texts) + 1)
+    data = np.frombuffer(padded.buffers()[2], np.uint8, offsets[-1])
+    is_start = np.ones(len(data), bool)
+    is_start[offsets[1:, None] - np.arange(1, 5)] = False
+    ngrams = np.full((is_start.sum(), 6), ord(" "), np.uint8)
+    for column in range(5):
+        ngrams[:, column] = data[column:][is_start[: len(data) - column]]
+    ngram_offsets = 6 * (offsets - 4 * np.arange(len(offsets), dtype=np.int32))
+    return pa.StringArray.from_buffers(len(texts), pa.py_buffer(ngram_offsets), pa.py_buffer(ngrams))
+
+
+def write_records(table: pa.Table, path: Path, model_name: str) -> None:
     """Write `table` as packed arrays and as Vowpal Wabbit's text format, to files whose names start with `path`."""
     labels = table["label"].to_numpy()
     for name, array in {**get_inputs(table)._asdict(), "labels": labels}.items():
         np.save(f"{path}.{name}.npy", array)
     texts = table["text"].cast(pa.string()).combine_chunks()
-    lines = pc.binary_join_element_wise(pc.if_else(labels == 1, "1 | ", "-1 | "), texts, "\n", "")
+    if model_name == "subword":
+        texts = pc.binary_join_element_wise(texts, format_ngrams(texts), " |c:0.5 ")
+    lines = pc.binary_join_element_wise(pc.if_else(labels == 1, "1 |w ", "-1 |w "), texts, "\n", "")
     Path(f"{path}.txt").write_bytes(lines.buffers()[2][: pc.sum(pc.binary_length(lines)).as_py()])
 
 
@@ -60,23 +79,27 @@ def write_shards(profile: Profile, synthetic: SyntheticData, directory: Path) ->
         slices = placement.split_into_slices(
             placement.compute_slice_indexes(table, ensemble), placement.compute_record_hashes(table, ensemble)
         )
-        write_records(table.take(np.concatenate([rows for _, rows in slices])), directory / f"shard-{index}")
+        write_records(
+            table.take(np.concatenate([rows for _, rows in slices])), directory / f"shard-{index}", profile.model
+        )
         return table.num_rows
 
     with ThreadPoolExecutor(8) as executor:
         return sum(executor.map(write_shard, range(profile.shards)))
 
 
-def time_learner(name: str, directory: Path, shard_count: int, core_count: int) -> float:
+def time_learner(name: str, directory: Path, profile: Profile, core_count: int) -> float:
     python = sys.executable if name == "kernels" else install_environment("retraining") / "bin/python"
     cpus = ",".join(map(str, sorted(os.sched_getaffinity(0))[:core_count]))
-    command = ["taskset", "-c", cpus, python, retraining_worker.__file__, name, directory, shard_count, core_count]
+    command = ["taskset", "-c", cpus, python, retraining_worker.__file__]
+    command += [name, directory, profile.shards, core_count, profile.model]
     environment = os.environ | {"OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1"}
     return float(subprocess.check_output(list(map(str, command)), env=environment))
 
 
 def main() -> None:
     parser = create_parser(__doc__, ("seed", "scale", "shards", "wave_size"))
+    parser.add_argument("--model", choices=["logistic", "subword"], default="logistic")
     parser.add_argument("--cores", type=int, help="default: the profile's trainer slots")
     parser.add_argument("--repeats", type=int, default=3, help="runs of each learner, in alternation")
     parser.add_argument("--learners", nargs="+", choices=retraining_worker.LEARNERS, default=retraining_worker.LEARNERS)
@@ -89,9 +112,9 @@ def main() -> None:
     with tempfile.TemporaryDirectory(prefix="expunge-retraining-") as directory_name:
         directory = Path(directory_name)
         record_count = write_shards(profile, synthetic, directory)
-        write_records(held_out, directory / "held-out")
+        write_records(held_out, directory / "held-out", profile.model)
         for name in list(learners) * arguments.repeats:
-            seconds = time_learner(name, directory, profile.shards, core_count)
+            seconds = time_learner(name, directory, profile, core_count)
             print_progress(f"{name}: {seconds:.3f} s")
             metrics = compute_metrics(held_out["label"].to_numpy(), np.load(directory / "mean-logits.npy"))
             learners[name]["seconds"].append(round(seconds, 3))

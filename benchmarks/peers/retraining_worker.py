@@ -1,6 +1,7 @@
 """Train every shard file with one learner on a pool of processes, and print the wall time in seconds.
 
-retraining.py runs this in the learner's own environment: retraining_worker.py LEARNER DIRECTORY SHARD_COUNT CORE_COUNT.
+retraining.py runs this in the learner's own environment:
+retraining_worker.py LEARNER DIRECTORY SHARD_COUNT CORE_COUNT MODEL_NAME.
 The time covers reading, featurizing, one pass of training and writing each model. It excludes imports and compilation.
 """
 
@@ -15,10 +16,11 @@ import numpy as np
 class VowpalWabbit:
     """Shard files are in its text format."""
 
-    def __init__(self) -> None:
+    def __init__(self, model_name: str) -> None:
         from vowpalwabbit import Workspace
 
         self._workspace_class = Workspace
+        self._learning_rate = "0.04" if model_name == "subword" else "0.1"
 
     def list_input_arguments(self, shard: Path) -> list[str]:
         return ["--data", f"{shard}.txt"]
@@ -31,7 +33,8 @@ class VowpalWabbit:
 
     def train_shard(self, shard: Path) -> None:
         # Plain SGD is both faster and more accurate here than its adaptive rules. See journal/benchmark-harness.md.
-        options = "--loss_function logistic --bit_precision 18 --ngram 2 --sgd --power_t 0 --learning_rate 0.1"
+        options = "--loss_function logistic --bit_precision 18 --ngram w2 --sgd --power_t 0"
+        options += f" --learning_rate {self._learning_rate}"
         self.run(*self.list_input_arguments(shard), *options.split(), "--final_regressor", f"{shard}.model")
 
     def compute_logits(self, shard: Path, held_out: Path) -> np.ndarray:
@@ -50,10 +53,14 @@ class CachedVowpalWabbit(VowpalWabbit):
 
 
 class ScikitLearn:
-    def __init__(self) -> None:
+    def __init__(self, model_name: str) -> None:
         from sklearn.feature_extraction.text import HashingVectorizer
         from sklearn.linear_model import SGDClassifier
 
+        if model_name != "logistic":
+            sys.exit(
+                "the learner scikit_learn has only the features of --model logistic; select others with --learners"
+            )
         self._vectorizer = HashingVectorizer(
             n_features=2**18, ngram_range=(1, 2), tokenizer=str.split, token_pattern=None, alternate_sign=False
         )
@@ -62,7 +69,7 @@ class ScikitLearn:
         )
 
     def read_features(self, shard: Path) -> tuple[object, np.ndarray]:
-        rows = [line.partition(" | ") for line in Path(f"{shard}.txt").read_text().splitlines()]
+        rows = [line.partition(" |w ") for line in Path(f"{shard}.txt").read_text().splitlines()]
         return self._vectorizer.transform(row[2] for row in rows), np.array([row[0] == "1" for row in rows])
 
     def prepare_shard(self, shard: Path) -> None:
@@ -80,13 +87,13 @@ class ScikitLearn:
 class Kernels:
     """Expunge's model alone, on packed text, without checkpoints, replication or commits."""
 
-    def __init__(self) -> None:
-        from expunge.config import Config
+    def __init__(self, model_name: str) -> None:
+        from expunge.config import Config, ModelConfig
         from expunge.models.base import Texts
         from expunge.models.registry import load_model
 
         self._texts_class = Texts
-        self._model = load_model(Config().get_specification())
+        self._model = load_model(Config(model=ModelConfig(model_name)).get_specification())
 
     def read_texts(self, shard: Path) -> object:
         return self._texts_class(np.load(f"{shard}.data.npy"), np.load(f"{shard}.offsets.npy"))
@@ -116,7 +123,7 @@ def call_learner(method_name: str, *arguments: Path) -> object:
 
 
 if __name__ == "__main__":
-    learner = LEARNERS[sys.argv[1]]()
+    learner = LEARNERS[sys.argv[1]](sys.argv[5])
     directory = Path(sys.argv[2])
     shards = [directory / f"shard-{index}" for index in range(int(sys.argv[3]))]
     learner.train_shard(directory / "held-out")  # The workers inherit the code that this compiles and loads.

@@ -30,7 +30,7 @@ from benchmarks.harness.verification import compute_scores
 from benchmarks.peers import launchers
 from benchmarks.peers.launchers import Launch, Server
 from expunge.cluster.temporary import TemporaryCluster
-from expunge.config import Config, EnsembleConfig
+from expunge.config import EnsembleConfig, ModelConfig, TrainingSpecification
 from expunge.data.synthetic import SyntheticData
 from expunge.models.weights import encode_weights
 from expunge.training.audit import train_records
@@ -110,17 +110,23 @@ def draw_requests(messages: list[str], messages_per_request: int, seed: int) -> 
 
 def main() -> None:
     parser = create_parser(__doc__, ("seed", "scale", "shards"))
+    parser.add_argument("--model", choices=["logistic", "subword"], default="logistic")
     parser.add_argument("--systems", nargs="+", choices=SYSTEMS, default=SYSTEMS)
     parser.add_argument("--messages", nargs="+", type=int, default=[1, 64], help="messages in each request")
     parser.add_argument("--connection-counts", nargs="+", type=int, default=[16, 128, 1024])
     parser.add_argument("--seconds", type=int, default=3, help="duration of each measurement")
     parser.add_argument("--repeats", type=int, default=3, help="measurements of each system, in alternation")
     arguments = parser.parse_args()
+    if arguments.model != "logistic" and set(arguments.systems) - {"expunge", "nginx"}:
+        parser.error(f"--model {arguments.model} needs --systems expunge nginx, because the others serve logistic")
     profile = create_profile(arguments)
     synthetic = SyntheticData(profile.scale, profile.seed)
     table = pa.concat_tables(synthetic.iterate_chunks())
     messages = synthetic.generate_held_out(profile.message_count)["text"].to_pylist()
-    specification = Config(EnsembleConfig(shard_count=profile.shards)).get_specification()
+    specification = TrainingSpecification(
+        EnsembleConfig(profile.shards, aggregation="count_weighted" if profile.model == "subword" else "mean_logit"),
+        ModelConfig(profile.model),
+    )
     voters = train_records(table, specification)
     expected_scores = compute_scores(specification, voters, messages[:64])
     *other_cpus, server_cpu = sorted(os.sched_getaffinity(0))
