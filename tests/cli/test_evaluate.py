@@ -6,6 +6,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from expunge.cli import local_training, record_partition
+from expunge.cli.commands.evaluate import describe_small_shards
 from expunge.cli.comparisons import get_default_learning_rates, measure_dropout
 from expunge.cluster.temporary import TemporaryCluster
 from expunge.config import EnsembleConfig, ModelConfig, TrainingSpecification
@@ -74,6 +75,18 @@ def test_invalid_flags_are_refused(arguments: tuple[str, ...]) -> None:
     process = run_expunge("evaluate", "held_out.csv", *arguments)
     assert process.returncode != 0
     assert f"{arguments[-2]} needs" in process.stderr
+
+
+@pytest.mark.parametrize(
+    ("ensemble", "records_per_shard", "has_warning"),
+    [
+        (EnsembleConfig(), 5000, True),
+        (EnsembleConfig(aggregation="count_weighted"), 5000, False),
+        (EnsembleConfig(shard_count=1), 100, False),
+    ],
+)
+def test_small_shards_are_reported(ensemble: EnsembleConfig, records_per_shard: int, has_warning: bool) -> None:
+    assert (describe_small_shards(ensemble, records_per_shard) is not None) == has_warning
 
 
 def test_local_comparisons_agree_with_cluster(tmp_path: Path) -> None:

@@ -81,7 +81,9 @@ def test_resume_without_flags_reuses_everything(stored_deployment):
 
 
 def test_resume_can_add_nodes_and_change_tuning(stored_deployment, write_config):
-    config_path = write_config('[ensemble]\nshard_count = 4\naggregation = "mean_logit"\n[serving]\nthreshold = 0.9')
+    config_path = write_config(
+        '[ensemble]\nshard_count = 4\naggregation = "count_weighted"\n[serving]\nthreshold = 0.9'
+    )
     deployment = resolve_local_deployment(stored_deployment.data_directory, config_path, node_count=5)
     assert deployment.config.cluster.nodes[:4] == stored_deployment.config.cluster.nodes
     assert deployment.config.cluster.nodes[4].base_port == 20200

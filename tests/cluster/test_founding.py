@@ -7,9 +7,11 @@ import msgspec
 import pytest
 
 from expunge.cluster.deployment import read_stored_cluster, resolve_local_deployment, store_deployment
+from expunge.cluster.founding import load_founding_config
 from expunge.config import Config, EnsembleConfig
 from expunge.errors import InvalidInputError
 from tests.support.machines import NODE_NAMES, MachineCluster
+from tests.support.system import MODEL_TABLE
 from tests.support.waiting import wait_until
 
 RELEASED_SPECIFICATION = (
@@ -37,6 +39,33 @@ def test_new_cluster_gets_the_founding_defaults(tmp_path):
     assert resolve_local_deployment(tmp_path).config.ensemble.user_id_type == "auto"
 
 
+@pytest.mark.parametrize(
+    ("config_text", "expected_name", "expected_aggregation"),
+    [
+        ("", "subword", "count_weighted"),
+        ('model.name = "subword"', "subword", "count_weighted"),
+        ('ensemble.aggregation = "count_weighted"\nmodel.options.learning_rate = 1', "subword", "count_weighted"),
+        ('ensemble.aggregation = "mean_logit"\nmodel.name = "subword"', "subword", "mean_logit"),
+        ('model.name = "logistic"', "logistic", "mean_logit"),
+        ('model.name = "network"', "network", "mean_logit"),
+        ("model.options.learning_rate = 8", "logistic", "mean_logit"),
+        ('ensemble.aggregation = "mean_logit"', "logistic", "mean_logit"),
+        ('ensemble.aggregation = "confidence_weighted"', "logistic", "confidence_weighted"),
+        ('ensemble.placement = "id_block"', "logistic", "confidence_weighted"),
+        ("ensemble.feature_count = 3", "logistic", "mean_logit"),
+    ],
+)
+def test_default_model_suits_the_configured_keys(config_text, expected_name, expected_aggregation, tmp_path):
+    path = tmp_path / "config.toml"
+    path.write_text(config_text)
+    specification = resolve_local_deployment(tmp_path, path).config.get_specification()
+    assert (specification.model.name, specification.ensemble.aggregation) == (expected_name, expected_aggregation)
+
+
+def test_replaced_model_name_gets_its_own_default_aggregation():
+    assert load_founding_config(None, "network").get_specification().ensemble.aggregation == "mean_logit"
+
+
 def test_restart_takes_omitted_keys_from_the_stored_specification(tmp_path):
     path = tmp_path / "config.toml"
     path.write_text('[ensemble]\nuser_id_type = "string"\nshard_count = 4')
@@ -61,7 +90,7 @@ def test_wiped_node_that_starts_together_with_its_peers_takes_omitted_keys_from_
             client.ingest([{"user_id": "Kim@example.com", "text": "hello", "label": 0}])
         for name, path in zip(NODE_NAMES, paths, strict=True):
             cluster.stop_node(name)
-            path.write_text(text)
+            path.write_text(text.replace(MODEL_TABLE, ""))
         shutil.rmtree(cluster.get_data_directory("a"))
         cluster.start_nodes()
         url, body = f"{cluster.get_url('a')}/v1/erasure-previews", {"user_ids": ["Kim@example.com"]}
@@ -75,3 +104,4 @@ def test_wiped_node_that_starts_together_with_its_peers_takes_omitted_keys_from_
 
         wait_until(has_matched_user)
         assert read_stored_cluster(cluster.get_data_directory("a")).config.ensemble.user_id_type == "string"
+        assert read_stored_cluster(cluster.get_data_directory("a")).config.model.name == "logistic"

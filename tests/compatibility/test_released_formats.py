@@ -10,7 +10,7 @@ from expunge.cluster.temporary import TemporaryCluster
 from tests.compatibility.create_fixture import TEXTS
 from tests.support.commands import get_json_output
 from tests.support.in_memory_shard import create_record
-from tests.support.system import SHARD_COUNT, create_config, get_settled_digests
+from tests.support.system import MODEL_TABLE, SHARD_COUNT, create_config, get_settled_digests
 from tests.support.waiting import WAIT_SECONDS
 
 
@@ -20,7 +20,7 @@ def test_stored_cluster_serves_remembers_and_erases(tmp_path, format_version, is
     with tarfile.open(Path(__file__).with_name(f"format-{format_version}.tar.xz")) as archive:
         archive.extractall(tmp_path, filter="data")
     expected = json.loads((tmp_path / "expected.json").read_text())
-    cluster = TemporaryCluster(tmp_path / "data", create_config(), node_count=1)
+    cluster = TemporaryCluster(tmp_path / "data", create_config().removeprefix(MODEL_TABLE), node_count=1)
     if is_restored:
         # A first start moves the stored cluster to this test's ports.
         cluster.start()

@@ -8,8 +8,9 @@ from expunge.models.conformance import CHECKS, check_model
 from expunge.models.registry import BUILT_IN_MODELS
 
 
-@pytest.mark.parametrize("feature_count", [0, 5])
-@pytest.mark.parametrize("name", BUILT_IN_MODELS)
+@pytest.mark.parametrize(
+    ("name", "feature_count"), [*((name, 0) for name in BUILT_IN_MODELS), ("logistic", 5), ("network", 5)]
+)
 def test_built_in_model_conforms(name, feature_count):
     results = check_model(TrainingSpecification(EnsembleConfig(feature_count=feature_count), ModelConfig(name)))
     assert {result.name: result.error for result in results} == dict.fromkeys(CHECKS)

@@ -27,9 +27,11 @@ texts = pack_texts([" ".join(f"W{row * word % 97}{'é世'[: row % 3]}" for word 
 vectors = (np.arange(999 * 37).reshape(999, 37) ** 2 % 101 / 50 - 1).astype(np.float32)
 labels = (np.arange(999) % 7 % 2).astype(np.int8)
 results = {}
+subword_results = {}
 cases = [("logistic", "mean_logit"), ("logistic", "confidence_weighted"), ("network", "mean_probability")]
-for name, aggregation in cases:
-    for feature_count, inputs in [(0, texts), (37, vectors)]:
+for name, aggregation in [*cases, ("subword", "count_weighted")]:
+    arrays = subword_results if name == "subword" else results
+    for feature_count, inputs in [(0, texts)] if name == "subword" else [(0, texts), (37, vectors)]:
         ensemble = EnsembleConfig(aggregation=aggregation, feature_count=feature_count)
         specification = TrainingSpecification(ensemble, ModelConfig(name))
         model = load_model(specification)
@@ -40,11 +42,12 @@ for name, aggregation in cases:
             voters[shard_index] = model.export_weights(state)
         scores = create_ensemble(specification).replace_voters(voters).compute_scores(inputs)
         for key, array in {**state, "served": voters[2][next(iter(voters[2]))], "scores": scores}.items():
-            results[f"{name} {model.version} {aggregation} {feature_count} {key}"] = array
-print(compute_weights_digest(results).hex())
+            arrays[f"{name} {model.version} {aggregation} {feature_count} {key}"] = array
+print(compute_weights_digest(results).hex(), compute_weights_digest(subword_results).hex())
 """
-# If a change to a built-in model alters this value, raise that model's `version`: stored checkpoints no longer apply.
+# If a change to a built-in model alters these, raise that model's `version`: stored checkpoints no longer apply.
 EXPECTED_DIGEST = "aeb531626a764a19c6da12594278de623e572d63ccbf8ab186f49115a4be16fc"
+EXPECTED_SUBWORD_DIGEST = "ef83add5c7c6f0f2d7acc6389036ce77954ff2d966ff1ca5e23fab8dbcb3c76c"
 
 
 @pytest.mark.parametrize("cpu_name", ["host", "generic", "haswell"])
@@ -56,7 +59,7 @@ def test_weights_and_scores_do_not_depend_on_cpu(cpu_name, tmp_path):
         # Without an empty feature list, Numba adds the host's features to the named CPU.
         environment |= {"NUMBA_CPU_NAME": cpu_name, "NUMBA_CPU_FEATURES": "", "NUMBA_CACHE_DIR": str(tmp_path)}
     output = subprocess.check_output([sys.executable, "-c", DIGEST_SCRIPT], env=environment, text=True)
-    assert output.strip() == EXPECTED_DIGEST
+    assert output.split() == [EXPECTED_DIGEST, EXPECTED_SUBWORD_DIGEST]
 
 
 def assert_same_state(state, reference):

@@ -20,6 +20,9 @@ PLUG_IN = "tests.support.model_plugins:ByteModel"
         (EnsembleConfig(placement="id_block", aggregation="majority_vote"), ModelConfig(), "campaign"),
         (EnsembleConfig(placement="id_block"), ModelConfig("network"), "only with model"),
         (EnsembleConfig(aggregation="confidence_weighted"), ModelConfig(PLUG_IN), "only with model"),
+        (EnsembleConfig(aggregation="count_weighted"), ModelConfig(), "only with model"),
+        (EnsembleConfig(feature_count=3), ModelConfig("subword"), "takes texts"),
+        (EnsembleConfig(placement="id_block", aggregation="count_weighted"), ModelConfig("subword"), "campaign"),
     ],
 )
 def test_unusable_specification_is_refused(ensemble, model, message):

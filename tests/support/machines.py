@@ -22,7 +22,7 @@ from expunge.cluster.process_group import ProcessGroup
 from expunge.cluster.temporary import EXPUNGE_COMMAND
 from expunge.config import PORTS_PER_NODE, NodeConfig
 from tests.support.commands import get_json_output
-from tests.support.system import SHARD_COUNT, HttpReply
+from tests.support.system import MODEL_TABLE, SHARD_COUNT, HttpReply
 from tests.support.waiting import WAIT_SECONDS, wait_until
 
 REPOSITORY_DIRECTORY = Path(__file__).parents[2]
@@ -164,6 +164,9 @@ class MachineCluster:
         archive_key = "" if "ledger_archive" in extra_tables else f'ledger_archive = "{self.directory / "archive"}"'
         text = re.sub(r"ledger_archive = .*", archive_key, text)
         text = text.replace("[cluster]\n", f"[cluster]\n{cluster_keys}\n")
+        # A released build's file names no model, so that an upgraded node must take it from the stored specification.
+        if self.build_directory == REPOSITORY_DIRECTORY and "[model]" not in extra_tables:
+            text = MODEL_TABLE + text
         config_path, secrets_path = self.directory / "expunge.toml", self.directory / "secrets.json"
         config_path.write_text(f"{text}\n[training]\nslots_per_node = 1\n{extra_tables}")
         get_json_output("init-certificates", "--config", config_path, "--output", self.directory / "certificates")

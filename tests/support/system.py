@@ -21,12 +21,14 @@ from tests.support.waiting import WAIT_SECONDS
 
 SHARD_COUNT = 4
 SLICE_COUNT = 6
+MODEL_TABLE = '[model]\nname = "logistic"\n'
 SPECIFICATION = TrainingSpecification(EnsembleConfig(shard_count=SHARD_COUNT))
 
 
 def create_config(min_slice_seconds: float = 0, extra: str = "") -> str:
     training = f"[training]\nslots_per_node = 1\nmin_slice_seconds = {min_slice_seconds}\n"
-    return f"[ensemble]\nshard_count = {SHARD_COUNT}\n{training}{extra}"
+    model = "" if "[model]" in extra else MODEL_TABLE
+    return f"{model}[ensemble]\nshard_count = {SHARD_COUNT}\n{training}{extra}"
 
 
 def create_records(user_count: int = 240) -> list[Record]:

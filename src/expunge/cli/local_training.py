@@ -82,8 +82,10 @@ def create_unsharded_specification(
 ) -> TrainingSpecification:
     """Return `specification` for one shard. A `learning_rate` other than None replaces that model option."""
     options = specification.model.options | ({} if learning_rate is None else {"learning_rate": learning_rate})
+    # `count_weighted` also improves a single model, so the comparison keeps it.
+    aggregation = "count_weighted" if specification.ensemble.aggregation == "count_weighted" else "mean_logit"
     return TrainingSpecification(
-        replace(specification.ensemble, shard_count=1, placement="hash", aggregation="mean_logit"),
+        replace(specification.ensemble, shard_count=1, placement="hash", aggregation=aggregation),
         replace(specification.model, options=options),
     )
 

@@ -23,6 +23,8 @@ INITIAL_ROW_COUNT = 16
 class ScoredRecords(NamedTuple):
     labels: np.ndarray
     scores: np.ndarray
+    # The predictors' decisions, at the served threshold.
+    predicted_labels: np.ndarray
     first_version: int
     last_version: int
     min_voting_shards: int
@@ -47,15 +49,21 @@ def score_records(client: Client, tables: Iterable[pa.Table]) -> ScoredRecords:
         row_count = min(max(INITIAL_ROW_COUNT, round(rows_per_second * REQUEST_SECONDS)), MAX_PREDICT_INPUTS)
         return part["label"].to_numpy().copy(), prediction
 
-    labels, scores, versions, voter_counts = [], [], [], []
+    labels, scores, predicted_labels, versions, voter_counts = [], [], [], [], []
     parts = (part for table in tables for part in split_requests(table))
     for part_labels, prediction in map_in_threads(score_part, parts, REQUEST_THREAD_COUNT):
         labels.append(part_labels)
         scores.append(np.array(prediction.scores))
+        predicted_labels.append(np.array(prediction.labels, np.int8))
         versions.append(prediction.version)
         voter_counts.append(prediction.voting_shards)
     if not labels:
         raise InvalidInputError("there are no records to evaluate")
     return ScoredRecords(
-        np.concatenate(labels), np.concatenate(scores), min(versions), max(versions), min(voter_counts)
+        np.concatenate(labels),
+        np.concatenate(scores),
+        np.concatenate(predicted_labels),
+        min(versions),
+        max(versions),
+        min(voter_counts),
     )

@@ -31,12 +31,29 @@ SPECIFICATION_KEYS = (
 )
 
 
-def create_founding_specification(config: Config) -> TrainingSpecification:
-    """Return the defaults of a new cluster. Only the keys that `config` omits are taken from the result.
+def create_founding_specification(config: Config, omitted_keys: Collection[str]) -> TrainingSpecification:
+    """Return the defaults of a new cluster. Only `omitted_keys` are taken from the result.
 
     Change a default here, never in `expunge.config`, whose defaults give stored specifications their meaning.
     """
-    return TrainingSpecification(replace(config.ensemble, user_id_type="auto"), config.model)
+    ensemble = replace(config.ensemble, user_id_type="auto", aggregation=None)
+    model = replace(config.model, name=_select_model_name(config, omitted_keys))
+    if model.name == "subword":
+        ensemble = replace(ensemble, aggregation="count_weighted")
+    return TrainingSpecification(ensemble, model)
+
+
+def _select_model_name(config: Config, omitted_keys: Collection[str]) -> str:
+    if "model.name" not in omitted_keys:
+        return config.model.name
+    ensemble = config.ensemble
+    # A file that has another aggregation or options, but no name, was written for the first release's default model.
+    if "ensemble.aggregation" not in omitted_keys:
+        return "subword" if ensemble.aggregation == "count_weighted" else "logistic"
+    if "model.options" not in omitted_keys:
+        return "logistic"
+    # `subword` takes no vectors, and loses a campaign that only a few shards saw (journal/subword-model.md).
+    return "logistic" if ensemble.feature_count or ensemble.placement == "id_block" else "subword"
 
 
 def list_omitted_keys(config_path: Path | None) -> tuple[str, ...]:
@@ -48,7 +65,7 @@ def list_omitted_keys(config_path: Path | None) -> tuple[str, ...]:
 
 def fill_omitted_keys(config: Config, omitted_keys: Collection[str], source: TrainingSpecification | None) -> Config:
     """Return `config` with `omitted_keys` from the `source` of an existing cluster; None stands for a new cluster."""
-    source = source or create_founding_specification(config)
+    source = source or create_founding_specification(config, omitted_keys)
     for key in omitted_keys:
         section, name = key.split(".")
         value = getattr(getattr(source, section), name)
@@ -56,10 +73,17 @@ def fill_omitted_keys(config: Config, omitted_keys: Collection[str], source: Tra
     return config
 
 
-def load_founding_config(config_path: Path | None) -> Config:
-    """Return the configuration that a new cluster would have with the file at `config_path`, or without a file."""
+def load_founding_config(config_path: Path | None, model_name: str | None = None) -> Config:
+    """Return the configuration that a new cluster would have with the file at `config_path`, or without a file.
+
+    A `model_name` other than the file's replaces its `[model]` table.
+    """
     config = load_config(config_path) if config_path else Config()
-    return fill_omitted_keys(config, list_omitted_keys(config_path), None)
+    omitted_keys = set(list_omitted_keys(config_path))
+    if model_name is not None and model_name != _select_model_name(config, omitted_keys):
+        config = replace(config, model=ModelConfig(model_name))
+        omitted_keys.discard("model.name")
+    return fill_omitted_keys(config, omitted_keys, None)
 
 
 async def fetch_leader_specification(settings: ProcessSettings) -> TrainingSpecification | None:

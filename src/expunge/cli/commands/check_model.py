@@ -2,11 +2,8 @@
 
 from pathlib import Path
 
-import msgspec
-
 from expunge.cli.output import format_table, print_result
 from expunge.cluster.founding import load_founding_config
-from expunge.config import ModelConfig
 from expunge.models.conformance import check_model
 
 
@@ -22,9 +19,7 @@ def run_check_model(name: str | None = None, /, *, config: Path | None = None, j
     json
         Print the result as JSON.
     """
-    specification = load_founding_config(config).get_specification()
-    if name not in (None, specification.model.name):
-        specification = msgspec.structs.replace(specification, model=ModelConfig(name))
+    specification = load_founding_config(config, name).get_specification()
     checks = check_model(specification)
     is_conformant = all(check.error is None for check in checks)
     table = format_table([(check.name, f"FAILED: {check.error}" if check.error else "passed") for check in checks])

@@ -17,11 +17,16 @@ from expunge.cli.local_training import create_unsharded_specification, train_vot
 from expunge.cli.output import create_progress, format_table, print_result, track_rows
 from expunge.cli.scoring import ScoredRecords, score_records
 from expunge.client.sync_client import Client
+from expunge.config import EnsembleConfig
 from expunge.data.parallel import map_in_threads
 from expunge.data.readers import read_records
-from expunge.errors import InvalidInputError
-from expunge.models.metrics import Metrics, compute_metrics
+from expunge.errors import ForbiddenError, InvalidInputError, UnavailableError
+from expunge.models.metrics import DecisionMetrics, Metrics, compute_decision_metrics, compute_metrics
 from expunge.models.registry import load_model
+
+# Below about this many records in a shard, sharding cost 5% of the accuracy or more (docs/accuracy.md).
+MIN_SHARD_RECORD_COUNTS = {"count_weighted": 500, "confidence_weighted": 700}
+DEFAULT_MIN_SHARD_RECORD_COUNT = 12_000
 
 
 def download_records(client: Client, shard_count: int) -> Iterator[pa.Table]:
@@ -31,7 +36,27 @@ def download_records(client: Client, shard_count: int) -> Iterator[pa.Table]:
             yield from map(pa.table, pa.ipc.open_stream(shard_file))
 
 
-def format_served(scored: ScoredRecords, metrics: Metrics, shard_count: int) -> str:
+def fetch_records_per_shard(client: Client) -> int | None:
+    """Return None if the token may not read the status, or there is no leader. Scoring needs neither."""
+    try:
+        status = client.get_status()
+    except (ForbiddenError, UnavailableError):
+        return None
+    return status.record_count // status.total_shards
+
+
+def describe_small_shards(ensemble: EnsembleConfig, records_per_shard: int | None) -> str | None:
+    aggregation = ensemble.get_aggregation()
+    min_record_count = MIN_SHARD_RECORD_COUNTS.get(aggregation, DEFAULT_MIN_SHARD_RECORD_COUNT)
+    if ensemble.shard_count == 1 or records_per_shard is None or records_per_shard >= min_record_count:
+        return None
+    return (
+        f"The shards are too small: they average {records_per_shard:,} records, and {aggregation} loses accuracy below "
+        f"about {min_record_count:,}. --unsharded measures the loss. Add records, or use a lower shard_count."
+    )
+
+
+def format_served(scored: ScoredRecords, metrics: Metrics, decisions: DecisionMetrics, shard_count: int) -> str:
     versions = " to ".join(map(str, sorted({scored.first_version, scored.last_version})))
     recall = f"{metrics.recall_at_1_percent_fpr:.4f} (threshold {metrics.threshold_at_1_percent_fpr:.4f})"
     rows = [
@@ -40,6 +65,9 @@ def format_served(scored: ScoredRecords, metrics: Metrics, shard_count: int) -> 
         ("AUC", f"{metrics.auc:.4f}"),
         ("Average precision", f"{metrics.average_precision:.4f}"),
         ("Recall at 1% false positives", recall),
+        ("Precision at the served threshold", f"{decisions.precision:.4f}"),
+        ("Recall at the served threshold", f"{decisions.recall:.4f}"),
+        ("F1 at the served threshold", f"{decisions.f1:.4f}"),
     ]
     return format_table(rows)
 
@@ -93,7 +121,7 @@ def run_evaluate(
     connection: ConnectionOptions = DEFAULT_CONNECTION,
     json: bool = False,
 ) -> None:
-    """Measure the served ensemble on labelled records: AUC, average precision and recall at 1% false positives.
+    """Measure the served ensemble on labelled records: its ranking, and its decisions at the served threshold.
 
     --unsharded and --shard-dropout train on this machine, and keep an uncompressed copy of the records in TMPDIR.
 
@@ -139,14 +167,23 @@ def run_evaluate(
                 load_model(create_unsharded_specification(specification, rate))
         scored = score_records(client, track_rows(progress, read_held_out(), "Scoring"))
         metrics = compute_metrics(scored.labels, scored.scores)
-        result: dict[str, Any] = msgspec.structs.asdict(metrics) | {
+        decisions = compute_decision_metrics(scored.labels, scored.predicted_labels)
+        records_per_shard = fetch_records_per_shard(client)
+        warning = describe_small_shards(ensemble, records_per_shard)
+        result: dict[str, Any] = {
+            **msgspec.structs.asdict(metrics),
+            **msgspec.structs.asdict(decisions),
+            "records_per_shard": records_per_shard,
+            "small_shards_warning": warning,
             "record_count": len(scored.labels),
             "positive_count": int(scored.labels.sum()),
             "first_version": scored.first_version,
             "last_version": scored.last_version,
             "min_voting_shards": scored.min_voting_shards,
         }
-        sections = [format_served(scored, metrics, ensemble.shard_count)]
+        sections = [format_served(scored, metrics, decisions, ensemble.shard_count)]
+        if warning:
+            sections.append(warning)
         if unsharded:
             tables = read_training_records("Training one unsharded model")
             result["unsharded"] = tune_unsharded_model(tables, read_held_out(), specification, learning_rate)

@@ -1,7 +1,8 @@
 """The features of `subword`: the words, word pairs and byte 5-grams of a text's canonical form.
 
 The canonical form is the text's tokens (see `text`) after `replace_lookalikes`, with one space around each, except
-that consecutive tokens of one letter are joined. `FR33 m.o.n.e.y!` becomes ` free money `.
+that consecutive tokens of one letter are joined, up to a gap that is wider than the one before it.
+Both `FR33 m.o.n.e.y!` and `f r e e  m o n e y` become ` free money `.
 """
 
 import numpy as np
@@ -43,15 +44,17 @@ def _append_canonical_text(
 
     Their new edges overwrite `edges` from `edge_count` <= `first_edge` on. Return the new `position` and `edge_count`.
     """
-    follows_letter = False
     word_start = position
+    # A letter joins the previous word if it starts at most `max_gap` bytes after `previous_end`.
+    previous_end, max_gap = int64(0), int64(-1)
     for edge in range(first_edge, end_edge, 2):
         start = int64(edges[np.uint64(edge)])
         size = int64(edges[np.uint64(edge + 1)]) - start
         # Greek and Cyrillic letters take two bytes. Longer characters, such as Chinese ones, stay separate tokens.
         is_letter = size == 1 + int64(buffer[np.uint64(start)] >= _FIRST_LEAD_BYTE)
-        is_joined = is_letter & follows_letter
-        follows_letter = is_letter
+        gap, previous_end = start - previous_end, start + size
+        is_joined = is_letter & (gap <= max_gap)
+        max_gap = gap if is_joined else len(buffer) if is_letter else -1
         position += 1 - int64(is_joined)
         edge_count -= 2 * int64(is_joined)
         word_start = word_start if is_joined else position
