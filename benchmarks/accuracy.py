@@ -2,6 +2,7 @@
 
 The models are trained by the code that audits use, so their weights are those that a cluster would serve. "Recall" is
 at 1% false positives. The exit status is 1 if a ratio of the means over the seeds misses its target.
+`subword` is measured only under `hash`, because it does not support `id_block`.
 """
 
 import argparse
@@ -18,7 +19,7 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from benchmarks.harness.output import print_progress, print_result
 from expunge.cli.comparisons import measure_dropout, score_ensembles, tune_unsharded_model
 from expunge.cli.local_training import train_voters
-from expunge.config import EnsembleConfig, TrainingSpecification
+from expunge.config import EnsembleConfig, ModelConfig, TrainingSpecification
 from expunge.data.synthetic import SyntheticData
 from expunge.models.ensemble import create_ensemble
 from expunge.models.metrics import compute_metrics
@@ -33,6 +34,7 @@ class Profile:
     held_out_count: int
     min_unsharded_ratio: float
     min_campaign_ratio: float = 0.95
+    model_name: str = "logistic"
 
 
 # With these block sizes, the campaign is in about 4 shards, or 7 at medium.
@@ -51,9 +53,13 @@ def measure_seed(profile: Profile, seed: int) -> dict[str, float]:
     blocked = TrainingSpecification(
         EnsembleConfig(profile.shard_count, seed, placement="id_block", id_block_size=profile.id_block_size)
     )
-    unsharded = tune_unsharded_model(data.iterate_chunks(), held_out, hashed)
+    specifications = [hashed, blocked]
+    if profile.model_name == "subword":
+        ensemble = EnsembleConfig(profile.shard_count, seed, aggregation="count_weighted")
+        specifications = [TrainingSpecification(ensemble, ModelConfig("subword"))]
+    unsharded = tune_unsharded_model(data.iterate_chunks(), held_out, specifications[0])
     result = {"unsharded_recall": unsharded.metrics.recall_at_1_percent_fpr}
-    for specification in (hashed, blocked):
+    for specification in specifications:
         placement = specification.ensemble.placement
         voters = train_voters(data.iterate_chunks(), specification)
         settled, reduced = measure_dropout(voters, held_out, specification, voting_shares=[0.2]).results
@@ -77,13 +83,13 @@ def measure_accuracy(profile: Profile, seeds: range) -> dict[str, Any]:
         print_progress(f"{seed=}: " + " ".join(f"{name}={value:.4f}" for name, value in results[-1].items()))
     means = {name: float(np.mean([result[name] for result in results])) for name in results[0]}
     ratios_and_targets = {
-        "hash_to_unsharded": (means["hash_recall"] / means["unsharded_recall"], profile.min_unsharded_ratio),
-        "id_block_to_unsharded": (means["id_block_recall"] / means["unsharded_recall"], profile.min_unsharded_ratio),
-        "campaign_id_block_to_hash": (
-            means["id_block_campaign_recall"] / means["hash_campaign_recall"],
-            profile.min_campaign_ratio,
-        ),
+        f"{placement}_to_unsharded": (recall / means["unsharded_recall"], profile.min_unsharded_ratio)
+        for placement in ("hash", "id_block")
+        if (recall := means.get(f"{placement}_recall")) is not None
     }
+    if "id_block_campaign_recall" in means:
+        campaign_ratio = means["id_block_campaign_recall"] / means["hash_campaign_recall"]
+        ratios_and_targets["campaign_id_block_to_hash"] = (campaign_ratio, profile.min_campaign_ratio)
     return {
         **{name: round(mean, 4) for name, mean in means.items()},
         **{name: round(ratio, 4) for name, (ratio, _) in ratios_and_targets.items()},
@@ -101,10 +107,13 @@ def run_benchmark() -> int:
     parser.add_argument("--seed", type=int, default=0, help="the first seed")
     parser.add_argument("--seed-count", type=int, default=5, help="the number of consecutive seeds")
     parser.add_argument("--shard-count", type=int, help="replaces the profile's shard count")
+    parser.add_argument("--model", choices=["logistic", "subword"], default="logistic")
     parser.add_argument("--json", action="store_true", help="print the result as JSON")
     arguments = parser.parse_args()
     profile = PROFILES[arguments.profile]
-    profile = dataclasses.replace(profile, shard_count=arguments.shard_count or profile.shard_count)
+    profile = dataclasses.replace(
+        profile, shard_count=arguments.shard_count or profile.shard_count, model_name=arguments.model
+    )
     result = measure_accuracy(profile, range(arguments.seed, arguments.seed + arguments.seed_count))
     print_result(result, arguments.json)
     return 1 if result["violations"] else 0

@@ -25,7 +25,8 @@ def measure_acknowledgments(directory: Path, archive_directory: Path, erasure_co
     with ExitStack() as stack:
         clients = {}
         for name, location in {"without_archive": "none", "with_archive": archive_directory}.items():
-            cluster = TemporaryCluster(directory / name, f'[cluster]\nledger_archive = "{location}"\n', metadata="etcd")
+            config_text = f'model.name = "logistic"\n[cluster]\nledger_archive = "{location}"\n'
+            cluster = TemporaryCluster(directory / name, config_text, metadata="etcd")
             clients[name] = stack.enter_context(stack.enter_context(cluster).create_client())
             clients[name].ingest(records)
             clients[name].wait_until_settled(TIMEOUT_SECONDS)

@@ -90,7 +90,9 @@ def main() -> None:
     arguments = parser.parse_args()
     with (
         tempfile.TemporaryDirectory(prefix="expunge-failover-") as directory,
-        TemporaryCluster(Path(directory), "[training]\nslots_per_node = 1", metadata="etcd") as cluster,
+        TemporaryCluster(
+            Path(directory), 'model.name = "logistic"\n[training]\nslots_per_node = 1', metadata="etcd"
+        ) as cluster,
     ):
         with cluster.create_client() as client:
             client.ingest([{"user_id": f"u{index}", "text": f"w{index}", "label": index % 2} for index in range(500)])

@@ -43,7 +43,7 @@ from expunge.storage.ledger_protocol import LedgerItem, create_item
 from expunge.storage.metadata_backends import open_metadata_store
 from expunge.transport.rpc import RpcPool
 
-CONFIG_TEXT = '[training]\nslots_per_node = 1\n[cluster]\nledger_archive = "none"'
+CONFIG_TEXT = 'model.name = "logistic"\n[training]\nslots_per_node = 1\n[cluster]\nledger_archive = "none"'
 SECONDS_PER_DAY = 86_400
 FINISHED_RECORD_DAYS = 365
 TIMEOUT_SECONDS = 1800

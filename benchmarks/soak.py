@@ -119,7 +119,9 @@ def main() -> int:
     start_time = time.monotonic()
     with (
         tempfile.TemporaryDirectory(prefix="expunge-soak-") as directory,
-        TemporaryCluster(Path(directory), "[training]\nslots_per_node = 1", metadata=arguments.metadata) as cluster,
+        TemporaryCluster(
+            Path(directory), 'model.name = "logistic"\n[training]\nslots_per_node = 1', metadata=arguments.metadata
+        ) as cluster,
     ):
         samples = run_soak(cluster, arguments.swaps, arguments.seed)
     size = SAMPLE_COUNT // 3
