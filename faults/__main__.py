@@ -24,6 +24,7 @@ from faults.disk_search import DiskSearcher
 from faults.history import Fault, History, read_history
 from faults.namespaces import enter_private_namespaces
 from faults.scenarios import SCENARIOS
+from faults.worker_faults import WORKER_KINDS
 from faults.workload import RECOVERY_TIMEOUT_SECONDS, Workload
 
 HISTORY_FILE_NAME = "history.msgpack"
@@ -45,6 +46,7 @@ def run_campaign(
     max_overlap: int = 3,
     extra_seconds: float = 0,
     node_count: int = 3,
+    worker_count: int = 0,
     predictor_count: int = 1,
     min_slice_seconds: float = 0.05,
     shard_count: int = 8,
@@ -73,6 +75,8 @@ def run_campaign(
         Holds each fault this much longer, to outlast the product's long timeouts. Use it with --max-overlap 1.
     node_count
         At least 3, on etcd. Or 1, on SQLite and without the faults that need other nodes.
+    worker_count
+        Workers, each with two slots and a predictor.
     predictor_count
         Predictor processes on each node.
     min_slice_seconds
@@ -100,6 +104,7 @@ def run_campaign(
         node_count = max(node_count, selected_scenario.min_node_count)
     has_short_deadline = operator_fault_count and "outlast_deadline" in kinds
     kinds = tuple(kind for kind in kinds if node_count >= ALL_KINDS[kind].min_node_count)
+    kinds = tuple(kind for kind in kinds if worker_count or kind not in WORKER_KINDS)
     if node_count == 1:
         kinds = tuple(kind for kind in kinds if not (ALL_KINDS[kind].needs_peers or ALL_KINDS[kind].is_disk_fault))
     if skipped_kinds := [kind for kind in kinds if ALL_KINDS[kind].needs_namespaces and not has_namespaces]:
@@ -122,6 +127,7 @@ def run_campaign(
         has_namespaces=has_namespaces,
         scenario=selected_scenario,
         planted_bug=planted_bug,
+        worker_count=worker_count,
     )
     run_directory = (output_directory or Path(tempfile.mkdtemp(prefix="expunge-faults-"))).resolve()
     logging.info("writing the history and the logs to %s", run_directory)

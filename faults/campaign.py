@@ -22,11 +22,12 @@ from faults.quorum_faults import QUORUM_KINDS
 from faults.records import ID_BLOCK_SIZE
 from faults.replication import list_durable_keys, wait_until_replicated
 from faults.scenarios import DEFAULT_LEASE_SECONDS, Scenario
+from faults.worker_faults import WORKER_KINDS
 from faults.workload import RecoveryError, Workload
 
 logger = logging.getLogger(__name__)
 
-ORDINARY_KINDS = FAULT_KINDS | QUORUM_KINDS
+ORDINARY_KINDS = FAULT_KINDS | QUORUM_KINDS | WORKER_KINDS
 ALL_KINDS = ORDINARY_KINDS | OPERATOR_KINDS
 # A backup then reads the ledger in several pages, between which it changes.
 _EXTRA_ERASURE_COUNT = MAX_PAGE_ITEMS
@@ -69,6 +70,7 @@ class CampaignOptions:
     has_namespaces: bool
     scenario: Scenario | None
     planted_bug: str | None
+    worker_count: int = 0
 
 
 class Campaign:
@@ -82,10 +84,19 @@ class Campaign:
             slot_count=slot_count, lease_seconds=lease_seconds, id_block_size=ID_BLOCK_SIZE, options=options
         )
         self._cluster = Cluster(
-            run_directory, config_text, options.node_count, options.backend, options.has_namespaces, options.planted_bug
+            run_directory,
+            config_text,
+            options.node_count,
+            options.backend,
+            options.has_namespaces,
+            options.planted_bug,
+            options.worker_count,
         )
         self._cluster.start_nodes(self._cluster.nodes)
         self._workload = Workload(self._cluster.config, self._cluster.secrets.token, options.seed, history)
+        self._workload.clients.predictor_urls += [
+            self._cluster.config.cluster.get_url(worker.config, "predictor") for worker in self._cluster.workers
+        ]
         background_indexes = np.unique(
             [
                 index
@@ -96,6 +107,9 @@ class Campaign:
         )
         self._searchers = {
             node: DiskSearcher(node.name, node.disk_directory, background_indexes) for node in self._cluster.nodes
+        }
+        self._searchers |= {
+            worker: DiskSearcher(worker.name, worker.disk_directory) for worker in self._cluster.workers
         }
         if bucket := self._cluster.bucket:
             self._bucket_searcher = DiskSearcher(BUCKET_NAME, bucket.mirror_directory, background_indexes)
@@ -121,7 +135,7 @@ class Campaign:
                     searches.cancel()
                     with contextlib.suppress(asyncio.CancelledError):
                         await searches
-            for node in self._cluster.nodes:
+            for node in self._cluster.nodes + self._cluster.workers:
                 await self._search_disk(node, node.disk_directory)
             await self._search_bucket()
         finally:
@@ -195,7 +209,11 @@ class Campaign:
             async with ALL_KINDS[kind].inject(target) as detail:
                 self._ordinary_count += kind in ORDINARY_KINDS
                 self._operator_count += kind in OPERATOR_KINDS
-                detail = detail if "crash_point" in kind or kind in OPERATOR_KINDS else f"{label} {detail}".strip()
+                detail = (
+                    detail
+                    if "crash_point" in kind or kind in OPERATOR_KINDS | WORKER_KINDS
+                    else f"{label} {detail}".strip()
+                )
                 number = self._ordinary_count + self._operator_count
                 logger.info("fault %d at %.3f: %s %s, for %.1f s", number, started_at, kind, detail, hold_seconds)
                 await asyncio.sleep(hold_seconds)
@@ -219,6 +237,8 @@ class Campaign:
             await asyncio.sleep(_SEARCH_INTERVAL_SECONDS)
             for node in self._cluster.nodes:
                 await self._search_disk(node, node.objects_directory)
+            for worker in self._cluster.workers:
+                await self._search_disk(worker, worker.disk_directory)
             await self._search_bucket()
 
     async def _search_bucket(self) -> None:

@@ -30,6 +30,7 @@ from expunge.storage.quorum_view import QUORUM_FILE_NAME, read_quorum_file
 from expunge.transport.rpc import RpcPool
 from faults import namespaces
 from faults.backends import Backend, Bucket, ExistingEtcd
+from faults.checks.disks import WORKER_DISK_PREFIX
 from faults.hooks import CRASH_DIRECTORY_VARIABLE, PLANTED_BUG_VARIABLE
 
 logger = logging.getLogger(__name__)
@@ -152,6 +153,18 @@ class Node:
         self.flush_disk()
 
 
+class Worker(Node):
+    """`expunge worker`. Its disk is its home and temporary directory, and holds its log."""
+
+    def __init__(self, config: NodeConfig, run_directory: Path, prefix: list[str], environment: dict[str, str]) -> None:
+        super().__init__(config, run_directory, [], environment)
+        self.fault_lock = asyncio.Lock()
+        self._log_directory = self.disk_directory
+        self._environment = environment | dict.fromkeys(("HOME", "TMPDIR"), str(self.disk_directory))
+        self._command = [*prefix, sys.executable, "-m", "expunge", "worker", "--slots=2", "--predictors=1"]
+        self._command += ["--host", config.host, "--port", str(config.get_port("predictor"))]
+
+
 def _has_live_threads(process: psutil.Process) -> bool:
     try:
         return process.is_running() and (process.status() != psutil.STATUS_ZOMBIE or process.num_threads() > 1)
@@ -168,6 +181,7 @@ class Cluster:
         backend: Backend,
         has_namespaces: bool,
         planted_bug: str | None,
+        worker_count: int = 0,
     ) -> None:
         self.run_directory = run_directory
         self.config_path = config_path = run_directory / "expunge.toml"
@@ -178,11 +192,14 @@ class Cluster:
         self.process_group = self._resources.enter_context(ProcessGroup())
         write_secrets(run_directory / "secrets.json", self.secrets)
         config_text += '\n[cluster]\nsecrets_file = "secrets.json"\nallow_plaintext = true\n'
+        worker_names = [f"{WORKER_DISK_PREFIX}{index}" for index in range(worker_count)]
         if has_namespaces:
-            namespaces.create_network(f"node-{index}" for index in range(node_count))
+            namespaces.create_network([*(f"node-{index}" for index in range(node_count)), *worker_names])
         config_text += self._start_backend(backend, namespaces.CLIENT_ADDRESS if has_namespaces else "127.0.0.1")
         config_text += f'metadata = "{"sqlite" if node_count == 1 and not self.existing_etcd else "etcd"}"\n'
-        base_port = _NAMESPACE_BASE_PORT if has_namespaces else reserve_ports(node_count, self._resources)
+        base_port = (
+            _NAMESPACE_BASE_PORT if has_namespaces else reserve_ports(node_count + worker_count, self._resources)
+        )
         for index in range(node_count):
             host = namespaces.get_node_address(index) if has_namespaces else "127.0.0.1"
             port = base_port + index * PORTS_PER_NODE
@@ -200,6 +217,16 @@ class Cluster:
             Node(node, run_directory, namespaces.get_command_prefix(node.name) * has_namespaces + command, environment)
             for node in self.config.cluster.nodes
         ]
+        environment = environment | {
+            "EXPUNGE_GATEWAY_URLS": ",".join(self.config.cluster.list_urls("gateway")),
+            "EXPUNGE_TOKEN": self.secrets.worker_token,
+        }
+        self.workers: list[Worker] = []
+        for index, name in enumerate(worker_names, node_count):
+            host = namespaces.get_node_address(index) if has_namespaces else "127.0.0.1"
+            config = NodeConfig(name, host, base_port + index * PORTS_PER_NODE)
+            prefix = namespaces.get_command_prefix(name) * has_namespaces
+            self.workers.append(Worker(config, run_directory, prefix, environment))
         self.unready_services: list[str] = []
         self.backups: list[Backup] = []
         # When most copies of the ledger were last lost. It has no record of an earlier backup.
@@ -257,7 +284,7 @@ class Cluster:
 
     async def close(self) -> None:
         with self._resources:
-            for node in self.nodes:
+            for node in self.nodes + self.workers:
                 await node.kill()
                 node.archive_logs()
 
@@ -274,6 +301,10 @@ class Cluster:
                         for service in ("gateway", "predictor", "etcd", "ledger")
                         if service in ("gateway", "predictor") or node in self.list_quorum_nodes()
                     }
+                    # As a service manager would. A worker also exits by itself if no cluster answers at its start.
+                    self.start_nodes([worker for worker in self.workers if worker.has_exited()])
+                    for worker in self.workers:
+                        probes[f"{worker.name}/predictor"] = self._probe_service(session, pool, worker, "predictor")
                     results = await asyncio.gather(*probes.values())
                     self.unready_services = unrefused_disks + [
                         name for name, is_ready in zip(probes, results, strict=True) if not is_ready

@@ -8,6 +8,8 @@ import numpy as np
 from faults.checks.facts import Facts, Violation
 from faults.history import BUCKET_NAME, DiskSearch
 
+WORKER_DISK_PREFIX = "worker-"
+
 
 def _index_purge_times(facts: Facts, purged_at: np.ndarray) -> tuple[dict[str, float], dict[int, float]]:
     """Return the purge time of each token, and that of each weight."""
@@ -23,6 +25,10 @@ def check_disks(facts: Facts) -> Iterator[Violation]:
     searches = list(facts.history.select_events(DiskSearch))
     for search in searches:
         facts.counts["disk searches"] += 1
+        if search.node.startswith(WORKER_DISK_PREFIX):
+            facts.counts["worker disk searches"] += 1
+            for path in {*search.tokens.values(), *search.checkpoint_weights.values(), *search.model_weights.values()}:
+                yield Violation("P8", f"{search.node}: {path} holds a record or a weight, and a worker stores nothing")
         # The bucket is never rolled back, so no purge is undone there.
         epoch = 0 if search.node == BUCKET_NAME else facts.get_epoch_at(search.started_at)
         token_purge_times, weight_purge_times = purge_times_by_epoch[epoch]
