@@ -26,6 +26,7 @@ class Profile:
     shards: int = define_option(16, "shard count")
     placement: str = define_option("hash", "placement of users", choices=["hash", "id_block"])
     model: str = define_option("logistic", "model name")
+    voters_per_prediction: int = define_option(0, "voters of each input, if the model is not fused; 0: all")
     metadata: str = define_option("etcd", "metadata store", choices=["etcd", "sqlite"])
     nodes: int = define_option(3, "node count")
     slots_per_node: int = define_option(2, "trainer slots of each node")
@@ -82,7 +83,10 @@ class Profile:
         """Return the cluster's TOML configuration."""
         block_size = recommend_id_block_size(round(FULL_USER_COUNT * self.scale), self.shards)
         return f"""
-            ensemble = {{ shard_count = {self.shards}, placement = "{self.placement}", id_block_size = {block_size} }}
+            ensemble.shard_count = {self.shards}
+            ensemble.placement = "{self.placement}"
+            ensemble.id_block_size = {block_size}
+            {f"ensemble.voters_per_prediction = {self.voters_per_prediction}" if self.voters_per_prediction else ""}
             model = {{ name = "{self.model}" }}
             erasure = {{ deadline_seconds = {self.deadline_seconds} }}
             serving = {{ processes_per_node = {self.predictors_per_node} }}
@@ -113,6 +117,10 @@ PROFILES = {
     "many-shards": Profile(shards=1024, slots_per_node=4),
     "medium": _MEDIUM,
     "full": _FULL,
+    # Needs PyTorch, and examples/pytorch_model on PYTHONPATH.
+    "neural": dataclasses.replace(
+        _MEDIUM, model="torch_model:TorchModel", voters_per_prediction=16, slots_per_node=8, predictors_per_node=2
+    ),
     "slow": dataclasses.replace(
         _FULL,
         user_stride=100,
