@@ -23,7 +23,8 @@ import pytest
 from hypothesis import HealthCheck, given, settings
 from hypothesis import strategies as st
 
-from expunge.config import EnsembleConfig, TrainingSpecification
+from expunge.catalog import resolve_catalog
+from expunge.config import Config, EnsembleConfig, TrainingSpecification
 from expunge.data.arrow_records import decode_arrow_records
 from expunge.data.batches import decode_shard_range, encode_batch, find_shard_range
 from expunge.data.json_records import decode_json_records
@@ -144,7 +145,7 @@ def create_prediction_requests() -> list[bytes]:
 
 
 class ImmediateBatcher:
-    def submit_request(self, connection, index, inputs, body_size, min_version, encode_response) -> None:
+    def submit_request(self, connection, index, inputs, body_size, min_version, encode_response, ensemble_name) -> None:
         if isinstance(inputs[0], str):
             pack_texts(inputs)
         connection.send_response(
@@ -159,7 +160,8 @@ class ImmediateBatcher:
     st.sampled_from([7, 64, 2**20]),
 )
 def test_predictor_http(data: bytes, feature_count: int, segment_size: int) -> None:
-    status = Mock(**{"get_version.return_value": 1, "is_serving.return_value": True, "has_voters.return_value": True})
+    status = Mock(**{"get_version.return_value": 1, "is_serving.return_value": True, "count_voters.return_value": 1})
+    status.get_catalog.return_value = resolve_catalog(None, Config())
     routes = Routes(Authorizer(SECRETS), ImmediateBatcher(), status, feature_count)
     server, output = HttpServer(routes.route_request, HttpLimits(10), Mock()), io.BytesIO()
     connection = server.create_connection()

@@ -102,7 +102,7 @@ async def test_body_that_is_decoded_in_parts_keeps_its_scores_and_limits(tmp_pat
 def test_parts_of_a_damaged_body_are_valid_only_if_the_whole_is(monkeypatch):
     def decode_parts(parts):
         try:
-            return [text for part in parts for text in predict_route.decode_texts(part)]
+            return [text for part in parts for text in predict_route.decode_texts(part)[0]]
         except InvalidInputError:
             return None
 

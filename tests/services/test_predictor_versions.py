@@ -37,6 +37,7 @@ async def test_pushed_drop_is_applied_and_confirmed_without_a_sync(tmp_path: Pat
             "labels": [int(score >= 0.5) for score in scores],
             "voting_shards": 2,
             "total_shards": 16,
+            "ensemble": "default",
         }
         assert response.headers["expunge-version"] == str(version)
         assert plane.read_count == read_count

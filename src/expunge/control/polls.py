@@ -26,7 +26,8 @@ def answer_poll(machine: ControlMachine, request: protocol.Request[Any], is_expi
         case protocol.PollErasureChanges():
             return _answer_gateway(machine, request, is_expired)
         case protocol.PollAudit():
-            shard = machine.shards[request.shard_index]
+            if (shard := machine.shards.find_shard(request.shard_index)) is None:
+                return None  # Its ensemble was deleted, and the next poll is refused.
             if shard.is_empty and not shard.is_voting:
                 return protocol.AuditOutcome(b"", b"", 0, shard.record.trained_sequence)
             if shard.audited_attempt_id >= request.ticket:
@@ -44,7 +45,9 @@ def _answer_gateway(
     cursor, nodes = machine.erasures.get_feed_cursor(), machine.membership.list_storage_nodes()
     records = (registration.record for registration in machine.predictors.list_registered())
     worker_urls = tuple(sorted({record.url for record in records if protocol.is_worker_name(record.node_name)}))
-    return protocol.ErasureChanges(machine.leader_term, cursor, statuses, nodes, worker_urls)
+    return protocol.ErasureChanges(
+        machine.leader_term, cursor, statuses, nodes, worker_urls, machine.shards.stored_catalog
+    )
 
 
 def _answer_trainer(

@@ -2,6 +2,7 @@
 
 from collections import Counter
 from collections.abc import Iterable, Iterator
+from typing import Any
 
 from msgspec.structs import replace
 
@@ -15,7 +16,9 @@ from expunge.api import (
     WorkerStatus,
     convert_time,
 )
+from expunge.catalog import EnsembleDefinition, get_local_index
 from expunge.control.archive_progress import MAX_ACKNOWLEDGMENT_DELAY_SECONDS
+from expunge.control.ensemble_status import create_ensemble_status, list_ensemble_problems
 from expunge.control.health import CONTACT_TIMEOUT_SECONDS, add_verdict, create_problem
 from expunge.control.machine import ControlMachine
 from expunge.control.recovery import compute_desired_slot_count, estimate_recovery_seconds, estimate_recovery_work
@@ -38,23 +41,18 @@ def create_status(
     median_commit_seconds: float,
     unreachable_services: Iterable[str] = (),
     quorum: QuorumStatus | None = None,
+    ensemble_name: str | None = None,
 ) -> ClusterStatus:
-    erasures = machine.erasures
-    batch_numbers = [number for shard in machine.shards if (number := shard.get_untrained_batch_number()) is not None]
-    is_retrained = not erasures.unretrained
-    queue_positions = _compute_queue_positions(machine)
-    work = estimate_recovery_work(machine.shards, erasures.wave.get_job_duration_ratio(), machine.now)
+    """The shards are those of `ensemble_name`, or of the promoted ensemble. The health is always the cluster's."""
+    erasures, catalog = machine.erasures, machine.shards.catalog
+    ensemble = catalog.get_ensemble(ensemble_name)
+    work = estimate_recovery_work(machine.shards.promoted, erasures.wave.get_job_duration_ratio(), machine.now)
     status = ClusterStatus(
         version=machine.versions.header.version,
-        is_settled=is_retrained and not batch_numbers and not any(shard.needs_model for shard in machine.shards),
         leader_node=leader_node,
-        voting_shards=machine.versions.voter_count,
-        total_shards=len(machine.shards),
-        record_count=sum(shard.record.record_count for shard in machine.shards),
         queued_erasures=len(erasures.unacknowledged),
         unpurged_erasures=len(erasures.unpurged),
         erasure_sequence=machine.header.ledger_head.sequence,
-        trained_batch_number=min(batch_numbers, default=machine.header.last_batch_number + 1) - 1,
         unfolded_batches=len(machine.ingest.batches),
         deadline_seconds=machine.config.erasure.deadline_seconds,
         min_voting_share=machine.config.erasure.min_voting_share,
@@ -64,7 +62,6 @@ def create_status(
         median_commit_seconds=median_commit_seconds,
         warnings=_list_warnings(machine),
         nodes=_list_nodes(machine),
-        shards=[_create_shard_status(shard, queue_positions.get(shard), machine.now) for shard in machine.shards],
         predictions_per_second=machine.predictors.get_prediction_rate(machine.now),
         unreachable_services=tuple(unreachable_services),
         quorum=quorum,
@@ -74,14 +71,35 @@ def create_status(
         workers=_list_workers(machine),
         desired_trainer_slots=compute_desired_slot_count(work, machine.config.erasure.deadline_seconds),
         busy_trainer_slots=machine.trainers.count_slots("train") - machine.trainers.count_free_slots("train"),
+        ensembles=[create_ensemble_status(machine, item) for item in catalog.ensembles],
+        **_get_ensemble_fields(machine, catalog.get_ensemble(None)),
     )
     status = add_verdict(status, _list_leader_problems(machine))
     status.warnings.extend(problem.message for problem in status.problems if problem.code in WARNING_PROBLEM_CODES)
-    return status
+    return status if ensemble.id == catalog.promoted_id else replace(status, **_get_ensemble_fields(machine, ensemble))
+
+
+def _get_ensemble_fields(machine: ControlMachine, ensemble: EnsembleDefinition) -> dict[str, Any]:
+    """Return the fields of ClusterStatus that describe one ensemble."""
+    shards, queue_positions = machine.shards.by_ensemble[ensemble.id], _compute_queue_positions(machine)
+    batch_numbers = [number for shard in shards if (number := shard.get_untrained_batch_number()) is not None]
+    has_all_records = ensemble.is_ready and not machine.shards.pending_copy_counts[ensemble.id]
+    has_pending_jobs = bool(batch_numbers) or any(shard.needs_model or shard.untrained for shard in shards)
+    trained_batch_number = min(batch_numbers, default=machine.header.last_batch_number + 1) - 1
+    return {
+        "ensemble": ensemble.name,
+        "is_settled": has_all_records and not has_pending_jobs and not machine.erasures.unretrained,
+        "voting_shards": sum(shard.is_voting for shard in shards) if ensemble.is_ready else 0,
+        "total_shards": len(shards),
+        "record_count": sum(shard.record.record_count for shard in shards),
+        "trained_batch_number": trained_batch_number if ensemble.is_ready else 0,
+        "shards": [_create_shard_status(shard, queue_positions.get(shard), machine.now) for shard in shards],
+    }
 
 
 def _list_leader_problems(machine: ControlMachine) -> Iterator[Problem]:
     """Yield the problems that no field of the status implies."""
+    yield from list_ensemble_problems(machine)
     reports = [member.report for member in machine.membership.members.values() if member.report]
     if lost_keys := sorted({key for report in reports for key in report.lost_keys}):
         yield create_problem("objects_lost", f"{len(lost_keys)} object(s) have no valid copy, such as {lost_keys[0]}.")
@@ -140,7 +158,7 @@ def _get_drop_reason(shard: Shard) -> str | None:
 def _create_shard_status(shard: Shard, queue_position: int | None, now: float) -> ShardStatus:
     record = shard.record
     return ShardStatus(
-        index=record.index,
+        index=get_local_index(record.index),
         state="voting" if shard.is_voting else "empty" if shard.is_empty else "dropped",
         model_digest=record.model.weights_digest.hex() if record.model else None,
         record_count=record.record_count,
@@ -213,7 +231,7 @@ def _list_warnings(machine: ControlMachine) -> list[str]:
         warnings.append(
             f"The cluster has {len(machine.membership.members)} node(s); it needs 3 to survive the loss of one."
         )
-    retrain_seconds = max(shard.full_training_seconds for shard in machine.shards)
+    retrain_seconds = max(shard.full_training_seconds for shard in machine.shards.promoted)
     max_retrain_seconds = get_max_retrain_seconds(config.erasure.deadline_seconds)
     if retrain_seconds > max_retrain_seconds:
         warnings.append(

@@ -12,6 +12,7 @@ from typing import Any, Generic, Self, TypeVar
 
 import msgspec
 
+from expunge.catalog import Catalog
 from expunge.errors import ExpungeError, InvalidInputError, create_error
 from expunge.format_versions import BACKUP_ARCHIVE_FORMAT
 from expunge.formats import ByteRange, ClusterIdentity, ErasureDetails, Message, ObjectReference
@@ -34,6 +35,7 @@ class LedgerCopy(Message, frozen=True):
     # The backup adds this key to the ledger. A ledger that lacks it was lost or rolled back since.
     marker_key: str
     unfinished_erasures: list[ErasureDetails]
+    catalog: Catalog | None = None
 
 
 class _Index(Message, Generic[Contents], frozen=True):

@@ -2,6 +2,7 @@
 
 from typing import TypeAlias
 
+from expunge.catalog import Catalog
 from expunge.config import TrainingSpecification
 from expunge.formats import Message, ObjectReference
 from expunge.protocol import Request
@@ -80,6 +81,7 @@ class DiskDescription(Message, frozen=True):
     specification: TrainingSpecification
     # The groups that have an object on this disk.
     groups: list[str]
+    catalog: Catalog | None = None
 
 
 class DescribeDisk(Request[DiskDescription], frozen=True):

@@ -6,6 +6,7 @@ import statistics
 import time
 from collections import deque
 from collections.abc import Awaitable, Coroutine
+from functools import partial
 from typing import Any
 
 import msgspec
@@ -93,7 +94,7 @@ class Leadership:
             return self._quorum_driver.handle_request(request, self.leader.machine)
         reply = asyncio.get_running_loop().create_future()
         if isinstance(request, protocol.GetClusterStatus):
-            self._handle_event(events.QueryReceived(self._encode_status, reply, is_linearizable=True))
+            self._handle_event(events.QueryReceived(partial(self._encode_status, request), reply, is_linearizable=True))
         elif isinstance(request, protocol.GetActivity):
             self._handle_event(events.QueryReceived(lambda: self._monitor.activity, reply, is_linearizable=False))
         else:
@@ -151,12 +152,19 @@ class Leadership:
             with contextlib.suppress(UnavailableError):
                 await self._log.store.compact()
 
-    def _encode_status(self) -> bytes:
+    def _encode_status(self, request: protocol.GetClusterStatus) -> bytes:
         median_commit_seconds = statistics.median(self._commit_durations)
         unreachable_services = self._probe.list_unreachable_services()
         quorum = create_quorum_status(self._quorum_driver.get_progress())
         return msgspec.json.encode(
-            create_status(self.leader.machine, self._node_name, median_commit_seconds, unreachable_services, quorum)
+            create_status(
+                self.leader.machine,
+                self._node_name,
+                median_commit_seconds,
+                unreachable_services,
+                quorum,
+                request.ensemble_name,
+            )
         )
 
     def _start_task(self, coroutine: Coroutine[Any, Any, None]) -> None:

@@ -6,12 +6,13 @@ stays admitted while it waits in the scoring queue.
 
 import asyncio
 import bisect
+import functools
 from collections.abc import Sequence
 from typing import Any, NamedTuple
 
 from expunge.config import Config
 from expunge.control.lease import Lease
-from expunge.errors import ExpungeError, OverloadedError, UnavailableError
+from expunge.errors import ExpungeError, NoCleanModelError, NotFoundError, OverloadedError, UnavailableError
 from expunge.services.clock import read_lease_clock
 from expunge.services.predictor.connections import HttpConnection
 from expunge.services.predictor.metrics import PredictorMetrics
@@ -51,15 +52,18 @@ class PredictionBatcher:
         self._sync_timer: asyncio.TimerHandle | None = None
         self._sync_requested_at = 0.0
         self._limits = limits
-        self._queue = ScoringQueue(config, lease, loader, metrics, tasks)
+        self._create_queue = functools.partial(ScoringQueue, config, lease, loader, metrics, tasks)
+        self._queue = self._create_queue(ensemble_name=None)
+        # Shadow traffic has its own queues, so that a slow model does not fill that of the promoted ensemble.
+        self._named_queues: dict[str, ScoringQueue] = {}
         self._loop = asyncio.get_running_loop()
-        self._new_groups: dict[int | None, RequestGroup] = {}
+        self._new_groups: dict[int | tuple[int | None, str] | None, RequestGroup] = {}
         self._waiting_groups: list[RequestGroup] = []
         self.waiting_request_count = 0
         self._waiting_body_bytes = 0
         self._is_flush_scheduled = False
         self._has_state_changed = False
-        loader.progress_listeners.append(self.check_waiting_requests)
+        loader.load_listeners.append(self.check_waiting_requests)
         synchronizer.finish_listeners.append(self.check_waiting_requests)
         checker.finish_listeners.append(self.check_waiting_requests)
 
@@ -71,11 +75,13 @@ class PredictionBatcher:
         body_size: int,
         min_version: int | None,
         encoder: Encoder,
+        ensemble_name: str | None,
     ) -> None:
         """Queue validated `inputs`. The request is answered in a later step of the event loop."""
-        group = self._new_groups.get(min_version)
+        key = min_version if ensemble_name is None else (min_version, ensemble_name)
+        group = self._new_groups.get(key)
         if group is None:
-            group = self._new_groups[min_version] = RequestGroup(min_version, read_lease_clock())
+            group = self._new_groups[key] = RequestGroup(min_version, read_lease_clock(), ensemble_name=ensemble_name)
             self._schedule_flush()
         group.requests.append((connection, index, len(inputs), body_size, encoder))
         group.inputs.extend(inputs)
@@ -107,11 +113,33 @@ class PredictionBatcher:
         ready_groups = []
         for group_index, group in enumerate(groups):
             if lease.can_answer(group.min_version, group.arrival_sync_number, now):
-                ready_groups.append(group)
+                if group.ensemble_name is None:
+                    ready_groups.append(group)
+                else:
+                    self._submit_named_group(group, group.ensemble_name, now)
             elif self._defer_group(group, now) and group_index >= len(groups) - new_group_count:
                 self._request_admission(group)
         if ready_groups:
             self._queue.submit_groups(ready_groups, now)
+
+    def _submit_named_group(self, group: RequestGroup, name: str, now: float) -> None:
+        catalog = self._loader.catalog
+        try:
+            definition, loaded = catalog.get_ensemble(name), self._loader.find_ensemble(name)
+        except NotFoundError as error:
+            group.refuse_requests(error)
+            return
+        if group.admitted_version is None:
+            group.admitted_version = self._lease.applied_version
+        if not definition.is_ready:
+            group.refuse_requests(NoCleanModelError(f"ensemble {name} is still being built"))
+        elif loaded is None or loaded.served.version < group.admitted_version:
+            self._defer_group(group, now)
+        else:
+            if name not in self._named_queues:
+                names, queues = [item.name for item in catalog.ensembles], self._named_queues
+                self._named_queues = {key: queues.get(key) or self._create_queue(ensemble_name=key) for key in names}
+            self._named_queues[name].submit_groups([group], now)
 
     def _request_admission(self, group: RequestGroup) -> None:
         if group.min_version is not None:

@@ -4,6 +4,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
+from expunge.catalog import Catalog
 from expunge.formats import ObjectReference, Voter, VoterPage
 from expunge.models.ensemble import ServedEnsemble
 
@@ -21,6 +22,7 @@ class CommittedVersion:
     page_versions: dict[int, int] = field(default_factory=dict)
     pages: dict[int, VoterPage] = field(default_factory=dict)
     threshold: float | None = None
+    catalog: Catalog | None = None
     missing_keys: set[str] = field(default_factory=set)
 
     def find_changes(self, earlier: "CommittedVersion") -> dict[int, Voter | None]:

@@ -11,6 +11,7 @@ import numpy as np
 from msgspec import Meta, Struct
 
 from expunge.api import MAX_PREDICT_INPUTS
+from expunge.catalog import PROMOTED_MODEL_NAME
 from expunge.data.json_limits import check_value_count
 from expunge.data.json_strings import decode_replacing_surrogates
 from expunge.errors import InvalidInputError, NotFoundError
@@ -21,7 +22,6 @@ from expunge.services.predictor.predict_route import create_body_error
 from expunge.services.predictor.request_groups import ServedVersion
 from expunge.services.predictor.responses import JSON_CONTENT_TYPE, encode_response
 
-MODEL_NAME = "expunge"
 # The protocol's data type and the `struct` format of each output.
 OUTPUT_TYPES = {"score": ("FP64", "d"), "label": ("INT32", "i")}
 FEATURE_TYPES = {"FP32": "<f4", "FP64": "<f8"}
@@ -63,15 +63,20 @@ decode_texts = msgspec.json.Decoder(list[str | list[str]]).decode
 decode_numbers = msgspec.json.Decoder(list[float | list[float]]).decode
 
 
-def describe_server() -> dict[str, Any]:
-    return {"name": "expunge", "version": get_package_version("expunge"), "extensions": ["binary_tensor_data"]}
+def describe_server(model_names: list[str]) -> dict[str, Any]:
+    return {
+        "name": "expunge",
+        "version": get_package_version("expunge"),
+        "extensions": ["binary_tensor_data"],
+        "models": model_names,
+    }
 
 
-def describe_model(feature_count: int, version: int) -> dict[str, Any]:
+def describe_model(ensemble_name: str | None, feature_count: int, version: int) -> dict[str, Any]:
     text_input = {"name": "text", "datatype": "BYTES", "shape": [-1]}
     feature_input = {"name": "features", "datatype": "FP32", "shape": [-1, feature_count]}
     return {
-        "name": MODEL_NAME,
+        "name": ensemble_name or PROMOTED_MODEL_NAME,
         "versions": [str(version)] if version >= 0 else [],
         "platform": "expunge_sisa",
         "inputs": [feature_input if feature_count else text_input],
@@ -158,6 +163,7 @@ def select_outputs(request: InferenceRequest) -> dict[str, bool]:
 def encode_inference(
     request_id: str | None,
     outputs: dict[str, bool],
+    ensemble_name: str | None,
     requested_version: int | None,
     served: ServedVersion,
     scores: list[float],
@@ -178,10 +184,14 @@ def encode_inference(
             tensor["data"] = values
         tensors.append(tensor)
     response = {
-        "model_name": MODEL_NAME,
+        "model_name": ensemble_name or PROMOTED_MODEL_NAME,
         "model_version": str(served.version),
         "id": request_id or "",
-        "parameters": {"voting_shards": served.voting_shards, "total_shards": served.total_shards},
+        "parameters": {
+            "voting_shards": served.voting_shards,
+            "total_shards": served.total_shards,
+            "ensemble": served.ensemble_name,
+        },
         "outputs": tensors,
     }
     json_body = msgspec.json.encode(response)
@@ -196,6 +206,7 @@ def create_infer_handler(
     batcher: PredictionBatcher,
     feature_count: int,
     header_min_version: int | None,
+    ensemble_name: str | None,
     requested_version: int | None,
     json_size_header: bytes | None,
 ) -> Handler:
@@ -219,7 +230,7 @@ def create_infer_handler(
         min_version = header_min_version
         if request.parameters is not None and request.parameters.min_version is not None:
             min_version = max(parse_version(request.parameters.min_version, "min_version"), min_version or 0)
-        encoder = partial(encode_inference, request.id, select_outputs(request), requested_version)
-        batcher.submit_request(connection, index, inputs, len(body), min_version, encoder)
+        encoder = partial(encode_inference, request.id, select_outputs(request), ensemble_name, requested_version)
+        batcher.submit_request(connection, index, inputs, len(body), min_version, encoder, ensemble_name)
 
     return handle_inference

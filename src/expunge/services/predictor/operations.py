@@ -18,6 +18,7 @@ class ServerMetadata(Struct):
     name: str
     version: str
     extensions: list[str]
+    models: list[str]
 
 
 class TensorMetadata(Struct):
@@ -32,6 +33,12 @@ class ModelMetadata(Struct):
     platform: str
     inputs: list[TensorMetadata]
     outputs: list[TensorMetadata]
+
+
+class ModelState(Struct):
+    name: str
+    version: str
+    state: str
 
 
 class ModelReadiness(Readiness, frozen=True):
@@ -63,6 +70,9 @@ def list_operations(feature_count: int) -> list[Operation]:
         Operation("GET", "/health/live", None, "check_liveness", "Succeed while the process runs.", Contract(Liveness)),
         Operation("GET", "/health/ready", None, "check_readiness", "Succeed with a lease.", Contract(Readiness)),
         Operation("GET", "/v2", "predict", "get_server_metadata", "Describe the server.", Contract(ServerMetadata)),
+        Operation(
+            "POST", "/v2/repository/index", "predict", "list_models", "List the models.", Contract(list[ModelState])
+        ),
         Operation("GET", "/v2/health/live", None, "check_server_liveness", "As /health/live.", Contract(Liveness)),
         Operation("GET", "/v2/health/ready", None, "check_server_readiness", "Succeed with a voter.", server_ready),
     ]
@@ -72,6 +82,13 @@ def list_operations(feature_count: int) -> list[Operation]:
             Operation(
                 "GET", f"{path}/ready", "predict", f"check_{noun}_readiness", "Succeed with a voter.", server_ready
             ),
-            Operation("POST", f"{path}/infer", "predict", f"infer_{noun}", "Score with the model `expunge`.", infer),
+            Operation(
+                "POST",
+                f"{path}/infer",
+                "predict",
+                f"infer_{noun}",
+                "Score with an ensemble. `expunge` is the promoted one.",
+                infer,
+            ),
         ]
     return operations

@@ -21,8 +21,9 @@ from expunge.services.predictor.request_groups import ServedVersion
 INPUT_COUNT_LIMITS = Meta(min_length=1, max_length=MAX_PREDICT_INPUTS)
 # Above the size of one read, so that bodies are decoded at least as fast as they are received.
 DECODE_STEP_BYTES = 256 * 1024
-LIST_OPENING_PATTERN = re.compile(rb'\s*\{\s*"\w+"\s*:\s*\[')
-LIST_CLOSING_PATTERN = re.compile(rb"\]\s*\}\s*")
+ENSEMBLE_FIELD = rb'"ensemble"\s*:\s*(?:"[^"\\]{0,255}"|null)\s*'
+LIST_OPENING_PATTERN = re.compile(rb'\s*\{\s*(?:%b,\s*)?"\w+"\s*:\s*\[' % ENSEMBLE_FIELD)
+LIST_CLOSING_PATTERN = re.compile(rb"\]\s*(?:,\s*%b)?\}\s*" % ENSEMBLE_FIELD)
 RESPONSE_TEMPLATE = (
     b"HTTP/1.1 200 OK\r\nContent-Type: application/json\r\nContent-Length: %d\r\nExpunge-Version: %d\r\n\r\n%b"
 )
@@ -30,11 +31,16 @@ RESPONSE_TEMPLATE = (
 
 class TextBody(Struct, forbid_unknown_fields=True, gc=False):
     texts: Annotated[list[str], INPUT_COUNT_LIMITS]
+    ensemble: str | None = None
 
 
 class FeatureBody(Struct, forbid_unknown_fields=True, gc=False):
     features: Annotated[list[list[float]], INPUT_COUNT_LIMITS]
+    ensemble: str | None = None
 
+
+# The validated inputs, and the name of the ensemble.
+DecodedBody = tuple[list[Any], str | None]
 
 decode_text_body = msgspec.json.Decoder(TextBody).decode
 decode_feature_body = msgspec.json.Decoder(FeatureBody).decode
@@ -42,8 +48,8 @@ encode_json = msgspec.json.Encoder().encode
 
 
 def encode_prediction(served: ServedVersion, scores: list[float], labels: list[int]) -> bytes:
-    version, voting_shards, total_shards, _ = served
-    body = encode_json(Prediction(version, scores, labels, voting_shards, total_shards))
+    version, voting_shards, total_shards, _, ensemble_name = served
+    body = encode_json(Prediction(version, scores, labels, voting_shards, total_shards, ensemble_name))
     return RESPONSE_TEMPLATE % (len(body), version, body)
 
 
@@ -52,30 +58,30 @@ def create_body_error(error: ValueError | msgspec.DecodeError) -> InvalidInputEr
     return InvalidInputError(f"invalid request body: {'not UTF-8' if isinstance(error, UnicodeError) else error}")
 
 
-def decode_texts(body: Body) -> list[str]:
+def decode_texts(body: Body) -> DecodedBody:
     is_large = len(body) > MAX_TEXT_BYTES
     if is_large:
         check_value_count(body, MAX_PREDICT_INPUTS)
     try:
-        texts = decode_replacing_surrogates(decode_text_body, body).texts
+        request = decode_replacing_surrogates(decode_text_body, body)
     except (msgspec.DecodeError, UnicodeError) as error:
         raise create_body_error(error) from None
     if is_large:
-        check_text_sizes(texts)
-    return texts
+        check_text_sizes(request.texts)
+    return request.texts, request.ensemble
 
 
-def decode_features(feature_count: int, body: Body) -> list[Any]:
+def decode_features(feature_count: int, body: Body) -> DecodedBody:
     check_value_count(body, MAX_PREDICT_INPUTS * feature_count)
     try:
-        rows = decode_feature_body(body).features
+        request = decode_feature_body(body)
     except (msgspec.DecodeError, UnicodeError) as error:
         expected = f"this ensemble takes `features`, vectors of {feature_count} numbers"
         raise InvalidInputError(f"{create_body_error(error)}; {expected}") from None
-    for row_index, row in enumerate(rows):
+    for row_index, row in enumerate(request.features):
         if len(row) != feature_count:
             raise InvalidInputError(f"feature vector {row_index} has {len(row)} values, not {feature_count}")
-    return convert_features(rows, feature_count)
+    return convert_features(request.features, feature_count), request.ensemble
 
 
 def split_body(body: Body) -> Iterator[Body]:
@@ -92,22 +98,25 @@ def split_body(body: Body) -> Iterator[Body]:
         yield b"".join((opening[0], body[start:end], b"]}"))
         start = end + 1
     if not LIST_CLOSING_PATTERN.fullmatch(body, end):
-        raise InvalidInputError("invalid request body: expected a JSON object with one list and no other field")
+        raise InvalidInputError("invalid request body: expected a JSON object with one list, and optionally `ensemble`")
     yield opening[0] + body[start:]
 
 
 def decode_next_part(
     connection: HttpConnection,
     index: int,
-    parts: Iterator[list[Any]],
+    parts: Iterator[DecodedBody],
     inputs: list[Any],
-    submit_request: Callable[[], None],
+    submit_request: Callable[[str | None], None],
+    ensemble_name: str | None = None,
 ) -> None:
     """Append one of `parts` to `inputs`, and queue the next step. As a recursive closure, this would leave a reference
     cycle for each request, whose collection stalls the event loop.
     """
     try:
-        inputs += (part := next(parts, []))
+        # The last part has the name, whether that precedes the list or follows it.
+        part, ensemble_name = next(parts, ([], ensemble_name))
+        inputs += part
         check_input_count(len(inputs))
     except InvalidInputError as error:
         detail = (
@@ -116,22 +125,25 @@ def decode_next_part(
         connection.send_error(index, InvalidInputError(f"{error}{detail}"))
         return
     if part:
-        connection.steps.add_step(partial(decode_next_part, connection, index, parts, inputs, submit_request))
+        connection.steps.add_step(
+            partial(decode_next_part, connection, index, parts, inputs, submit_request, ensemble_name)
+        )
     else:
-        submit_request()
+        submit_request(ensemble_name)
 
 
 def create_predict_handler(batcher: PredictionBatcher, feature_count: int, min_version: int | None) -> Handler:
-    decode_inputs: Callable[[Body], list[Any]] = (
+    decode_inputs: Callable[[Body], DecodedBody] = (
         partial(decode_features, feature_count) if feature_count else decode_texts
     )
 
     def handle_request(connection: HttpConnection, index: int, body: Body) -> None:
         body_size = len(body)
         if body_size < 2 * DECODE_STEP_BYTES:
-            batcher.submit_request(connection, index, decode_inputs(body), body_size, min_version, encode_prediction)
+            inputs, name = decode_inputs(body)
+            batcher.submit_request(connection, index, inputs, body_size, min_version, encode_prediction, name)
         else:
-            inputs: list[Any] = []
+            inputs = []
             submit = partial(
                 batcher.submit_request, connection, index, inputs, body_size, min_version, encode_prediction
             )

@@ -147,8 +147,9 @@ class Registration:
             loader.get_known_version(),
             loader.get_confirmed_version(),
             loader.known_prefetch_number,
-            loader.loaded_prefetch_number,
+            loader.get_loaded_prefetch_number(),
             self.predictions_per_second,
+            loaded_ensemble_ids=loader.list_loaded_ensemble_ids(),
         )
         return self._current_poll
 

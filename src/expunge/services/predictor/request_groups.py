@@ -4,6 +4,7 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
+from expunge.catalog import FOUNDING_ENSEMBLE_NAME
 from expunge.errors import ExpungeError
 from expunge.services.predictor.connections import HttpConnection
 
@@ -13,6 +14,7 @@ class ServedVersion(NamedTuple):
     voting_shards: int
     total_shards: int
     threshold: float
+    ensemble_name: str = FOUNDING_ENSEMBLE_NAME
 
 
 # Returns the HTTP response for one request's scores and labels, or raises ExpungeError.
@@ -21,7 +23,7 @@ Encoder = Callable[[ServedVersion, list[float], list[int]], bytes]
 
 @dataclass(slots=True)
 class RequestGroup:
-    """Requests of one event-loop iteration that carry the same version token."""
+    """Requests of one event-loop iteration that carry the same version token, and name the same ensemble."""
 
     min_version: int | None
     arrived_at: float
@@ -32,6 +34,10 @@ class RequestGroup:
     arrival_sync_number: int = 0
     # When `arrival_sync_number` was read.
     deferred_at: float = 0
+    # None stands for the promoted ensemble.
+    ensemble_name: str | None = None
+    # The version that was applied when the lease admitted the group. A named ensemble must reach it.
+    admitted_version: int | None = None
 
     def split_requests(self) -> Iterator["RequestGroup"]:
         """Yield a group for each request."""

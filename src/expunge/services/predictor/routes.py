@@ -4,6 +4,7 @@ import re
 from collections.abc import Callable
 from typing import Protocol
 
+from expunge.catalog import PROMOTED_MODEL_NAME, Catalog
 from expunge.errors import NotFoundError, UnavailableError
 from expunge.services.authorization import ScopeChecker
 from expunge.services.content_encoding import is_gzip_encoded, iterate_gzip_chunks
@@ -25,7 +26,9 @@ MAX_DECOMPRESSED_BYTES = 1024**2
 
 class PredictorStatus(Protocol):
     def is_serving(self) -> bool: ...
-    def has_voters(self) -> bool: ...
+    def count_voters(self, ensemble_name: str | None) -> int: ...
+
+    def get_catalog(self) -> Catalog: ...
     def get_version(self) -> int: ...
     def encode_metrics(self) -> bytes: ...
 
@@ -70,7 +73,7 @@ class Routes:
             b"/health/live": self._report_liveness,
             b"/health/ready": self._report_readiness,
             b"/v2/health/live": self._report_liveness,
-            b"/v2/health/ready": lambda: self._report_model_readiness(None),
+            b"/v2/health/ready": lambda: self._report_model_readiness(None, None),
         }
 
     def route_request(self, method: bytes, target: bytes, headers: dict[bytes, bytes]) -> Handler:
@@ -85,7 +88,10 @@ class Routes:
             handler = create_predict_handler(self._batcher, self._feature_count, read_min_version(method, headers))
             return add_decompression(handler, headers)
         if path == b"/v2":
-            return create_get_handler(method, lambda: encode_json_response(200, open_inference.describe_server()))
+            return create_get_handler(method, self._report_server_metadata)
+        if path == b"/v2/repository/index":
+            check_method(method, b"POST")
+            return lambda connection, index, body: connection.send_response(index, self._report_model_index())
         if match := MODEL_PATH_PATTERN.fullmatch(path):
             return self._route_model_request(method, headers, *match.groups())
         raise NotFoundError("a predictor has no such route; records, erasures and status are served by the gateway")
@@ -93,19 +99,18 @@ class Routes:
     def _route_model_request(
         self, method: bytes, headers: dict[bytes, bytes], name: bytes, version_text: bytes | None, action: bytes | None
     ) -> Handler:
-        if name != open_inference.MODEL_NAME.encode():
-            raise NotFoundError(f"the only model is {open_inference.MODEL_NAME!r}")
+        ensemble_name = None if name == PROMOTED_MODEL_NAME.encode() else name.decode("latin-1")
         version = None if version_text is None else parse_version(version_text, "the model version")
         if action == b"/infer":
             min_version = read_min_version(method, headers)
             json_size = headers.get(b"inference-header-content-length")
             handler = open_inference.create_infer_handler(
-                self._batcher, self._feature_count, min_version, version, json_size
+                self._batcher, self._feature_count, min_version, ensemble_name, version, json_size
             )
             return add_decompression(handler, headers)
         if action == b"/ready":
-            return create_get_handler(method, lambda: self._report_model_readiness(version))
-        return create_get_handler(method, lambda: self._report_model_metadata(version))
+            return create_get_handler(method, lambda: self._report_model_readiness(ensemble_name, version))
+        return create_get_handler(method, lambda: self._report_model_metadata(ensemble_name, version))
 
     def _report_liveness(self) -> bytes:
         return encode_json_response(200, {"live": True})
@@ -116,15 +121,37 @@ class Routes:
             raise UnavailableError("this predictor holds no lease, or is shutting down")
         return encode_json_response(200, {"ready": True})
 
-    def _report_model_readiness(self, version: int | None) -> bytes:
-        status = self._status
-        is_ready = status.is_serving() and status.has_voters() and version in (None, status.get_version())
-        body = {"name": open_inference.MODEL_NAME, "ready": is_ready}
+    def _list_ensemble_names(self) -> list[str | None]:
+        return [None, *(ensemble.name for ensemble in self._status.get_catalog().ensembles)]
+
+    def _is_model_ready(self, ensemble_name: str | None) -> bool:
+        return self._status.count_voters(ensemble_name) > 0 and self._status.is_serving()
+
+    def _report_server_metadata(self) -> bytes:
+        model_names = [name or PROMOTED_MODEL_NAME for name in self._list_ensemble_names()]
+        return encode_json_response(200, open_inference.describe_server(model_names))
+
+    def _report_model_index(self) -> bytes:
+        models = [
+            {
+                "name": name or PROMOTED_MODEL_NAME,
+                "version": str(self._status.get_version()),
+                "state": "READY" if self._is_model_ready(name) else "UNAVAILABLE",
+            }
+            for name in self._list_ensemble_names()
+        ]
+        return encode_json_response(200, models)
+
+    def _report_model_readiness(self, ensemble_name: str | None, version: int | None) -> bytes:
+        is_ready = self._is_model_ready(ensemble_name) and version in (None, self._status.get_version())
+        body = {"name": ensemble_name or PROMOTED_MODEL_NAME, "ready": is_ready}
         return encode_json_response(200 if is_ready else NOT_READY_STATUS, body)
 
-    def _report_model_metadata(self, version: int | None) -> bytes:
+    def _report_model_metadata(self, ensemble_name: str | None, version: int | None) -> bytes:
+        self._status.get_catalog().get_ensemble(ensemble_name)
         open_inference.check_served_version(version, self._status.get_version())
-        return encode_json_response(200, open_inference.describe_model(self._feature_count, self._status.get_version()))
+        model = open_inference.describe_model(ensemble_name, self._feature_count, self._status.get_version())
+        return encode_json_response(200, model)
 
     def _report_metrics(self) -> bytes:
         return encode_response(200, self._status.encode_metrics(), b"text/plain; version=0.0.4; charset=utf-8")

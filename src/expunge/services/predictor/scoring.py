@@ -47,6 +47,10 @@ class Scorer:
     def is_calibrated(self, ensemble: ServedEnsemble) -> bool:
         return 1 / MAX_VOTER_COUNT_RATIO <= self._calibrated_voter_count / ensemble.voter_count <= MAX_VOTER_COUNT_RATIO
 
+    def discard_calibration(self) -> None:
+        """Call this when the model changes. The old rates remain until the next calibration."""
+        self._calibrated_voter_count = 0
+
     async def calibrate_costs(self, ensemble: ServedEnsemble) -> None:
         """Measure one call. Until batches show otherwise, each further input is assumed to cost as much."""
         seconds = math.inf

@@ -13,13 +13,13 @@ from dataclasses import dataclass, field
 
 from expunge.config import Config
 from expunge.control.lease import Lease
-from expunge.errors import ExpungeError, NoCleanModelError, OverloadedError, UnavailableError
+from expunge.errors import ExpungeError, NoCleanModelError, NotFoundError, OverloadedError, UnavailableError
 from expunge.models.ensemble import ServedEnsemble
 from expunge.services.clock import read_lease_clock
 from expunge.services.predictor.metrics import PredictorMetrics
 from expunge.services.predictor.request_groups import RequestGroup, ServedVersion
 from expunge.services.predictor.scoring import MAX_INLINE_SECONDS, Scorer
-from expunge.services.predictor.versions import VersionLoader
+from expunge.services.predictor.versions import LoadedEnsemble, VersionLoader
 
 # The inputs of a full batch cost this many calls, so at most 1/17 of the model's time goes to the calls' fixed cost.
 BATCH_CALL_COUNT = 16
@@ -49,17 +49,25 @@ class LongRequest:
     """All chunks use one version, which stays pinned until the last has been scored (I6)."""
 
     group: RequestGroup
-    served: ServedVersion
-    ensemble: ServedEnsemble
+    loaded: LoadedEnsemble
+    pinned_version: int
     bytes_per_input: float
     scores: list[float] = field(default_factory=list)
 
 
 class ScoringQueue:
     def __init__(
-        self, config: Config, lease: Lease, loader: VersionLoader, metrics: PredictorMetrics, tasks: asyncio.TaskGroup
+        self,
+        config: Config,
+        lease: Lease,
+        loader: VersionLoader,
+        metrics: PredictorMetrics,
+        tasks: asyncio.TaskGroup,
+        ensemble_name: str | None,
     ) -> None:
-        self._config = config
+        """With `ensemble_name` None, the queue follows the promotions."""
+        self._ensemble_name = ensemble_name
+        self._calibrated_ensemble_id: int | None = None
         self._lease = lease
         self._loader = loader
         self._metrics = metrics
@@ -80,10 +88,13 @@ class ScoringQueue:
 
     def submit_groups(self, groups: list[RequestGroup], now: float) -> None:
         """Answer `groups`, which the lease has admitted at the applied version, at that version or a later one."""
-        served = self._select_version(groups, now)
-        if served is None:
+        loaded = self._select_version(groups, now)
+        if loaded is None:
             return
-        scorer, ensemble = self._scorer, self._loader.ensemble
+        scorer, (ensemble_id, served, ensemble) = self._scorer, loaded
+        if ensemble_id != self._calibrated_ensemble_id:
+            self._calibrated_ensemble_id = ensemble_id
+            scorer.discard_calibration()
         if not scorer.is_calibrated(ensemble):
             if not self._uncalibrated_groups:
                 self._tasks.create_task(self._calibrate_scorer(ensemble))
@@ -104,20 +115,22 @@ class ScoringQueue:
             if len(request.inputs) == 1 or seconds <= max(MAX_INLINE_SECONDS, self._get_chunk_seconds()):
                 self._queue_short_request(request, seconds, now)
             else:
-                self._queue_long_request(request, seconds, served)
+                self._queue_long_request(request, seconds, loaded)
 
-    def _select_version(self, groups: list[RequestGroup], now: float) -> ServedVersion | None:
-        """Return the version of `loader.ensemble`, or refuse `groups`."""
-        config, loader, version = self._config, self._loader, self._lease.applied_version
-        is_held, voter_count = self._lease.is_held(now), loader.ensemble.voter_count
-        if is_held and voter_count:
-            return ServedVersion(
-                version, voter_count, config.ensemble.shard_count, loader.get_threshold(config.serving.threshold)
-            )
+    def _select_version(self, groups: list[RequestGroup], now: float) -> LoadedEnsemble | None:
+        """Return the ensemble that answers now, or refuse `groups`."""
+        error: ExpungeError = NO_LEASE_ERROR
+        if self._lease.is_held(now):
+            try:
+                loaded = self._loader.find_ensemble(self._ensemble_name)
+            except NotFoundError as deletion_error:
+                error = deletion_error
+            else:
+                if loaded is not None and loaded.served.voting_shards:
+                    return loaded
+                error = NoCleanModelError(f"no shard votes in version {self._lease.applied_version}")
         for group in groups:
-            group.refuse_requests(
-                NoCleanModelError(f"no shard votes in version {version}") if is_held else NO_LEASE_ERROR
-            )
+            group.refuse_requests(error)
         return None
 
     async def _calibrate_scorer(self, ensemble: ServedEnsemble) -> None:
@@ -148,13 +161,13 @@ class ScoringQueue:
     async def _serve_short_requests(self) -> None:
         while self._short_requests:
             groups = self._take_short_batch()
-            if served := self._select_version(groups, read_lease_clock()):
+            if loaded := self._select_version(groups, read_lease_clock()):
                 inputs = [value for group in groups for value in group.inputs]
                 body_bytes = sum(group.body_bytes for group in groups)
-                self._loader.pin_version()
-                scores = await self._scorer.run_batch(self._loader.ensemble, inputs, body_bytes, self._executor)
-                self._send_scores(groups, served, scores)
-                self._loader.unpin_version(served.version)
+                pinned_version = self._loader.pin_version()
+                scores = await self._scorer.run_batch(loaded.ensemble, inputs, body_bytes, self._executor)
+                self._send_scores(groups, loaded.served, scores)
+                self._loader.unpin_version(pinned_version)
             self._short_batch_finished.set()
             await asyncio.sleep(0)
         self._short_busy_since = None
@@ -174,7 +187,7 @@ class ScoringQueue:
 
     # Long requests
 
-    def _queue_long_request(self, request: RequestGroup, seconds: float, served: ServedVersion) -> None:
+    def _queue_long_request(self, request: RequestGroup, seconds: float, loaded: LoadedEnsemble) -> None:
         request_count = len(self._long_requests) + 1
         is_late = request_count > MIN_LONG_REQUEST_COUNT and request_count * seconds > MAX_LONG_REQUEST_SECONDS
         if is_late or self._long_body_bytes > MAX_LONG_BODY_BYTES:
@@ -182,9 +195,8 @@ class ScoringQueue:
             return
         if not self._long_requests:
             self._tasks.create_task(self._serve_long_requests())
-        self._loader.pin_version()
         bytes_per_input = request.body_bytes / len(request.inputs)
-        self._long_requests.append(LongRequest(request, served, self._loader.ensemble, bytes_per_input))
+        self._long_requests.append(LongRequest(request, loaded, self._loader.pin_version(), bytes_per_input))
         self._long_body_bytes += request.body_bytes
 
     async def _serve_long_requests(self) -> None:
@@ -200,8 +212,8 @@ class ScoringQueue:
                 continue
             self._long_requests.popleft()
             self._long_body_bytes -= request.group.body_bytes
-            self._send_scores([request.group], request.served, error or request.scores)
-            self._loader.unpin_version(request.served.version)
+            self._send_scores([request.group], request.loaded.served, error or request.scores)
+            self._loader.unpin_version(request.pinned_version)
 
     async def _score_chunk(self, request: LongRequest) -> ExpungeError | None:
         """Remove the last inputs of `request`, and prepend their scores."""
@@ -214,7 +226,7 @@ class ScoringQueue:
         inputs = remaining_inputs[-math.ceil(seconds / self._scorer.estimate_seconds(1, request.bytes_per_input)) :]
         del remaining_inputs[-len(inputs) :]
         body_bytes = len(inputs) * request.bytes_per_input
-        scores = await self._scorer.run_batch(request.ensemble, inputs, body_bytes, self._executor)
+        scores = await self._scorer.run_batch(request.loaded.ensemble, inputs, body_bytes, self._executor)
         if isinstance(scores, ExpungeError):
             return scores
         request.scores[:0] = scores

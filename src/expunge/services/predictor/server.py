@@ -7,19 +7,17 @@ import resource
 from collections.abc import Sequence
 from pathlib import Path
 
-from expunge.config import NodeConfig, ProcessSettings, TrainingSpecification
+from expunge.catalog import MAX_ENSEMBLE_COUNT, MAX_SHARD_COUNT, Catalog
+from expunge.config import NodeConfig, ProcessSettings
 from expunge.control.lease import Lease
 from expunge.errors import InvalidInputError
-from expunge.models.ensemble import create_ensemble
-from expunge.models.registry import load_model
-from expunge.models.validation import create_probe_input
-from expunge.models.weights import decode_weights, encode_weights
 from expunge.services.authorization import Authorizer, ScopeChecker
 from expunge.services.clock import LEASE_CLOCK, read_clock, read_lease_clock
 from expunge.services.leader_client import LeaderCaller, LeaderClient
 from expunge.services.listener import Listener
 from expunge.services.predictor.batcher import PredictionBatcher, WaitLimits
 from expunge.services.predictor.connections import HttpLimits, HttpServer
+from expunge.services.predictor.ensemble_loader import LoaderResources, compile_scoring_kernels
 from expunge.services.predictor.metrics import PredictorMetrics
 from expunge.services.predictor.registration import Registration
 from expunge.services.predictor.routes import Routes
@@ -60,18 +58,13 @@ def reserve_file_descriptors(shard_count: int) -> int:
             f"{shard_count} shards need {reserved_count + MIN_CONNECTION_COUNT} open files, "
             f"but the hard limit (ulimit -Hn) is {hard_limit}"
         )
-    if soft_limit != resource.RLIM_INFINITY and soft_limit < file_limit:
-        resource.setrlimit(resource.RLIMIT_NOFILE, (file_limit, hard_limit))
+    # Where the hard limit allows it, the models of later ensembles do not take descriptors from the connections.
+    raised_limit = file_limit + 2 * MAX_SHARD_COUNT * MAX_ENSEMBLE_COUNT
+    if hard_limit != resource.RLIM_INFINITY:
+        raised_limit = min(raised_limit, hard_limit)
+    if soft_limit != resource.RLIM_INFINITY and soft_limit < raised_limit:
+        resource.setrlimit(resource.RLIMIT_NOFILE, (raised_limit, hard_limit))
     return file_limit - reserved_count
-
-
-def compile_scoring_kernels(specification: TrainingSpecification) -> None:
-    """Add, score and drop an untrained model, so that no compilation stalls a request or a confirmation."""
-    model = load_model(specification)
-    weights = decode_weights(encode_weights(model.export_weights(model.create_state())))
-    ensemble = create_ensemble(specification).replace_voters({0: weights})
-    ensemble.compute_scores(create_probe_input(specification.ensemble.feature_count))
-    ensemble.replace_voters({0: weights}).replace_voters({0: None})
 
 
 async def follow_hardware_clock() -> None:
@@ -102,7 +95,7 @@ class Predictor:
         self._tasks = asyncio.TaskGroup()
         self._lease = lease = Lease(config.serving.lease_seconds)
         self._loader = loader = VersionLoader(
-            create_ensemble(config.get_specification()), lease, node.name, object_store, self._sum_peers, self._tasks
+            config, lease, LoaderResources(node.name, object_store, self._sum_peers, self._tasks)
         )
         self._synchronizer = synchronizer = Synchronizer(lease, loader, metadata_store, self._tasks)
         self._checker = VersionChecker(lease, leader)
@@ -152,8 +145,12 @@ class Predictor:
     def is_serving(self) -> bool:
         return not self._http.is_draining and self._lease.is_held(read_lease_clock())
 
-    def has_voters(self) -> bool:
-        return self._loader.ensemble.voter_count > 0
+    def count_voters(self, ensemble_name: str | None) -> int:
+        loaded = self._loader.find_ensemble(ensemble_name)
+        return loaded.served.voting_shards if loaded else 0
+
+    def get_catalog(self) -> Catalog:
+        return self._loader.catalog
 
     def get_version(self) -> int:
         return self._lease.applied_version
@@ -174,7 +171,7 @@ class Predictor:
             syncs=self._synchronizer.started_count,
             sync_errors=self._synchronizer.error_count,
             version=self._lease.applied_version,
-            voting_shards=self._loader.ensemble.voter_count,
+            voting_shards=self.count_voters(None),
             connections=len(self._http.connections),
             waiting_requests=self._batcher.waiting_request_count,
             # Other processes read this, and each has its own lease clock.

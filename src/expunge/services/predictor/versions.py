@@ -1,77 +1,85 @@
-"""Turns committed versions into the ensemble that answers predictions.
+"""Turns committed versions into the ensembles that answer predictions.
 
-A version is applied only when its ensemble is loaded, and `ensemble` and `lease.applied_version` change in one
+A version is applied only when its promoted ensemble is loaded, and `promoted` and `lease.applied_version` change in one
 step of the event loop. It is confirmed only when no thread still computes on an older version (I6).
+
+The other ensembles load each version at their own pace, so a slow one delays no acknowledgment and no lease. A request
+that names one waits until that ensemble has reached the version that was applied at the request's admission (P2).
 """
 
-import asyncio
 from collections.abc import Callable, Mapping
+from typing import NamedTuple
 
+from expunge.catalog import resolve_catalog
+from expunge.config import Config
 from expunge.control.lease import NO_VERSION, Lease
 from expunge.formats import VersionHeader, VoterPage
-from expunge.models.ensemble import Ensemble, ServedEnsemble
-from expunge.models.fused_ensemble import FusedEnsemble
+from expunge.models.ensemble import ServedEnsemble
 from expunge.protocol import VersionUpdate
 from expunge.services.clock import read_lease_clock
-from expunge.services.predictor.committed_versions import CommittedVersion, LoadListener
-from expunge.services.predictor.model_loader import ModelLoader
-from expunge.services.predictor.sum_loader import SumLoader
-from expunge.services.sums.peers import SumPeers
-from expunge.services.sums.protocol import MIN_PROTOCOL_VERSION
-from expunge.storage.objects import ObjectStore
+from expunge.services.predictor.committed_versions import CommittedVersion
+from expunge.services.predictor.ensemble_loader import EnsembleLoader, LoaderResources
+from expunge.services.predictor.request_groups import ServedVersion
+
+
+class LoadedEnsemble(NamedTuple):
+    id: int
+    served: ServedVersion
+    ensemble: ServedEnsemble
 
 
 class VersionLoader:
-    def __init__(
-        self,
-        ensemble: Ensemble,
-        lease: Lease,
-        node_name: str,
-        object_store: ObjectStore,
-        sum_peers: SumPeers,
-        tasks: asyncio.TaskGroup,
-    ) -> None:
-        """`ensemble` has no voters."""
-        self.ensemble: ServedEnsemble = ensemble
+    def __init__(self, config: Config, lease: Lease, resources: LoaderResources) -> None:
+        # These two are those of the applied version.
+        self.catalog = self._founding_catalog = resolve_catalog(None, config)
+        self.promoted: LoadedEnsemble | None = None
         self.known_prefetch_number = 0
-        self.loaded_prefetch_number = 0
-        # Called when the applied version, the confirmed version or `loaded_prefetch_number` changes.
+        # Called when a value of the predictor's poll changes, such as the confirmed version.
         self.progress_listeners: list[Callable[[], None]] = []
+        # Called when any ensemble has loaded a version.
+        self.load_listeners: list[Callable[[], None]] = []
         # Called when a model cannot be loaded. It may have been swept, in which case a newer version exists.
         self.failure_listeners: list[Callable[[], None]] = []
+        self._default_threshold = config.serving.threshold
         self._lease = lease
-        self._applied = self._latest = CommittedVersion(NO_VERSION)
+        self._resources = resources
+        self._latest = CommittedVersion(NO_VERSION)
         self._pinned_versions: list[int] = []
-        listener = LoadListener(self._apply_version, self._report_prefetch, self._report_failure)
-        self._ensemble_loader: ModelLoader | SumLoader = ModelLoader(ensemble, object_store, listener, tasks)
-        # Replaces `_ensemble_loader` once every store computes sums.
-        self._sum_loader = (
-            SumLoader(ensemble.fusion, node_name, object_store, sum_peers, listener, tasks)
-            if isinstance(ensemble, FusedEnsemble)
-            else None
-        )
+        # By ensemble id. An ensemble is in `_loaded` from the first version in which it is ready.
+        self._loaders: dict[int, EnsembleLoader] = {}
+        self._loaded: dict[int, LoadedEnsemble] = {}
 
     def close(self) -> None:
-        self._ensemble_loader.close()
+        for loader in self._loaders.values():
+            loader.close()
+
+    def find_ensemble(self, name: str | None) -> LoadedEnsemble | None:
+        """Return the last loaded version of the ensemble `name`, or of the promoted one. Raises NotFoundError."""
+        return self.promoted if name is None else self._loaded.get(self.catalog.get_ensemble(name).id)
+
+    def list_loaded_ensemble_ids(self) -> tuple[int, ...]:
+        return tuple(self._loaded)
 
     def get_known_version(self) -> int:
         return self._latest.version
 
-    def get_threshold(self, default: float) -> float:
-        """Return the threshold of the applied version, or `default` if a leader of the first release committed it."""
-        return default if self._applied.threshold is None else self._applied.threshold
+    def get_loaded_prefetch_number(self) -> int:
+        """The leader does not wait for the prefetch of an unpromoted ensemble."""
+        loader = self._loaders.get(self.catalog.promoted_id)
+        return loader.loaded_prefetch_number if loader else 0
 
     def get_confirmed_version(self) -> int:
-        return min(self._pinned_versions, default=self._applied.version)
+        return min(self._pinned_versions, default=self._lease.applied_version)
 
-    def pin_version(self) -> None:
-        """Keep the confirmed version from passing the applied one, until `unpin_version`."""
-        self._pinned_versions.append(self._applied.version)
+    def pin_version(self) -> int:
+        """Keep the confirmed version from passing the applied one, until `unpin_version` gets the result."""
+        self._pinned_versions.append(self._lease.applied_version)
+        return self._lease.applied_version
 
     def unpin_version(self, version: int) -> None:
         self._pinned_versions.remove(version)
         if self.get_confirmed_version() > version:
-            self._notify_progress()
+            _call_listeners(self.progress_listeners)
 
     def list_changed_pages(self, header: VersionHeader) -> list[int]:
         """Return the pages that `add_version` needs for `header`. A page version of 0 means that it never changed."""
@@ -88,38 +96,65 @@ class VersionLoader:
             return False
         all_pages = self._latest.pages | {index: pages[index] for index in changed_indexes}
         self._latest = CommittedVersion(
-            header.version, dict(enumerate(header.page_versions)), all_pages, header.threshold
+            header.version, dict(enumerate(header.page_versions)), all_pages, header.threshold, header.catalog
         )
-        if header.protocol_version >= MIN_PROTOCOL_VERSION and self._sum_loader is not None:
-            self._ensemble_loader.close()
-            self._ensemble_loader, self._sum_loader = self._sum_loader, None
-            self._report_prefetch(self.known_prefetch_number)
-        self._ensemble_loader.add_version(self._latest)
+        catalog = header.catalog or self._founding_catalog
+        # The promoted ensemble starts first, because acknowledgments wait for it.
+        for definition in sorted(catalog.ensembles, key=lambda item: item.id != catalog.promoted_id):
+            if definition.id not in self._loaders:
+                self._loaders[definition.id] = EnsembleLoader(
+                    definition, self._resources, self._record_load, self._record_prefetch, self._report_failure
+                )
+            self._loaders[definition.id].add_version(self._latest, header.protocol_version)
         return True
 
     def prefetch_models(self, update: VersionUpdate) -> None:
         """Start to load the models that the leader is about to commit."""
         if update.prefetch_number != self.known_prefetch_number:
             self.known_prefetch_number = update.prefetch_number
-            self._ensemble_loader.prefetch_models(update)
+            for loader in self._loaders.values():
+                loader.prefetch_models(update)
 
     async def release_unused_models(self) -> None:
-        await self._ensemble_loader.release_unused_models()
+        for loader in list(self._loaders.values()):
+            await loader.release_unused_models()
 
-    def _apply_version(self, version: CommittedVersion, ensemble: ServedEnsemble) -> None:
-        if version.version > self._applied.version:  # A replaced ModelLoader may still finish a swap.
-            self._applied, self.ensemble = version, ensemble
+    def _record_load(self, ensemble_id: int, version: CommittedVersion, ensemble: ServedEnsemble) -> None:
+        catalog, previous = version.catalog or self._founding_catalog, self._loaded.get(ensemble_id)
+        definition = catalog.find_ensemble(ensemble_id)
+        # A closed or replaced loader may still finish a load.
+        is_outdated = ensemble_id not in self._loaders or (previous and version.version <= previous.served.version)
+        if is_outdated or definition is None or not definition.is_ready:
+            return
+        # A leader of the first release commits no threshold.
+        threshold = self._default_threshold if version.threshold is None else version.threshold
+        shard_count = definition.specification.ensemble.shard_count
+        served = ServedVersion(version.version, ensemble.voter_count, shard_count, threshold, definition.name)
+        loaded = self._loaded[ensemble_id] = LoadedEnsemble(ensemble_id, served, ensemble)
+        is_applied = ensemble_id == catalog.promoted_id and version.version > self._lease.applied_version
+        if is_applied:
+            self.promoted, self.catalog = loaded, catalog
             self._lease.apply_version(version.version, read_lease_clock())
-            self._notify_progress()
+            self._close_deleted_ensembles()
+        if is_applied or previous is None:
+            _call_listeners(self.progress_listeners)
+        _call_listeners(self.load_listeners)
 
-    def _report_prefetch(self, prefetch_number: int) -> None:
-        self.loaded_prefetch_number = prefetch_number
-        self._notify_progress()
+    def _close_deleted_ensembles(self) -> None:
+        for ensemble_id in list(self._loaders):
+            # A higher id belongs to an ensemble that a later version has created.
+            if ensemble_id <= self.catalog.last_id and self.catalog.find_ensemble(ensemble_id) is None:
+                self._loaders.pop(ensemble_id).close()
+                self._loaded.pop(ensemble_id, None)
+
+    def _record_prefetch(self, ensemble_id: int) -> None:
+        if ensemble_id == self.catalog.promoted_id:
+            _call_listeners(self.progress_listeners)
 
     def _report_failure(self) -> None:
-        for listener in self.failure_listeners:
-            listener()
+        _call_listeners(self.failure_listeners)
 
-    def _notify_progress(self) -> None:
-        for listener in self.progress_listeners:
-            listener()
+
+def _call_listeners(listeners: list[Callable[[], None]]) -> None:
+    for listener in listeners:
+        listener()

@@ -13,6 +13,7 @@ from expunge.format_versions import PROTOCOL
 from expunge.protocol import PollSweep, Request, SweepView
 from expunge.services.leader_client import LeaderClient
 from expunge.services.store.bucket_directory import BucketDirectory
+from expunge.services.store.catalog_copy import CatalogWriter
 from expunge.services.store.concurrency import repeat_forever
 from expunge.services.store.directory import ObjectDirectory
 from expunge.services.store.drainer import Drainer
@@ -77,6 +78,7 @@ class Store:
             )
             self._bucket = (directory, Sweeper(directory, self._references, self._objects))
             handlers[UploadObject] = directory.upload_object
+        self._catalog_writer = CatalogWriter(settings.node_directory, bucket)
         self.request_types = list(handlers)
         handlers = {request_type: self._refuse_while_draining(handler) for request_type, handler in handlers.items()}
         self._server = RpcServer(settings.secrets.list_accepted_values("internal_token"), cluster.tls, handlers)
@@ -116,7 +118,7 @@ class Store:
             self._service.is_swept.set()
             return
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(self._sums.preload_service())
+            tasks.create_task(self._sums.preload_services())
             while True:
                 view = await self._send_heartbeat()
                 if view is None or not self._references.apply_view(view):
@@ -162,6 +164,7 @@ class Store:
 
     async def _sweep_objects(self) -> tuple[int, int]:
         """Return the term and round of the last view whose garbage has left this disk and, with s3, the bucket."""
+        await self._catalog_writer.save_catalog(self._references.view.catalog)
         await self._sums.apply_view()
         position = await self._sweeper.sweep()
         if self._bucket is None:

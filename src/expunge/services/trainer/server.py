@@ -10,10 +10,11 @@ import traceback
 from collections import deque
 from concurrent.futures import ThreadPoolExecutor
 
+from expunge.catalog import FOUNDING_ENSEMBLE_ID, MAX_ENSEMBLE_COUNT, EnsembleDefinition, resolve_catalog
 from expunge.config import ProcessSettings
 from expunge.errors import AttemptClosedError, ExpungeError, InvariantError, UnavailableError
 from expunge.formats import ObjectReference
-from expunge.models.registry import load_model
+from expunge.models.base import Model
 from expunge.protocol import (
     MAX_ENDING_JOBS,
     AnnounceJobEnd,
@@ -24,6 +25,7 @@ from expunge.protocol import (
     PollJobs,
     Request,
 )
+from expunge.services.ensemble_models import load_ensemble_model
 from expunge.services.leader_client import LeaderCaller, LeaderClient
 from expunge.services.object_access import BlockingObjectAccess, LocalObjectAccess
 from expunge.services.tombstone_follower import TombstoneFollower, TombstoneSource
@@ -63,8 +65,10 @@ class Trainer:
         self._follower = follower
         self._local_objects = local_objects
         self._id = f"{settings.node.name}/{settings.process_index}/{secrets.token_hex(8)}"
-        self._specification = settings.config.get_specification()
-        self._model = load_model(self._specification)
+        self._founding_ensemble = resolve_catalog(None, settings.config).get_ensemble(None)
+        # By ensemble id, oldest first.
+        self._models = {FOUNDING_ENSEMBLE_ID: load_ensemble_model(self._founding_ensemble)}
+        self._model_lock = threading.Lock()
         self._batch_indexes = BatchIndexCache()
         # Rewrites have their own thread, so that purging never waits for a long retrain.
         self._training_executor = ThreadPoolExecutor(1 + MAX_ENDING_JOBS, "training")
@@ -150,10 +154,11 @@ class Trainer:
             # If this call fails, the report frees the slot.
             objects.start_operation(self._leader.call(AnnounceJobEnd(job.attempt_id), _COMMIT_TIMEOUT_SECONDS))
 
+        ensemble = job.ensemble or self._founding_ensemble
         context = JobContext(
             job=job,
-            specification=self._specification,
-            model=self._model,
+            specification=ensemble.specification,
+            model=self._models.get(ensemble.id) or await asyncio.to_thread(self._load_model, ensemble),
             objects=objects,
             tombstones=await self._follower.load_index(job.snapshot.ledger_head),
             commit_checkpoints=commit_checkpoints,
@@ -169,6 +174,17 @@ class Trainer:
         finally:
             context.cancellation.set()
             objects.cancel_operations()
+
+    def _load_model(self, ensemble: EnsembleDefinition) -> Model:
+        """The kernels are compiled first, because the leader takes a job's duration as the cost of a retrain."""
+        with self._model_lock:
+            if ensemble.id not in self._models:
+                model = load_ensemble_model(ensemble)
+                compile_kernels(ensemble.specification)
+                if len(self._models) > MAX_ENSEMBLE_COUNT:
+                    del self._models[next(iter(self._models))]
+                self._models[ensemble.id] = model
+            return self._models[ensemble.id]
 
     async def _send_report(self, report: Request[None]) -> None:
         """Retry until the leader answers, or until this task is cancelled because the attempt is gone."""

@@ -4,13 +4,12 @@ A worker therefore needs no credential for the controllers, the ledger, the meta
 """
 
 import asyncio
-import functools
 from typing import Any
 
 from expunge import protocol
 from expunge.config import ProcessSettings
 from expunge.errors import ForbiddenError
-from expunge.formats import ObjectReference, get_shard_group
+from expunge.formats import ObjectReference, parse_shard_group
 from expunge.protocol import Reply, Request
 from expunge.services.authorization import Authorizer, TokenDigests
 from expunge.services.identity import create_identity
@@ -92,13 +91,9 @@ class WorkerRelay:
             return memoryview(await self._objects.get(request.reference))
         return memoryview(await self._objects.get_range(request.reference, part.offset, part.size, part.digest))
 
-    @functools.cached_property
-    def _shard_groups(self) -> set[str]:
-        return set(map(get_shard_group, range(self._settings.config.ensemble.shard_count)))
-
     async def _put_object(self, request: PutObject) -> ObjectReference:
         key = request.reference.key
-        if key.partition("/")[0] not in self._shard_groups:
+        if parse_shard_group(key.partition("/")[0]) is None:
             raise ForbiddenError(f"a worker may write only the objects of a shard: {key=}")
         await asyncio.to_thread(check_digest, request.reference, request.data)
         return await self._objects.put(key, request.data, is_durable=request.is_durable)

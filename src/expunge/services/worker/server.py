@@ -11,7 +11,8 @@ from expunge.protocol import GetLedgerHead
 from expunge.services.authorization import DigestAuthorizer
 from expunge.services.predictor.batcher import WaitLimits
 from expunge.services.predictor.connections import HttpLimits
-from expunge.services.predictor.server import Predictor, compile_scoring_kernels, reserve_file_descriptors
+from expunge.services.predictor.ensemble_loader import compile_scoring_kernels
+from expunge.services.predictor.server import Predictor, reserve_file_descriptors
 from expunge.services.trainer.server import Trainer
 from expunge.services.worker.clients import RelayClient, RelayedLeader, RelayedMetadata, RelayedObjectStore
 from expunge.services.worker.protocol import Enrollment, GetTokenDigests

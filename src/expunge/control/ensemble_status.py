@@ -1,0 +1,51 @@
+"""What operators see of each ensemble."""
+
+from collections.abc import Iterator
+
+from expunge.api import EnsembleStatus, Problem
+from expunge.catalog import EnsembleDefinition
+from expunge.control.health import create_problem, format_index_ranges
+from expunge.control.machine import ControlMachine
+
+
+def create_ensemble_status(machine: ControlMachine, ensemble: EnsembleDefinition) -> EnsembleStatus:
+    shards = machine.shards.by_ensemble[ensemble.id]
+    copied_share = max(0, 1 - machine.shards.pending_copy_counts[ensemble.id] / len(machine.shards.promoted))
+    trained_share = machine.ensembles.count_built_shards(ensemble) / len(shards)
+    is_loading = bool(machine.ensembles.list_loading_nodes(ensemble))
+    return EnsembleStatus(
+        name=ensemble.name,
+        id=ensemble.id,
+        state=(
+            "promoted"
+            if shards[0].is_promoted
+            else "building"
+            if not ensemble.is_ready
+            else "loading"
+            if is_loading
+            else "ready"
+        ),
+        build_progress=1 if ensemble.is_ready else (copied_share + trained_share) / 2,
+        voting_shards=sum(shard.is_voting for shard in shards) if ensemble.is_ready else 0,
+        total_shards=len(shards),
+        record_count=sum(shard.record.record_count for shard in shards),
+        specification=ensemble.specification,
+        error=next((shard.error for shard in shards if shard.error is not None), None),
+    )
+
+
+def list_ensemble_problems(machine: ControlMachine) -> Iterator[Problem]:
+    """Yield the problems of the unpromoted ensembles. Purges wait for their jobs too."""
+    for ensemble in machine.shards.catalog.ensembles:
+        shards = machine.shards.by_ensemble[ensemble.id]
+        if shards[0].is_promoted:
+            continue
+        if indexes := [index for index, shard in enumerate(shards) if shard.record.has_failed_audit]:
+            ranges = format_index_ranges(indexes)
+            yield create_problem("audit_failed", f"The last audit failed for shard(s) {ranges} of {ensemble.name}.")
+        if indexes := [index for index, shard in enumerate(shards) if shard.error is not None]:
+            yield create_problem(
+                "ensemble_failing",
+                f"Purges wait for ensemble {ensemble.name} until it is repaired or deleted. The last job failed for"
+                f" shard(s) {format_index_ranges(indexes)}: {shards[indexes[0]].error}",
+            )
