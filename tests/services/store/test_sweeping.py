@@ -90,6 +90,24 @@ async def test_unreadable_manifest_blocks_the_round_and_protects_its_group(clust
     )
 
 
+async def test_disks_that_are_older_than_the_metadata_keep_their_batches(cluster: StoreCluster) -> None:
+    objects, keys = cluster.open_objects(), ["batches/2-batch", "shard-0/1-segment"]
+    references = [await objects.put(key, b"records") for key in keys]
+    shard = await put_shard(objects, 3, references[1:])
+    await wait_until_async(lambda: all(cluster.list_holders(key) == ALL_NODES for key in [*keys, shard.manifest.key]))
+    manifest_bytes = cluster.get_path(0, shard.manifest.key).read_bytes()
+    await cluster.stop_nodes(*ALL_NODES)
+    for index in ALL_NODES:
+        cluster.get_path(index, shard.manifest.key).write_bytes(b"")
+    cluster.publish_view(last_attempt_id=3, shards=[shard])
+    await cluster.start_nodes(*ALL_NODES)
+    await wait_until_async(lambda: all(poll.lost_keys == (shard.manifest.key,) for poll in cluster.last_polls.values()))
+    assert cluster.list_holders(keys[0]) == ALL_NODES
+    cluster.get_path(2, shard.manifest.key).write_bytes(manifest_bytes)
+    await cluster.sweep()
+    assert not cluster.list_holders(keys[0])
+
+
 async def test_pin_keeps_a_replaced_manifest_and_its_segments(cluster: StoreCluster) -> None:
     objects = cluster.open_objects()
     old_segment, new_segment = [await objects.put(f"shard-0/{attempt}-segment", b"records") for attempt in (1, 2)]

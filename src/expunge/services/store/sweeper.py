@@ -10,7 +10,7 @@ import logging
 
 from expunge.data.object_kinds import get_object_kind
 from expunge.errors import UnavailableError
-from expunge.formats import is_model_key, parse_object_key
+from expunge.formats import BATCH_GROUP, is_model_key, parse_object_key
 from expunge.services.store.bucket_directory import BucketDirectory
 from expunge.services.store.concurrency import run_for_each
 from expunge.services.store.directory import ObjectDirectory
@@ -66,6 +66,14 @@ class Sweeper:
             async with asyncio.timeout(_MANIFEST_TIMEOUT_SECONDS):
                 await run_for_each(self._read_manifests, groups, _WORKER_COUNT)
         blocked_groups = {group for group in groups if self._references.get_group(group).unread_manifests}
+        # A manifest that this process has never read may be missing because the disks are older than the metadata.
+        # An unreferenced batch then has the only copy of its records, which a restore merges.
+        may_be_rolled_back = any(
+            self._blocked_positions.get(group, self._position) == (0, 0) for group in blocked_groups
+        )
+        if may_be_rolled_back and BATCH_GROUP in garbage_keys:
+            del garbage_keys[BATCH_GROUP]
+            blocked_groups.add(BATCH_GROUP)
         blocked_groups |= unread_groups
 
         async def delete_garbage(group: str) -> None:
