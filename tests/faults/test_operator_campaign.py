@@ -10,7 +10,7 @@ import pytest
 
 from faults.checks import check_history
 from faults.checks.facts import Facts
-from faults.history import DiskSearch, ErasureCall, History, RecordListing, read_history
+from faults.history import DiskSearch, ErasureCall, History, ReceiptCall, RecordListing, read_history
 from tests.support.fault_runs import run_harness
 
 pytestmark = pytest.mark.xdist_group("operator-faults")
@@ -64,6 +64,7 @@ def fail_prediction_after_the_outage(history: History, facts: Facts) -> None:
 
 def acknowledge_long_after_the_outage(history: History, facts: Facts) -> None:
     (outage,), calls = facts.outages, facts.erasure_calls[0]
+    history.events = [event for event in history.events if not isinstance(event, ReceiptCall)]
     for call in calls:
         call.sent_at = call.replied_at = outage.ended_at + facts.config.erasure.deadline_seconds / 4 + 1
     queued_call = history.add_event(copy.copy(calls[0]))
