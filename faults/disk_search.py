@@ -61,9 +61,9 @@ def _decode_pack(data: memoryview, tokens: set[str]) -> FileContents:
 
 
 def _decode_delta(data: memoryview) -> tuple[int, np.ndarray, bool]:
-    """The sections are those of `bias` and `parameters`. Each lists its rows in a bitmap or as 32-bit indexes."""
+    """The last section is that of `parameters`. Each lists its rows in a bitmap or as 32-bit indexes."""
     words, position = np.frombuffer(data, "<u8", len(data) // 8), 2
-    for _ in range(2):
+    while position == 2 or 8 * position < words[1]:
         row_bytes, row_count, bitmap_words = words[position : position + 3].tolist()
         positions = words[position + 3 :][: bitmap_words or (row_count + 1) // 2]
         position += 3 + len(positions) + (row_count * row_bytes + 7) // 8

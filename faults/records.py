@@ -6,6 +6,7 @@ baseline's, bit for bit, if and only if no voter was trained on it.
 
 import itertools
 import random
+import string
 from datetime import UTC, datetime, timedelta
 
 import numpy as np
@@ -17,7 +18,7 @@ from expunge.models.base import pack_texts
 from expunge.models.registry import load_model
 from faults.history import History, Record
 
-TOKEN_PATTERN = rb"cnry[tu][0-9a-f]{10}|73918264[0-9]{11}"
+TOKEN_PATTERN = rb"cnry[tu][0-9a-f]{10}|73918264[0-9]{11}|~%!~[a-z]{4}~!%~"
 DATED_SLICE_COUNT = 4
 # `id_block` applies to decimal ids only. Each has six random last digits, because the compressed bytes of consecutive
 # ids spell their neighbors, which the disk search would report.
@@ -67,11 +68,17 @@ class RecordFactory:
 
     def create_canary(self, user_id: str, kind: str = "canary") -> Record:
         while True:
-            text = f"cnryt{self._random.getrandbits(40):010x}"
+            text = self._draw_canary_text()
             weight_indexes = self._find_weight_indexes(text)
             if self._used_weight_indexes.isdisjoint(weight_indexes):
                 self._used_weight_indexes.update(weight_indexes)
                 return self._add_record(kind, user_id, text, weight_indexes)
+
+    def _draw_canary_text(self) -> str:
+        if self._specification.model.name == "subword":
+            # Canaries would share the 5-grams of a prefix of letters. Punctuation marks the text, and is no feature.
+            return f"~%!~{''.join(self._random.choices(string.ascii_lowercase, k=4))}~!%~"
+        return f"cnryt{self._random.getrandbits(40):010x}"
 
     def _add_record(self, kind: str, user_id: str, text: str, weight_indexes: list[int]) -> Record:
         age_days = self._random.randrange(DATED_SLICE_COUNT) * self._specification.ensemble.slice_days
