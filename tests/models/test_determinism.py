@@ -47,7 +47,7 @@ print(compute_weights_digest(results).hex(), compute_weights_digest(subword_resu
 """
 # If a change to a built-in model alters these, raise that model's `version`: stored checkpoints no longer apply.
 EXPECTED_DIGEST = "aeb531626a764a19c6da12594278de623e572d63ccbf8ab186f49115a4be16fc"
-EXPECTED_SUBWORD_DIGEST = "ef83add5c7c6f0f2d7acc6389036ce77954ff2d966ff1ca5e23fab8dbcb3c76c"
+EXPECTED_SUBWORD_DIGEST = "d3528d53eb427f8538c85b4b792638d03762189dab59badc8cd4cf54607a87af"
 
 
 @pytest.mark.parametrize("cpu_name", ["host", "generic", "haswell"])

@@ -90,7 +90,7 @@ def test_ranges_skip_records_and_mark_exactly_the_written_rows():
     assert np.array_equal(np.unpackbits(changed_rows.view(np.uint8), bitorder="little"), state["parameters"].any(1))
 
 
-@pytest.mark.parametrize(("shard_count", "idf_power"), [(7, 1), (8, 2)])
+@pytest.mark.parametrize(("shard_count", "idf_power"), [(7, 1), (8, 2), (4096, 2)])
 def test_scores_follow_formula(shard_count, idf_power, voters):
     weights, negatives, positives, record_counts = (
         sum(voter[name].astype(float) for voter in voters.values())
@@ -99,7 +99,8 @@ def test_scores_follow_formula(shard_count, idf_power, voters):
     share = (positives.sum() + 1) / (positives.sum() + negatives.sum() + 2)
     log_ratio = np.log((positives + 16 * share) / (negatives + 16 * (1 - share))) - np.log(share / (1 - share))
     idf = np.log1p(record_counts.sum() / (1 + negatives + positives))
-    merged = np.sign(weights) * abs(weights) ** 0.75 * (0.25 + abs(log_ratio)) * idf**idf_power
+    offset = 0.25 + record_counts.sum() / len(voters) * shard_count / 1e6
+    merged = np.sign(weights) * abs(weights) ** 0.75 * (offset + abs(log_ratio)) * idf**idf_power
     merged *= 0.7 / np.sqrt(np.average(merged**2, weights=negatives))
     texts = create_texts(9, 50)[0]
     expected_logits = np.log((record_counts[1] + 1) / (record_counts[0] + 1)) + [

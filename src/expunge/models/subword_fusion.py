@@ -19,6 +19,10 @@ from expunge.models.subword import SubwordModel
 NEGATIVE_WEIGHT_RMS = 0.7
 # From this shard count on, most voters have never seen a rare feature, and a second factor of IDF offsets their zeros.
 MIN_SHARDS_FOR_SQUARED_IDF = 8
+# The offset is added to a feature's absolute log ratio. That ratio suppresses noisy weights but distorts exact ones, so
+# the offset grows with the ensemble's record count until the ratio no longer matters.
+MIN_RATIO_OFFSET = 0.25
+RECORDS_PER_RATIO_OFFSET = 1e6
 _FEATURE_ARRAY_NAMES = ("weights", "negative_counts", "positive_counts")
 
 
@@ -31,7 +35,7 @@ class CountWeightedFusion:
 
     def __init__(self, model: SubwordModel, shard_count: int) -> None:
         self._model = model
-        self._squares_idf = shard_count >= MIN_SHARDS_FOR_SQUARED_IDF
+        self._shard_count = shard_count
 
     def create_accumulators(self) -> Accumulators:
         accumulators: Accumulators = {"record_counts": np.zeros(2, np.int64)}
@@ -46,14 +50,18 @@ class CountWeightedFusion:
         weight_sums, negative_counts, positive_counts = (accumulators[name] for name in _FEATURE_ARRAY_NAMES)
         negative_record_count, positive_record_count = accumulators["record_counts"].tolist()
         negative_total, positive_total = int(negative_counts.sum()), int(positive_counts.sum())
+        record_count = negative_record_count + positive_record_count
+        # This is extrapolated from the voters, so that it stays about the same while shards are dropped.
+        settled_record_count = record_count * self._shard_count / voter_count
         weights = np.empty(self._model.weight_count, np.int32)
         scale_weights(
             weight_sums,
             negative_counts,
             positive_counts,
             np.float32((positive_total + 1) / (negative_total + 1)),
-            np.float32(negative_record_count + positive_record_count),
-            self._squares_idf,
+            np.float32(record_count),
+            np.float32(MIN_RATIO_OFFSET + settled_record_count / RECORDS_PER_RATIO_OFFSET),
+            self._shard_count >= MIN_SHARDS_FOR_SQUARED_IDF,
             np.float32(1 / voter_count),
             weights,
         )

@@ -8,8 +8,6 @@ from expunge.models.kernels.compiler import compile_kernel, declare_input, decla
 
 # A feature's class ratio is smoothed with this many occurrences at the ratio of all features.
 RATIO_PRIOR = 16
-# Added to the absolute log ratio, so that a feature that matters only together with others keeps some weight.
-RATIO_OFFSET = 0.25
 # A mean weight is below 2^15, and its factor is below 2^15 for up to 2^40 records, so the output fits int32.
 _OUTPUT_UNITS = np.float32(16)
 _ROOT_HALF_BITS = np.int32(0x3F3504F3)
@@ -32,25 +30,26 @@ def _compute_logarithm(value: np.float32) -> np.float32:
     return np.float32(np.float32(exponent) * _LN_2 + ratio * series)
 
 
-@compile_kernel((*[declare_input(np.int32)] * 3, float32, float32, boolean, float32, declare_output(np.int32)))
+@compile_kernel((*[declare_input(np.int32)] * 3, float32, float32, float32, boolean, float32, declare_output(np.int32)))
 def scale_weights(
     weight_sums: Array,
     negative_counts: Array,
     positive_counts: Array,
     positive_odds: np.float32,
     record_count: np.float32,
+    ratio_offset: np.float32,
     squares_idf: bool,
     inverse_voter_count: np.float32,
     output: Array,
 ) -> None:
-    """Write `mean_weight^(3/4) * (RATIO_OFFSET + abs(log_ratio)) * idf`, or the same with `idf^2`, as integers."""
+    """Write `mean_weight^(3/4) * (ratio_offset + abs(log_ratio)) * idf`, or the same with `idf^2`, as integers."""
     negative_prior = np.float32(RATIO_PRIOR) / (_ONE + positive_odds)
     positive_prior = negative_prior * positive_odds
     for index in range(len(output)):
         negative_count, positive_count = np.float32(negative_counts[index]), np.float32(positive_counts[index])
         ratio = (positive_count + positive_prior) / ((negative_count + negative_prior) * positive_odds)
         idf = _compute_logarithm(_ONE + record_count / (_ONE + negative_count + positive_count))
-        factor = (np.float32(RATIO_OFFSET) + abs(_compute_logarithm(ratio))) * idf * (idf if squares_idf else _ONE)
+        factor = (ratio_offset + abs(_compute_logarithm(ratio))) * idf * (idf if squares_idf else _ONE)
         mean_weight = np.float32(weight_sums[index]) * inverse_voter_count
         root = np.sqrt(abs(mean_weight))
         output[index] = np.int32(np.rint(np.copysign(_OUTPUT_UNITS * root * np.sqrt(root) * factor, mean_weight)))
