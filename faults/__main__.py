@@ -51,7 +51,7 @@ def run_campaign(
     min_slice_seconds: float = 0.05,
     shard_count: int = 8,
     placement: Literal["hash", "id_block"] = "hash",
-    aggregation: Literal["mean_logit", "mean_probability", "confidence_weighted"] = "mean_logit",
+    aggregation: Literal["mean_logit", "mean_probability", "confidence_weighted", "count_weighted"] = "mean_logit",
     kinds: Annotated[tuple[str, ...], Parameter(consume_multiple=True)] = tuple(ALL_KINDS),
     scenario: str | None = None,
     planted_bug: str | None = None,
@@ -87,6 +87,7 @@ def run_campaign(
         With id_block, user ids are ascending numbers, so that new users share a shard.
     aggregation
         majority_vote is excluded, because one canary does not change its score.
+        count_weighted runs the model subword, and the others run logistic.
     kinds
         The kinds of faults to draw from.
     scenario

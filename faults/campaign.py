@@ -40,6 +40,8 @@ placement = "{options.placement}"
 id_block_size = {id_block_size}
 aggregation = "{options.aggregation}"
 undated_slice_count = 1
+[model]
+name = "{model_name}"
 [erasure]
 deadline_seconds = {options.deadline_seconds}
 [serving]
@@ -81,7 +83,11 @@ class Campaign:
         slot_count = 2 if options.min_slice_seconds > 0.1 else 1
         lease_seconds = options.scenario.lease_seconds if options.scenario else DEFAULT_LEASE_SECONDS
         config_text = _CONFIG_TEMPLATE.format(
-            slot_count=slot_count, lease_seconds=lease_seconds, id_block_size=ID_BLOCK_SIZE, options=options
+            model_name="subword" if options.aggregation == "count_weighted" else "logistic",
+            slot_count=slot_count,
+            lease_seconds=lease_seconds,
+            id_block_size=ID_BLOCK_SIZE,
+            options=options,
         )
         self._cluster = Cluster(
             run_directory,
