@@ -278,6 +278,8 @@ class PollSweep(Request[SweepView], frozen=True):
     may_hold_objects: bool = False
     # The store keeps objects of `SweepView.unread_data`.
     has_unread_data: bool = False
+    # The conformance check that the plug-in failed on this node.
+    model_error: str = ""
 
 
 # Gateways

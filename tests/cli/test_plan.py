@@ -74,3 +74,15 @@ def test_workers_hold_the_vote_floor_even_if_a_third_is_lost(capsys):
     assert alone["desired_worker_slots"] == 60
     assert alone["lowest_voting_share"] < 0.75 <= min(scaled["lowest_voting_share"], damaged["lowest_voting_share"])
     assert 60 + 253 < scaled["recovery_seconds"] < 420 < damaged["recovery_seconds"] < 900
+
+
+@pytest.mark.parametrize(
+    ("name", "selected_count", "expected"), [("logistic", 0, (1, 0)), ("network", 0, (32, 64)), ("network", 4, (4, 64))]
+)
+def test_serving_plan_follows_the_model(capsys, tmp_path, name, selected_count, expected):
+    config_path = tmp_path / "expunge.toml"
+    config_path.write_text(f'model.name = "{name}"\nensemble.voters_per_prediction = {selected_count}')
+    options = f"{SMALL_WORKLOAD} --training-hours 0.1 --shards 32 --shape new --config {config_path}"
+    serving = run_plan(capsys, f"{options} --predictions-per-second 1000000")["serving"]
+    assert (serving["evaluated_model_count"], serving["shared_bytes_per_machine"] // 2**20) == expected
+    assert serving["core_count"] > 1e6 * serving["model_seconds_per_prediction"] > 0

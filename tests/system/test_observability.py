@@ -90,7 +90,8 @@ def test_erasures_and_leader_changes_are_logged_and_counted_without_any_text_or_
 
 def test_failed_audits_and_jobs_are_logged_without_the_text_that_the_model_quotes(start_cluster, monkeypatch):
     monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[2]), prepend=os.pathsep)
-    cluster = start_cluster(create_config(extra='[model]\nname = "tests.support.faulty_model:FaultyModel"'))
+    model = '[model]\nname = "tests.support.faulty_model:FaultyModel"\n[serving]\nallow_nonconforming_model = true'
+    cluster = start_cluster(create_config(extra=model))
     with cluster.create_client() as client:
         client.ingest(create_records(24))
         client.wait_until_settled(WAIT_SECONDS)

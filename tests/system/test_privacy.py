@@ -311,7 +311,7 @@ def test_scheduled_audits_repeat_and_pass_beside_erasures_and_ingest(start_clust
 
 def test_scheduled_audit_reports_a_nondeterministic_model(start_cluster, monkeypatch):
     monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[2]), prepend=os.pathsep)
-    model = '[model]\nname = "tests.support.model_plugins:UnseededModel"\n'
+    model = '[model]\nname = "tests.support.model_plugins:UnseededModel"\n[serving]\nallow_nonconforming_model = true\n'
     cluster = start_cluster(create_config(extra=f"audit_interval_seconds = 0\n{model}"), node_count=1)
     load_records(cluster)
     with cluster.create_client() as client:

@@ -9,6 +9,16 @@ from expunge.control.planning.workload import Layout, WaveShape, Workload
 SHAPE_DESCRIPTIONS = {"new": "New accounts", "adjacent": "Old accounts, adjacent ids", "uniform": "Uniform accounts"}
 
 
+class ServingPlan(Struct, frozen=True):
+    predictions_per_second: float
+    # The models that one prediction evaluates. Fused voters count as one.
+    evaluated_model_count: int
+    model_seconds_per_prediction: float
+    core_count: int
+    shared_bytes_per_machine: int
+    bytes_per_process: int
+
+
 class Plan(Struct, frozen=True):
     workload: Workload
     layout: Layout
@@ -20,6 +30,7 @@ class Plan(Struct, frozen=True):
     warnings: list[str]
     # Empty if the layout keeps the promises.
     problems: list[str]
+    serving: ServingPlan
 
 
 def format_seconds(seconds: float | None) -> str:
@@ -29,7 +40,7 @@ def format_seconds(seconds: float | None) -> str:
 
 
 def format_plan(plan: Plan) -> str:
-    layout, day = plan.layout, plan.ordinary_day
+    layout, day, serving = plan.layout, plan.ordinary_day, plan.serving
     max_worker_count = layout.workers.max_slot_count
     settings = [
         ("shard_count", f"{layout.shard_count}"),
@@ -39,6 +50,16 @@ def format_plan(plan: Plan) -> str:
         ("Trainer slots", f"{layout.slot_count} in all"),
         ("Longest retrain", format_seconds(plan.longest_retrain_seconds)),
         ("Disk", f"{plan.disk_bytes_per_copy / 1e9:,.2f} GB for each of three copies"),
+        (
+            "Serving cores",
+            f"{serving.core_count:,} for {serving.predictions_per_second:,.0f} predictions a second, each of which"
+            f" evaluates {serving.evaluated_model_count:,} model(s)",
+        ),
+        (
+            "Serving memory",
+            f"{serving.bytes_per_process / 1e9:.1f} GB for each core, and {serving.shared_bytes_per_machine / 1e9:,.1f}"
+            " GB of voters for each machine",
+        ),
     ]
     waves = [
         (

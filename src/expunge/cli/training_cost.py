@@ -5,20 +5,23 @@ import time
 from expunge.config import TrainingSpecification
 from expunge.data.synthetic import SyntheticData
 from expunge.models.arrow_inputs import get_inputs
-from expunge.models.conformance import create_slices
+from expunge.models.conformance import Slice, create_slices
 from expunge.models.registry import load_model
 
 SAMPLE_RECORD_COUNT = 2000
 MIN_MEASURED_SECONDS = 1
 
 
+def create_sample(specification: TrainingSpecification) -> Slice:
+    if specification.ensemble.feature_count:
+        return create_slices(specification)[-1]
+    table = SyntheticData().generate_held_out(SAMPLE_RECORD_COUNT).combine_chunks()
+    return get_inputs(table), table["label"].to_numpy()
+
+
 def measure_record_seconds(specification: TrainingSpecification) -> float:
     """Train on synthetic records for about a second, or for two calls of a slower model."""
-    if specification.ensemble.feature_count:
-        inputs, labels = create_slices(specification)[-1]
-    else:
-        table = SyntheticData().generate_held_out(SAMPLE_RECORD_COUNT).combine_chunks()
-        inputs, labels = get_inputs(table), table["label"].to_numpy()
+    inputs, labels = create_sample(specification)
     model = load_model(specification)
     state = model.create_state()
     # The first call may compile kernels.

@@ -75,6 +75,7 @@ class Deployment:
     is_restoring: bool = False
     trusts_disk: bool = False
     skips_archive_check: bool = False
+    model_error: str = ""
     start_id: str = field(default_factory=lambda: token_hex(16), compare=False)
     # The keys of the training specification that the configuration file does not set, as in "ensemble.seed".
     omitted_keys: tuple[str, ...] = ()
@@ -135,6 +136,7 @@ class Deployment:
                 config=self.config,
                 secrets=self.secrets,
                 model_version=stored.model_version if stored else "",
+                model_error=self.model_error,
                 is_restoring=self.is_restoring,
                 start_id=self.start_id,
                 node_roles=self.roles,

@@ -14,18 +14,25 @@ from expunge.config import TrainingSpecification
 from expunge.errors import ExpungeError, InvalidInputError
 
 
-def prepare_model(specification: TrainingSpecification) -> str:
-    """Return the model's version, or raise InvalidInputError if the model cannot be loaded."""
+class PreparedModel(msgspec.Struct, frozen=True):
+    version: str
+    # The first conformance check that a plug-in failed, or empty.
+    error: str
+
+
+def prepare_model(specification: TrainingSpecification) -> PreparedModel:
+    """Raise InvalidInputError if the model cannot be loaded."""
     command = [sys.executable, "-m", "expunge.cluster.preparation"]
     with ProcessGroup() as group:
         data = msgspec.json.encode(specification)
         result = subprocess.run(command, input=data, capture_output=True, process_group=group.id)
     if result.returncode != 0:
         raise InvalidInputError(f"cannot load the model: {result.stderr.decode(errors='replace').strip()[-2000:]}")
-    return result.stdout.splitlines()[-1].decode()
+    return msgspec.json.decode(result.stdout.splitlines()[-1], type=PreparedModel)
 
 
 def _run_preparation() -> None:
+    from expunge.models.conformance import find_plug_in_error
     from expunge.models.registry import load_model
     from expunge.training.compilation import compile_kernels
 
@@ -33,9 +40,10 @@ def _run_preparation() -> None:
     try:
         version = load_model(specification).version
         compile_kernels(specification)
+        model = PreparedModel(version, find_plug_in_error(specification))
     except ExpungeError as error:
         sys.exit(str(error))
-    print(f"\n{version}", flush=True)
+    print(f"\n{msgspec.json.encode(model).decode()}", flush=True)
     os._exit(0)
 
 

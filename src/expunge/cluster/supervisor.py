@@ -1,6 +1,7 @@
 """Starts a deployment's processes, restarts those that die, and stops them in order."""
 
 import asyncio
+import dataclasses
 import logging
 import resource
 import signal
@@ -25,7 +26,7 @@ from expunge.cluster.sqlite_lock import watch_write_lock
 from expunge.cluster.supervisor_server import serve_supervisor_port
 from expunge.cluster.validation import check_machine
 from expunge.config import NodeConfig, ProcessSettings, Role
-from expunge.errors import ExpungeError
+from expunge.errors import ExpungeError, InvalidInputError
 
 if TYPE_CHECKING:
     from expunge.cluster.managed_etcd import ManagedEtcd
@@ -217,13 +218,21 @@ def run_deployment(deployment: Deployment, on_ready: Callable[[ClusterDescriptio
     soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     open_file_limit = MAX_OPEN_FILES if hard_limit == resource.RLIM_INFINITY else min(MAX_OPEN_FILES, hard_limit)
     resource.setrlimit(resource.RLIMIT_NOFILE, (max(soft_limit, open_file_limit), hard_limit))
-    if deployment.node_name and not read_stored_cluster(deployment.data_directory):
+    is_new_cluster = read_stored_cluster(deployment.data_directory) is None
+    if deployment.node_name and is_new_cluster:
         # Without an answer, the node starts with the defaults of a new cluster, and restarts if they prove wrong.
         source = asyncio.run(fetch_leader_specification(deployment.list_processes()[0]))
-        deployment = deployment.inherit_specification(source)
+        deployment, is_new_cluster = deployment.inherit_specification(source), source is None
     next_deployment: Deployment | None = deployment
     while next_deployment:
-        store_deployment(next_deployment, prepare_model(next_deployment.config.get_specification()))
+        model = prepare_model(next_deployment.config.get_specification())
+        if model.error and is_new_cluster and not deployment.config.serving.allow_nonconforming_model:
+            raise InvalidInputError(f"{model.error}. To try it anyway, set [serving] allow_nonconforming_model = true")
+        if model.error:
+            # An existing cluster must still start, since it has erasures to honor. Its health shows the error.
+            logger.error(model.error)
+        next_deployment = dataclasses.replace(next_deployment, model_error=model.error)
+        store_deployment(next_deployment, model.version)
         next_deployment = asyncio.run(_supervise_until_signal(next_deployment, on_ready))
 
 

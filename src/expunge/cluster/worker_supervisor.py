@@ -70,7 +70,7 @@ def _prepare_kernels(settings: ProcessSettings) -> None:
     specification = settings.config.get_specification()
     if ":" in specification.model.name:
         # A plug-in may start threads or open a GPU, neither of which survives a fork, so only the slots load it.
-        model_version = prepare_model(specification)
+        model_version = prepare_model(specification).version
         specification = Config(EnsembleConfig(feature_count=specification.ensemble.feature_count)).get_specification()
     else:
         model_version = load_model(specification).version

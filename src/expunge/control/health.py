@@ -39,6 +39,7 @@ PROBLEM_SEVERITIES: dict[str, Severity] = {
     "below_vote_floor": "degraded",
     "audit_failed": "degraded",
     "jobs_failing": "degraded",
+    "model_nonconforming": "degraded",
     "ensemble_failing": "degraded",
     "earlier_deadline_miss": "notice",
     "node_draining": "notice",

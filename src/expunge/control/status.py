@@ -103,6 +103,8 @@ def _list_leader_problems(machine: ControlMachine) -> Iterator[Problem]:
     reports = [member.report for member in machine.membership.members.values() if member.report]
     if lost_keys := sorted({key for report in reports for key in report.lost_keys}):
         yield create_problem("objects_lost", f"{len(lost_keys)} object(s) have no valid copy, such as {lost_keys[0]}.")
+    if errors := [f"On {report.node.name}, {report.model_error}." for report in reports if report.model_error]:
+        yield create_problem("model_nonconforming", errors[0])
     if names := [report.node.name for report in reports if report.has_unread_data]:
         yield create_problem(
             "unread_data",

@@ -5,15 +5,19 @@ import numpy as np
 from expunge.errors import InvalidInputError
 from expunge.models.base import Array, Texts
 from expunge.models.character_table import CHARACTER_TABLE
-from expunge.models.kernels import network
+from expunge.models.kernels import bags, network
 from expunge.models.kernels.text import INDEX_BITS
 
 
-def hash_words(texts: Texts, index_bits: int) -> tuple[Array, Array]:
-    """Return int64 `(indexes, bounds)`. The words and word pairs of text i are `indexes[bounds[i]:bounds[i + 1]]`."""
+def hash_words(texts: Texts, index_bits: int, *, subwords: bool = False) -> tuple[Array, Array]:
+    """Return int64 `(indexes, bounds)`, where text `i` has the features `indexes[bounds[i]:bounds[i + 1]]`.
+
+    They are the words and word pairs of `logistic`, or with `subwords` the features of `subword`.
+    """
     if not 1 <= index_bits <= INDEX_BITS:
         raise InvalidInputError(f"{index_bits=} must be from 1 to {INDEX_BITS}")
-    indexes, _, bounds = network.featurize_texts(*texts, CHARACTER_TABLE, (1 << index_bits) - 1)
+    featurize_texts = bags.create_subword_bags if subwords else network.featurize_texts
+    indexes, *_, bounds = featurize_texts(*texts, CHARACTER_TABLE, (1 << index_bits) - 1)
     return indexes[: bounds[-1]].astype(np.int64), bounds
 
 
@@ -40,5 +44,5 @@ def create_stacked_bags(
         raise InvalidInputError("`embeddings` must be the largest stacked array, and `bounds` must match the inputs")
     shape = ((voter_count - 1) * rows_per_voter + row_count, column_count)
     table = np.lib.stride_tricks.as_strided(embeddings, shape, embeddings.strides[1:])
-    bag_indexes, offsets = network.repeat_bags(indexes, bounds, voter_indexes * rows_per_voter)
+    bag_indexes, offsets = bags.repeat_bags(indexes, bounds, voter_indexes * rows_per_voter)
     return bag_indexes, table, offsets

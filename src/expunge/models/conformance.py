@@ -30,7 +30,7 @@ from expunge.models.base import (
 from expunge.models.fused_ensemble import FusedEnsemble
 from expunge.models.kernels.aggregation import RULES, aggregate_logits
 from expunge.models.linear_fusion import LinearFusion
-from expunge.models.registry import load_model
+from expunge.models.registry import BUILT_IN_MODELS, load_model
 from expunge.models.validation import find_weights_error
 from expunge.models.weight_memory import WeightStack, create_memory_file
 from expunge.models.weights import compute_weights_digest, decode_weights, encode_weights
@@ -40,6 +40,7 @@ Slice = tuple[Inputs, Array]
 _SLICE_SIZES = (150, 1, 67, 300)
 _WORDS = ("free", "Money", "hello", "lunch?", "WIN", "2024", "привет", "Straße", "免费", "😀", "a.example/x", "")
 _PROCESS_TIMEOUT_SECONDS = 600
+_MAX_START_CHECK_SECONDS = 5
 _LINEARITY_TOLERANCE = 1e-5
 
 
@@ -65,6 +66,15 @@ def check_model(specification: TrainingSpecification, max_seconds: float = math.
         except Exception as error:  # A plug-in may raise anything, and the other checks are still informative.
             results.append(CheckResult(name, f"{type(error).__name__}: {error}"))
     return results
+
+
+def find_plug_in_error(specification: TrainingSpecification) -> str:
+    """Describe the first check that a plug-in fails, within a time that suits a start. Return "" if there is none."""
+    if specification.model.name not in BUILT_IN_MODELS:
+        for check in check_model(specification, _MAX_START_CHECK_SECONDS):
+            if check.error:
+                return f"model {specification.model.name} fails `expunge check-model` ({check.name}): {check.error}"
+    return ""
 
 
 def create_slices(specification: TrainingSpecification, seed: int = 0) -> list[Slice]:

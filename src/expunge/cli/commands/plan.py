@@ -33,6 +33,7 @@ def run_plan(
     config: Path | None = None,
     erasures_per_day: float = 3000,
     records_per_second: float = 1,
+    predictions_per_second: float = 40_000,
     wave_size: int = 50_000,
     wave_seconds: float = 60,
     sequential_ids: bool = False,
@@ -73,6 +74,8 @@ def run_plan(
         Lone erasures. They continue during a wave.
     records_per_second
         Live ingest.
+    predictions_per_second
+        Requests of one input each. The model of --config is timed on this machine.
     wave_size
         The accounts in a wave.
     wave_seconds
@@ -112,13 +115,16 @@ def run_plan(
     json
         Print the result as JSON.
     """
+    from expunge.cli.serving_cost import plan_serving
+    from expunge.cli.training_cost import measure_record_seconds
+
     settings = load_founding_config(config)
+    if not 0 < predictions_per_second <= 1e9:
+        raise InvalidInputError(f"--predictions-per-second must be above 0 and at most 1e9: {predictions_per_second}")
     for name, value in {"slice-days": slice_days, "record-bytes": record_bytes, "state-bytes": state_bytes}.items():
         if value is not None and not 1 <= value <= 2**50:
             raise InvalidInputError(f"--{name} must be from 1 to 2^50: {value}")
     if training_hours is None:
-        from expunge.cli.training_cost import measure_record_seconds
-
         training_hours = max(1, records) * measure_record_seconds(settings.get_specification()) / 3600
     workload = validate_values(
         Workload,
@@ -171,6 +177,7 @@ def run_plan(
         ordinary_day,
         prediction.list_warnings(population, waves),
         prediction.list_problems(population, waves, ordinary_day),
+        plan_serving(settings.get_specification(), layout.shard_count, predictions_per_second),
     )
     if chart:
         shape = max(timelines, key=lambda key: timelines[key].seconds[-1])

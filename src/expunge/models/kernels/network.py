@@ -145,21 +145,3 @@ def evaluate_networks(
                 voter = voter_indexes[row, column]
                 logits[row, column] = _compute_logit(embeddings[voter], heads[voter], row_indexes, row_values, hidden)
     return logits
-
-
-@compile_kernel((declare_input(np.int64), declare_input(np.int64), declare_input(np.int64, 2)), allocates=True)
-def repeat_bags(indexes: Array, bounds: Array, first_rows: Array) -> tuple[Array, Array]:
-    """Return `(indexes, offsets)` of one bag for each `first_rows[i, j]`: the indexes of input `i`, plus that value."""
-    row_count, voter_count = first_rows.shape
-    bag_indexes = np.empty((bounds[-1] - bounds[0]) * voter_count, np.int64)
-    offsets = np.empty(first_rows.size, np.int64)
-    target = 0
-    for row in range(row_count):
-        row_indexes = indexes[bounds[row] : bounds[row + 1]]
-        for column in range(voter_count):
-            offsets[row * voter_count + column] = target
-            first_row, bag = first_rows[row, column], bag_indexes[target:]
-            for position in range(len(row_indexes)):
-                bag[position] = row_indexes[position] + first_row
-            target += len(row_indexes)
-    return bag_indexes, offsets
