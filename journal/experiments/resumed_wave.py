@@ -62,6 +62,18 @@ def summarize_leader_time(events, start, end):
     return {name: f"{counts[name]:.0f}x/{total * 1000:.0f}ms" for name, total in seconds.most_common(3)}
 
 
+def summarize_version_spreads(events, start, end):
+    """Return, for each version, the milliseconds from its first predictor to its last, and an F for a likely fence."""
+    times, fences = defaultdict(list), [at for at, _, names in events if names[0] == "EntryAppended"]
+    for at, _, names in events:
+        if start <= at <= end and names[0] == "Applied":
+            times[names[1]].append(at)
+    return " ".join(
+        f"{np.ptp(values) * 1000:.0f}" + "F" * any(0 < min(values) - at < 0.04 for at in fences)
+        for values in list(times.values())[-30:]
+    )
+
+
 def main():
     parser = create_parser(__doc__)
     parser.add_argument("--data-directory", type=Path, required=True)
@@ -97,6 +109,11 @@ def main():
         "leader_wave": summarize_leader_time(events, start, end),
         "steps_quiet": summarize_steps(events, [trace for trace in history.lone if trace.sent_at / 1e9 < start]),
         "steps_wave": summarize_steps(events, [trace for trace in history.lone if start < trace.sent_at / 1e9 < end]),
+        "version_spreads": summarize_version_spreads(events, start, end),
+        "quiet_sweeps": Counter(name for at, _, names in events for name in names if "lag=" in name and at < start),
+        "quiet_purges": [
+            round(trace.get_seconds("purged"), 1) for trace in history.lone if trace.sent_at / 1e9 < start
+        ],
         "predictions": summary["predictions"]["during_wave"],
         "main": select_main_figures(summary),
         "violations": check_history(history),

@@ -91,3 +91,14 @@ def test_rewrites_of_a_wave_are_spread_over_the_disks():
     trainers = driver.machine.trainers.trainers.values()
     counts = Counter(trainer.node_name for trainer in trainers if SlotKind.REWRITE in trainer.slots)
     assert list(counts.values()) == [1] * 8
+
+
+def test_shard_without_a_home_is_not_starved_by_ingest_jobs_at_their_home():
+    driver = ControlDriver(shard_count=16, trainer_count=1, **LARGE_SHARDS)
+    shard = driver.machine.shards[5]
+    shard.last_node_name = ""
+    for _ in range(60):
+        driver.ingest_batch(range(16))
+        driver.advance_time(0.2)
+        driver.finish_jobs()
+    assert shard.record.training_count > 1

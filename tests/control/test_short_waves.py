@@ -69,3 +69,21 @@ def test_ingest_jobs_are_limited_by_the_predictors_only_without_sums(checksum, e
         job_counts.append(len(driver.list_jobs()))
         driver.finish_jobs()
     assert sum(job_counts[-60:]) / (60 * TICK_SECONDS) == pytest.approx(expected_rate, rel=0.1)
+
+
+def test_rewrites_of_a_wave_delay_no_ingest_job():
+    driver, rewrite_seconds = ControlDriver(shard_count=128, trainer_count=32, training_seconds=0.05), 1
+    driver.erase(*range(128))
+    end_time, max_wait_seconds = driver.now + 25, 0
+    while driver.now < end_time:
+        driver.ingest_batch(range(128))
+        attempts = [shard.attempt for shard in driver.machine.shards if shard.attempt and not shard.attempt.result]
+        finished = [
+            item for item in attempts if item.job.kind == "train" or driver.now > item.start_time + rewrite_seconds
+        ]
+        driver.run_turn(*(driver.create_result(attempt.job) for attempt in finished))
+        driver.advance_time(TICK_SECONDS)
+        oldest_time = min(shard.untrained_time or driver.now for shard in driver.machine.shards)
+        max_wait_seconds = max(max_wait_seconds, driver.now - oldest_time) if driver.now > end_time - 20 else 0
+    assert not any(shard.unclean for shard in driver.machine.shards)
+    assert max_wait_seconds < scheduler.get_fresh_interval_seconds(128) + rewrite_seconds / 2

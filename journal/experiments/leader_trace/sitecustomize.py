@@ -1,4 +1,4 @@
-"""Makes each controller append its leader's events and commands to $LEADER_TRACE, for `resumed_wave.py`."""
+"""Appends the leader's events and commands, and the predictors' versions, to $LEADER_TRACE, for `resumed_wave.py`."""
 
 import os
 import sys
@@ -17,8 +17,20 @@ if sys.orig_argv[-1].endswith("/controller"):
         request, erasures = getattr(event, "request", event), leader.machine.erasures
         if 0 < erasures.get_awaited_version() <= getattr(request, "confirmed_version", 0):
             names.add("Confirmed")
+        if getattr(request, "swept_round", 0):
+            names.add(f"lag={leader.machine.purge.round - request.swept_round}")
         seconds = time.monotonic() - clock.monotonic_time
         print(clock.monotonic_time, seconds, type(request).__name__, *names, file=trace_file)
         return commands
 
     Leader.handle_event = trace_event
+elif "/predictor" in sys.orig_argv[-1]:
+    from expunge.control.lease import Lease
+
+    apply_version, trace_file = Lease.apply_version, open(os.environ["LEADER_TRACE"], "a", buffering=1)  # noqa: SIM115
+
+    def trace_version(lease, version, now):
+        print(time.monotonic(), 0, "Applied", version, file=trace_file)
+        apply_version(lease, version, now)
+
+    Lease.apply_version = trace_version

@@ -188,8 +188,10 @@ class Dispatcher:
         if shard.attempt is not None:
             return
         if (shard.batches or shard.unclean_time is not None) and self._is_rewrite_due(shard):
-            queue = self._wave_rewrite_jobs if scheduler.is_wave_rewrite(shard) else self._urgent_rewrite_jobs
-            queue.append_shard(shard, self._now)
+            if not scheduler.is_wave_rewrite(shard):
+                self._urgent_rewrite_jobs.append_shard(shard, self._now)
+            elif not self._is_fresh_job_near(shard):
+                self._wave_rewrite_jobs.append_shard(shard, self._now)
         if shard.untrained:
             return
         if (shard.untrained_time is not None or shard.needs_model) and self._is_fresh_job_due(shard):
@@ -199,6 +201,12 @@ class Dispatcher:
 
     def _is_rewrite_due(self, shard: Shard) -> bool:
         return scheduler.is_rewrite_due(shard, self._conditions, self._now)
+
+    def _is_fresh_job_near(self, shard: Shard) -> bool:
+        return scheduler.is_fresh_job_near(shard, len(self._shards), self._conditions, self._now)
+
+    def _is_wave_rewrite_due(self, shard: Shard) -> bool:
+        return self._is_rewrite_due(shard) and not self._is_fresh_job_near(shard)
 
     def _is_fresh_job_due(self, shard: Shard) -> bool:
         conditions, bulk_end_time = self._conditions, self._ingest.bulk_end_time
@@ -221,7 +229,7 @@ class Dispatcher:
         self._start_queued_jobs("rewrite", self._urgent_rewrite_jobs, self._is_rewrite_due)
         if self._wave_rewrite_jobs:
             max_count = self._count_allowed_rewrites()
-            self._start_queued_jobs("rewrite", self._wave_rewrite_jobs, self._is_rewrite_due, max_count)
+            self._start_queued_jobs("rewrite", self._wave_rewrite_jobs, self._is_wave_rewrite_due, max_count)
         if self._erasure_jobs:
             self._start_owed_fresh_jobs()
             self._start_erasure_jobs()

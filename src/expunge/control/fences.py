@@ -80,7 +80,8 @@ class FencePolicy:
     def fence_waiting_erasures(self, remaining_seconds: float) -> None:
         """Try each shard's newest erasure if it is an individual one, then each shard's oldest."""
         lone_minimum, wave_minimum = self._compute_minimum_voter_counts()
-        if self._versions.voter_count <= lone_minimum:
+        max_count = self._versions.voter_count - lone_minimum
+        if max_count <= 0 or all(item.unenforced_count > max_count for item in self._erasures.unenforced.values()):
             return
         shards = self._erasures.untrained_shards.values()
         queues = [shard.unenforced for shard in shards if shard.unenforced and not shard.has_backlog]

@@ -44,9 +44,13 @@ class JobQueue:
         return self._entries[self._priorities[0].shard_index].shard
 
     def append_shard(self, shard: Shard, now: float) -> None:
-        """Queue `shard` behind the others, unless it is already queued."""
+        """Queue `shard` behind the others, unless it is already queued.
+
+        Only shards of one period are equally urgent, so a stream of jobs at their home cannot starve any other (P7).
+        """
         if shard.record.index not in self._entries:
-            self.add_shard(shard, JobPriority(0, False, now, shard.record.index), now)
+            period_index = int(now // MAX_LOCALITY_DELAY_SECONDS)
+            self.add_shard(shard, JobPriority(period_index, False, now, shard.record.index), now)
 
     def add_shard(self, shard: Shard, priority: JobPriority, now: float) -> None:
         """Queue `shard`, or change its priority."""

@@ -62,6 +62,10 @@ MAX_BULK_DELAY_SECONDS = 300
 MAX_REWRITE_DELAY_SECONDS = 15
 # The disks limit a wave's rewrites. More at once would each hold a shard longer, and delay its fresh records.
 WAVE_REWRITE_SLOT_SHARE = 1 / 4
+# On busy disks, the rewrite of a whole shard takes up to this long.
+EXPECTED_REWRITE_SECONDS = 2
+# An ingest job starts within this time after it is due, unless it waits for a slot.
+FRESH_START_DELAY_SECONDS = 0.2
 MAX_SHARD_BATCHES = 512
 # A batch delays a purge until all its shards have folded it. Rewrite jobs fold it once the fresh jobs are this late.
 PURGE_FOLD_DELAY_SECONDS = 3
@@ -306,6 +310,17 @@ def is_fresh_job_due(
     if now < bulk_end_time + BULK_PAUSE_SECONDS:
         return now >= shard.untrained_time + MAX_BULK_DELAY_SECONDS
     return now >= get_fresh_job_time(shard, shard_count, conditions) or shard.untrained_time <= bulk_end_time
+
+
+def is_fresh_job_near(shard: Shard, shard_count: int, conditions: ClusterConditions, now: float) -> bool:
+    """Return whether a rewrite that started now would still hold the shard when its next ingest job is due.
+
+    This is true for at most half of each interval, so the rewrite gets its turn in the other half.
+    """
+    if shard.untrained_time is None:
+        return False
+    window_seconds = min(EXPECTED_REWRITE_SECONDS, conditions.fresh_interval_seconds / 2)
+    return 0 < get_fresh_job_time(shard, shard_count, conditions) + FRESH_START_DELAY_SECONDS - now < window_seconds
 
 
 def is_fresh_job_urgent(shard: Shard, bulk_end_time: float) -> bool:

@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 import msgspec
 
 from expunge.errors import AttemptClosedError, InvalidInputError, ObjectUnavailableError
-from expunge.formats import ObjectReference, parse_object_key
+from expunge.formats import BATCH_GROUP, ObjectReference, parse_object_key
 from expunge.protocol import SweepView
 from expunge.storage.objects import ObjectStore
 from expunge.storage.partial_copies import get_partial_copy_key
@@ -61,16 +61,24 @@ class References:
         """Replace the view, unless `view` is older than the current one. Return whether it was applied."""
         if (view.leader_term, view.round) < (self.view.leader_term, self.view.round):
             return False
-        if (view.shards, view.batches) != (self.view.shards, self.view.batches):
-            self.groups = {
-                group: self.groups[group] if self.get_group(group).roots == roots else GroupReferences(roots)
-                for group, roots in _collect_roots(view).items()
-            }
+        self._update_groups(view)
         self.view = view
         self.view_count += 1
         self._open_attempt_ids = frozenset(view.open_attempt_ids)
         self._partial_copy_keys = {get_partial_copy_key(batch.key) for batch in view.batches}
         return True
+
+    def _update_groups(self, view: SweepView) -> None:
+        """Views arrive several times a second and differ in few shards, so only the groups of those are rebuilt."""
+        changed_shards = set(view.shards) ^ set(self.view.shards)
+        references = filter(None, (item for shard in changed_shards for item in (shard.manifest, shard.model)))
+        changed_groups = {BATCH_GROUP, *(get_group(reference.key) for reference in references)}
+        new_roots = _collect_roots(view, changed_groups)
+        for group in changed_groups - new_roots.keys():
+            self.groups.pop(group, None)
+        for group, roots in new_roots.items():
+            if self.get_group(group).roots != roots:
+                self.groups[group] = GroupReferences(roots)
 
     def get_group(self, group: str) -> GroupReferences:
         return self.groups.get(group, self._no_references)
@@ -97,12 +105,13 @@ class References:
             raise InvalidInputError(f"{reference.key} is already referenced with another digest")
 
 
-def _collect_roots(view: SweepView) -> dict[str, GroupRoots]:
+def _collect_roots(view: SweepView, groups: set[str]) -> dict[str, GroupRoots]:
+    """Return the roots of the batches, and of the shards among `groups`."""
     roots: dict[str, GroupRoots] = defaultdict(GroupRoots)
     for shard in view.shards:
-        if shard.manifest is not None:
+        if shard.manifest is not None and get_group(shard.manifest.key) in groups:
             roots[get_group(shard.manifest.key)].manifests.append(shard.manifest)
-        if shard.model is not None:
+        if shard.model is not None and get_group(shard.model.key) in groups:
             roots[get_group(shard.model.key)].models.append(shard.model)
     for batch in view.batches:
         roots[get_group(batch.key)].batches.append(batch)
