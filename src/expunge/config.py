@@ -18,10 +18,10 @@ FIRST_QUORUM_GENERATION = 1
 Aggregation = Literal["mean_logit", "mean_probability", "majority_vote", "confidence_weighted", "count_weighted"]
 IdType = Literal["auto", "string", "integer", "uuid"]
 Role = Literal["gateway", "controller", "trainer", "predictor", "store", "etcd"]
-# In `--roles` and `cluster.json`, the role "store" covers both the store process and the ledger process.
-ProcessRole = Literal[Role, "ledger"]
+# In `--roles` and `cluster.json`, the role "store" covers the store, ledger and reducer processes.
+ProcessRole = Literal[Role, "ledger", "reducer"]
 # In port order, from the node's `base_port`.
-Service = Literal["gateway", "predictor", "controller", "store", "etcd", "etcd_peer", "supervisor", "ledger"]
+Service = Literal["gateway", "predictor", "controller", "store", "etcd", "etcd_peer", "supervisor", "ledger", "reducer"]
 QuorumAction = Literal["add", "remove"]
 PositiveSeconds = Annotated[float, Meta(gt=0, le=1e9)]
 NonNegativeSeconds = Annotated[float, Meta(ge=0, le=1e9)]
@@ -305,7 +305,7 @@ class ProcessSettings(Struct, frozen=True, kw_only=True):
 
     def get_public_role(self) -> Role:
         """Return the role under which `--roles` selects this process and `cluster.json` lists it."""
-        return "store" if self.role == "ledger" else self.role
+        return "store" if self.role == "ledger" or self.role == "reducer" else self.role
 
 
 def load_config(path: Path) -> Config:

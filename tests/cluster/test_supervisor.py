@@ -44,7 +44,7 @@ def test_cluster_is_described_private_and_resumable(start_cluster, metadata):
     cluster = start_cluster(SMALL_CONFIG, metadata=metadata)
     description = cluster.read_description()
     roles = ["gateway", "controller", "trainer", "predictor", "store"] + ["etcd"] * (metadata == "etcd")
-    assert Counter(process.role for process in description.processes) == dict.fromkeys(roles, 3) | {"store": 6}
+    assert Counter(process.role for process in description.processes) == dict.fromkeys(roles, 3) | {"store": 9}
     assert description.predictor_urls == [f"http://127.0.0.1:{cluster.base_port + port}" for port in (1, 51, 101)]
     assert {psutil.Process(process.pid).nice() for process in description.processes if process.role == "trainer"} == {
         19

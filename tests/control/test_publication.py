@@ -1,5 +1,7 @@
 """When finished models are announced to the predictors, and when they become a version."""
 
+import pytest
+
 from expunge import protocol
 from expunge.control import publication
 from expunge.control.polls import answer_poll
@@ -12,10 +14,11 @@ BULK_ID_COUNT = 20
 class Predictor:
     """One registered predictor, which loads the announced models only when `load_models` is called."""
 
-    def __init__(self, driver):
+    def __init__(self, driver, registration_id="predictor"):
+        self._registration_id = registration_id
         self._driver = driver
         self._known_number = self._loaded_number = driver.machine.publisher.prefetch_number
-        driver.run_turn(protocol.RegisterPredictor("predictor", "node-0", "url", 0, 5))
+        driver.run_turn(protocol.RegisterPredictor(registration_id, "node-0", "url", 0, 5))
 
     def load_models(self):
         """Report every announcement as loaded, and return the number of models that were new."""
@@ -32,7 +35,7 @@ class Predictor:
 
     def _create_poll(self):
         version = self._driver.machine.versions.header.version
-        return protocol.PollVersion("predictor", version, version, self._known_number, self._loaded_number)
+        return protocol.PollVersion(self._registration_id, version, version, self._known_number, self._loaded_number)
 
 
 def start_wave(shard_count):
@@ -94,12 +97,16 @@ def test_lone_erasure_does_not_wait_for_a_model_that_is_not_yet_announced():
     assert (driver.list_dropped_shards(), predictor.load_models()) == ([15], 1)
 
 
-def test_model_is_published_although_a_predictor_never_loads_it():
+@pytest.mark.parametrize("has_other_loaded", [True, False])
+def test_model_is_published_although_a_predictor_never_loads_it(has_other_loaded, monkeypatch):
+    monkeypatch.setattr(publication, "MAX_UNLOADED_SECONDS", 1.5)
     driver, predictor, _ = start_wave(6)
     version = get_version(driver)
     announce_group(driver, 1)
     predictor.receive_update()
-    driver.advance_time(publication.MAX_PREFETCH_SECONDS - 0.01)
+    if has_other_loaded:
+        Predictor(driver, "other").load_models()
+    driver.advance_time((publication.MAX_PREFETCH_SECONDS if has_other_loaded else 1.5) - 0.01)
     assert get_version(driver) == version
     driver.advance_time(0.02)
     assert get_version(driver) == version + 1

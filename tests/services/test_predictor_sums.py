@@ -1,4 +1,4 @@
-"""A predictor of a fused ensemble at protocol version 2, against fakes of the leader and the stores."""
+"""A predictor of a fused ensemble at protocol version 2, against fakes of the leader and a reducer."""
 
 import asyncio
 import random
@@ -9,13 +9,13 @@ from expunge.errors import UnavailableError
 from expunge.models.checksums import compute_checksum
 from expunge.models.ensemble import create_ensemble
 from expunge.models.weights import decode_weights
-from expunge.services.sums.protocol import GetSum
+from expunge.services.sums.protocol import ProbeReducer, ReadModel
 from expunge.services.sums.voter_sums import VoterSum, encode_sum
 from tests.support.fake_serving import FakeControlPlane, create_config, start_predictor
 from tests.support.waiting import wait_until_async
 
 
-class SummingStores:
+class FakeReducer:
     def __init__(self, plane):
         self.requests = []
         self.may_answer = asyncio.Event()
@@ -24,8 +24,12 @@ class SummingStores:
         self._plane = plane
 
     async def call(self, host, port, request, timeout_seconds):
-        if not self.is_up or not isinstance(request, GetSum):
-            raise UnavailableError("the store is down")
+        if not self.is_up:
+            raise UnavailableError("the reducer is down")
+        if isinstance(request, ProbeReducer):
+            return None
+        if isinstance(request, ReadModel):
+            return await self._plane.map(request.reference)
         self.requests.append(request)
         await self.may_answer.wait()
         weights = [decode_weights(self._plane.objects[voter.reference.key]) for voter in request.voters]
@@ -38,9 +42,10 @@ class SummingStores:
 @pytest.fixture
 def plane(monkeypatch):
     monkeypatch.setattr("expunge.services.predictor.sum_loader.DIRECT_HEDGE_SECONDS", 60)
-    monkeypatch.setattr("expunge.services.sums.peers.LEVEL_SECONDS", 60)
+    monkeypatch.setattr("expunge.services.sums.peers.LEVEL_TIMEOUT_SECONDS", 60)
+    monkeypatch.setattr("expunge.services.predictor.sum_loader.MAX_REDUCER_OUTAGE_SECONDS", 0.1)
     plane = FakeControlPlane(create_config())
-    plane.protocol_version, plane.stores = 2, SummingStores(plane)
+    plane.protocol_version, plane.stores = 2, FakeReducer(plane)
     plane.commit_version({index: plane.create_model(index) for index in range(12)})
     return plane
 
@@ -82,7 +87,7 @@ async def test_fence_of_a_model_that_is_already_swept_takes_a_sum(tmp_path, plan
 
 
 @pytest.mark.parametrize("is_store_up", [False, True], ids=["down", "corrupting"])
-async def test_predictor_sums_the_models_itself_if_no_store_returns_the_right_sum(tmp_path, plane, is_store_up):
+async def test_predictor_sums_the_models_itself_if_no_reducer_returns_the_right_sum(tmp_path, plane, is_store_up):
     plane.stores.is_up, plane.stores.is_corrupting = is_store_up, True
     async with start_predictor(tmp_path, plane=plane) as running:
         await check_version(running, {index: plane.create_model(100 + index) for index in range(5)})

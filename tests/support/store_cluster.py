@@ -69,7 +69,7 @@ class StoreCluster:
         return [names.index(name) for name in rank_nodes(get_placement_group(key), names)]
 
     def open_objects(self, index: int = 0) -> ObjectStore:
-        self._clients.append(open_object_store(self._create_settings(index), self.pool))
+        self._clients.append(open_object_store(self.create_settings(index), self.pool))
         return self._clients[-1]
 
     def open_ledger(self, *indexes: int) -> Ledger:
@@ -133,7 +133,7 @@ class StoreCluster:
             has_ledger = index >= 3 or probe.connect_ex((node.host, node.get_port("ledger"))) == 0
         return has_ledger and node.name in self.last_polls
 
-    def _create_settings(self, index: int) -> ProcessSettings:
+    def create_settings(self, index: int) -> ProcessSettings:
         return ProcessSettings(
             role="store",
             node=self.nodes[index],
@@ -147,7 +147,7 @@ class StoreCluster:
 
     async def _run_store(self, index: int) -> None:
         stop, pool = self._stop_events[index], RpcPool(self._secrets.internal_token, None)
-        settings = self._create_settings(index)
+        settings = self.create_settings(index)
         ledger = asyncio.create_task(run_ledger(settings, stop) if index < 3 else stop.wait())
         ledger.add_done_callback(lambda _: stop.set())
         try:

@@ -17,6 +17,7 @@ _ROLE_SERVICES: dict[ProcessRole, tuple[Service, ...]] = {
     "controller": ("controller",),
     "store": ("store", "supervisor"),
     "ledger": ("ledger",),
+    "reducer": ("reducer",),
     "etcd": ("etcd", "etcd_peer", "supervisor"),
     "trainer": (),
 }

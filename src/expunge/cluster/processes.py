@@ -109,7 +109,7 @@ class SupervisedProcess:
     async def _run_once(self) -> int:
         command = [sys.executable, "-m", "expunge.services.main", self.name]
         environment = os.environ | dict.fromkeys(THREAD_COUNT_VARIABLES, "1")
-        if self.settings.role in ("trainer", "store", "ledger"):
+        if self.settings.role in ("trainer", "store", "ledger", "reducer", "predictor"):
             environment = _ALLOCATOR_VARIABLES | environment
         process = await self._spawn(command, environment)
         if self.settings.role == "trainer":

@@ -22,6 +22,8 @@ INTERVAL_TO_LOAD_TIME_RATIO = 4
 # A model is committed after this time even if a predictor is still loading it. Only a lone erasure is worth the stall.
 MAX_PREFETCH_SECONDS = 1
 MAX_LONE_PREFETCH_SECONDS = 0.1
+# A group that no predictor has loaded waits longer. Versions that outpace every predictor would end all their leases.
+MAX_UNLOADED_SECONDS = 5
 # A model is committed with the results of all its erasures. Once an iteration has changed this many keys, the other
 # models wait for the next one, so that a large backlog does not delay the heartbeat.
 MAX_ITERATION_CHANGES = 20_000
@@ -86,15 +88,17 @@ class ModelPublisher:
             self._publish_loaded_models(now, unix_time)
 
     def _publish_loaded_models(self, now: float, unix_time: float) -> None:
+        if not (announced := [(shard, attempt) for shard, attempt in self._list_attempts() if attempt.prefetch_number]):
+            return
         loaded_number = self._predictors.get_loaded_prefetch_number()
-        for shard, attempt in self._list_attempts():
-            if attempt.result is None or not attempt.prefetch_number:
-                continue
-            if self._journal.count_changes() >= MAX_ITERATION_CHANGES:
+        numbers = (registration.loaded_prefetch_number for registration in self._predictors.list_registered())
+        group_seconds = MAX_PREFETCH_SECONDS if max(numbers, default=0) >= self._group_number else MAX_UNLOADED_SECONDS
+        for shard, attempt in announced:
+            if attempt.result is None or self._journal.count_changes() >= MAX_ITERATION_CHANGES:
                 return
             is_in_group = attempt.prefetch_number == self._group_number
             if is_in_group and not shard.has_lone_erasure:
-                timeout_time = self._announcement_time + MAX_PREFETCH_SECONDS
+                timeout_time = self._announcement_time + group_seconds
             else:
                 timeout_time = attempt.finish_time + MAX_LONE_PREFETCH_SECONDS
             if attempt.prefetch_number <= loaded_number or now >= timeout_time:

@@ -7,19 +7,20 @@ serves: it waits for no reduction.
 
 import asyncio
 import contextlib
+import functools
 import itertools
 import logging
+import math
 import random
 from collections import deque
-from collections.abc import Mapping
-from typing import NamedTuple
+from collections.abc import Callable, Coroutine, Iterable, Mapping
+from typing import Any, NamedTuple
 
 from expunge.control.lease import NO_VERSION
 from expunge.control.sum_tree import VoterSet
-from expunge.errors import ExpungeError
-from expunge.formats import Voter
-from expunge.models.checksums import compute_checksum
-from expunge.models.fused_ensemble import Fusion, SummedEnsemble, copy_accumulators
+from expunge.errors import ExpungeError, UnavailableError
+from expunge.formats import ObjectReference, Voter
+from expunge.models.fused_ensemble import Fusion, SummedEnsemble
 from expunge.models.weights import Buffer
 from expunge.protocol import VersionUpdate
 from expunge.services.clock import read_lease_clock
@@ -29,23 +30,28 @@ from expunge.services.predictor.committed_versions import (
     CommittedVersion,
     LoadListener,
 )
-from expunge.services.sums.peers import SharedTasks, SumPeers, race_routes
+from expunge.services.sums.peers import SharedTasks, SumPeers
 from expunge.services.sums.voter_sums import (
-    Change,
     VoterSum,
-    apply_changes,
     count_bytes,
     create_empty_sum,
     find_nearest_sum,
+    read_verified_model,
     run_arithmetic,
+    update_sum,
 )
-from expunge.storage.objects import ObjectStore, check_digest
+from expunge.storage.objects import ObjectStore
+from expunge.transport.quorum import gather_quorum
 
 logger = logging.getLogger(__name__)
 
-# Up to this many models are read directly. After the delay, the stores are asked for the sum as well.
+# Up to this many models are read directly. After the delay, the reducers are asked for the sum as well.
 MAX_DIRECT_CHANGE_COUNT = 4
-DIRECT_HEDGE_SECONDS = 0.15
+DIRECT_HEDGE_SECONDS = 0.3
+# The next owner is asked for a model after this time.
+MODEL_HEDGE_SECONDS = 0.1
+# If no reducer has answered for this long, the predictor sums the models itself. A restart of one takes less.
+MAX_REDUCER_OUTAGE_SECONDS = 2.0
 MAX_SOURCE_COUNT = 3
 MAX_RECENT_SUM_COUNT = 4
 # A newer version waits this long for the load of the preceding one, from which it can usually be derived.
@@ -84,6 +90,7 @@ class SumLoader:
         # The number and the voters of the newest announcement whose load has not started.
         self._announcement: tuple[int, VoterSet] | None = None
         self._is_loading_versions = self._is_prefetching = False
+        self._outage_start_time = math.inf
         self._loads: SharedTasks[LoadedSum] = SharedTasks()
         # A fenced model is subtracted twice: from the applied sum, and from one that was announced before the fence.
         self._recent_models: deque[tuple[str, Buffer]] = deque(maxlen=2 * MAX_DIRECT_CHANGE_COUNT)
@@ -158,40 +165,55 @@ class SumLoader:
         return await self._loads.run_task(voters, lambda: self._create_ensemble(base, voters))
 
     async def _create_ensemble(self, base: VoterSum, voters: VoterSet) -> LoadedSum:
-        changes = base.list_changes(voters)
-
-        async def update_base() -> VoterSum:
-            accumulators = await run_arithmetic(self._sum_bytes, copy_accumulators, base.accumulators)
-            await apply_changes(self._fusion, accumulators, changes, self._read_model)
-            return VoterSum(voters, accumulators, await run_arithmetic(self._sum_bytes, compute_checksum, accumulators))
-
-        async def fetch_sum() -> VoterSum:
-            # If no store answers, this node's files or the bucket may still have the models.
-            return await self._peers.fetch_sum(voters, self._select_sources(), update_base)
-
-        routes = [update_base, fetch_sum] if len(changes) <= MAX_DIRECT_CHANGE_COUNT else [fetch_sum]
-        voter_sum = await race_routes(routes, DIRECT_HEDGE_SECONDS, final_errors=())
+        routes: list[Callable[[], Coroutine[Any, Any, VoterSum]]] = [
+            lambda: update_sum(self._fusion, base, voters, self._read_model),
+            lambda: self._fetch_sum(base, voters),
+        ]
+        is_direct = len(base.voters ^ voters) <= MAX_DIRECT_CHANGE_COUNT
+        voter_sum, *_ = await gather_quorum(
+            lambda route: route(),
+            routes if is_direct else routes[1:],
+            required_count=1,
+            initial_count=1,
+            hedge_seconds=DIRECT_HEDGE_SECONDS,
+        )
         arguments = (self._fusion, voter_sum.accumulators, len(voters))
         return LoadedSum(voter_sum, await run_arithmetic(self._sum_bytes, SummedEnsemble, *arguments))
 
-    def _select_sources(self) -> list[str]:
-        """This node's store comes first. Predictors without one spread over the members, each to its own."""
-        names = [name for name in self._peers.tree.node_names if name not in self._peers.avoided_names]
-        random.Random(self._node_name).shuffle(names)
-        return sorted(names, key=lambda name: name != self._node_name)[:MAX_SOURCE_COUNT]
+    async def _fetch_sum(self, base: VoterSum, voters: VoterSet) -> VoterSum:
+        sources = self._order_reducers(self._peers.tree.node_names)[:MAX_SOURCE_COUNT]
+        if voter_sum := await self._peers.fetch_sum(voters, sources):
+            self._outage_start_time = math.inf
+            return voter_sum
+        self._outage_start_time = min(self._outage_start_time, read_lease_clock())
+        if read_lease_clock() < self._outage_start_time + MAX_REDUCER_OUTAGE_SECONDS:
+            raise UnavailableError("no reducer answers")
+        logger.warning("no reducer answers, so this predictor reads the models itself")
+        read_model = functools.partial(read_verified_model, self._object_store)
+        with contextlib.suppress(UnavailableError):  # A model to subtract from `base` may have been swept.
+            return await update_sum(self._fusion, base, voters, read_model)
+        return await update_sum(self._fusion, self._empty.voter_sum, voters, read_model)
 
-    async def _read_model(self, change: Change) -> Buffer:
-        reference = change.reference
-        if (data := dict(self._recent_models).get(reference.key)) is not None:
-            return data
-        if change.sign < 0:
-            data = await self._object_store.get(reference)
-        else:
-            # `map` leaves a copy with this node's store, so that its later sums do not depend on a bucket. A mapping
-            # shows whatever its file holds now, so the verified bytes are a copy.
-            data = bytes(await self._object_store.map(reference))
-            await run_arithmetic(reference.size, check_digest, reference, data)
-        self._recent_models.append((reference.key, data))
+    def _order_reducers(self, node_names: Iterable[str]) -> list[str]:
+        """This node comes first. Each node orders the others differently, which spreads the predictors over them."""
+        names = [name for name in node_names if name not in self._peers.avoided_names]
+        random.Random(self._node_name).shuffle(names)
+        return sorted(names, key=lambda name: name != self._node_name)
+
+    async def _read_model(self, reference: ObjectReference) -> Buffer:
+        async def read_copy(node_name: str | None) -> Buffer:
+            if node_name is None:
+                return await self._object_store.get(reference)
+            if (copy := await self._peers.request_model(node_name, reference)) is None:
+                raise UnavailableError(f"the reducer of {node_name} failed")
+            return copy
+
+        if (data := dict(self._recent_models).get(reference.key)) is None:
+            sources = [*self._order_reducers(self._peers.tree.get_owners(reference)), None]
+            data, *_ = await gather_quorum(
+                read_copy, sources, required_count=1, initial_count=1, hedge_seconds=MODEL_HEDGE_SECONDS
+            )
+            self._recent_models.append((reference.key, data))
         return data
 
 

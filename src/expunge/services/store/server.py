@@ -23,13 +23,12 @@ from expunge.services.store.options import StoreOptions
 from expunge.services.store.references import References
 from expunge.services.store.repairer import Repairer
 from expunge.services.store.restore_service import create_restore_handlers
-from expunge.services.store.sum_handlers import SumHandlers
 from expunge.services.store.sweeper import Sweeper
-from expunge.services.sums.protocol import GetSum
-from expunge.services.worker.relay import WorkerRelay
+from expunge.services.sums.protocol import ClusterLayout, GetClusterLayout
+from expunge.services.worker.relay import WorkerRelay, list_relay_tokens
 from expunge.storage.object_backends import open_bucket, open_object_store
 from expunge.storage.object_files import get_objects_directory
-from expunge.storage.object_protocol import ConfirmCopies, UploadObject
+from expunge.storage.object_protocol import UploadObject
 from expunge.transport.rpc import Handler, RpcPool, RpcServer
 
 logger = logging.getLogger(__name__)
@@ -63,8 +62,7 @@ class Store:
         self._repair_task: asyncio.Task[None] | None = None
         self._is_draining = False
         self._swept_position = (0, 0)
-        self._sums = SumHandlers(settings, pool, self._objects, self._references, self._service.is_swept)
-        handlers = self._service.get_handlers() | self._sums.get_handlers()
+        handlers = self._service.get_handlers() | {GetClusterLayout: self._get_cluster_layout}
         if settings.is_restoring:
             handlers |= create_restore_handlers(settings, self._disk_id, self._directory, self._service.is_swept)
         self._bucket: tuple[BucketDirectory, Sweeper] | None = None
@@ -83,11 +81,9 @@ class Store:
         handlers = {request_type: self._refuse_while_draining(handler) for request_type, handler in handlers.items()}
         self._server = RpcServer(settings.secrets.list_accepted_values("internal_token"), cluster.tls, handlers)
         self._relay = WorkerRelay(settings, pool, self._objects)
-        # A worker's predictor asks for sums, and probes a store that it has avoided, as a node's does.
         worker_handlers = self._relay.get_handlers()
-        worker_handlers[GetSum], worker_handlers[ConfirmCopies] = handlers[GetSum], handlers[ConfirmCopies]
         self._server.add_tokens(
-            self._relay.list_tokens(),
+            list_relay_tokens(settings),
             {request_type: self._refuse_while_draining(handler) for request_type, handler in worker_handlers.items()},
         )
 
@@ -97,7 +93,6 @@ class Store:
         async with contextlib.AsyncExitStack() as stack:
             for resource in (self._objects, self._directory, self._relay, self._server):
                 stack.push_async_callback(resource.close)
-            stack.callback(self._sums.close)
             # The port is bound first, so that a second process of this node fails before it touches a file.
             await self._server.start(node.host, node.get_port("store"))
             if self._bucket is not None:
@@ -112,13 +107,15 @@ class Store:
             except ExceptionGroup as errors:
                 raise _get_first_error(errors) from None
 
+    async def _get_cluster_layout(self, request: GetClusterLayout) -> ClusterLayout:
+        return ClusterLayout(self._references.view.nodes, self._references.view.catalog)
+
     async def _maintain_objects(self) -> None:
         await self._directory.open()
         if self._settings.is_restoring:
             self._service.is_swept.set()
             return
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(self._sums.preload_services())
             while True:
                 view = await self._send_heartbeat()
                 if view is None or not self._references.apply_view(view):
@@ -165,7 +162,6 @@ class Store:
     async def _sweep_objects(self) -> tuple[int, int]:
         """Return the term and round of the last view whose garbage has left this disk and, with s3, the bucket."""
         await self._catalog_writer.save_catalog(self._references.view.catalog)
-        await self._sums.apply_view()
         position = await self._sweeper.sweep()
         if self._bucket is None:
             return position

@@ -1,1 +1,1 @@
-"""Sums the models of a fused ensemble where they are stored, so that a predictor receives one sum for each version."""
+"""Sums of the voters of a fused ensemble, and the calls by which predictors and reducers exchange them."""

@@ -1,33 +1,36 @@
-"""Calls for sums to the stores, and which stores to avoid."""
+"""Calls to the reducers, and which of them to avoid.
+
+A call is given up if its reducer stops answering probes, and not merely because it is slow. Hedging would answer an
+overload with more work (journal/sum-distribution.md).
+"""
 
 import asyncio
 import contextlib
 import logging
-import time
-from collections.abc import Awaitable, Callable, Coroutine, Hashable, Sequence
+from collections.abc import Callable, Coroutine, Hashable, Iterator, Sequence
 from typing import Any, Generic, TypeVar
 
 from expunge.config import NodeConfig
 from expunge.control.sum_tree import SumTree, VoterSet, count_levels
-from expunge.errors import AttemptClosedError, ExpungeError, ObjectUnavailableError, UnavailableError
-from expunge.services.sums.protocol import GetSum, ReduceModels
+from expunge.errors import ExpungeError, ObjectUnavailableError, UnavailableError
+from expunge.formats import ObjectReference
+from expunge.protocol import Request
+from expunge.services.sums.protocol import GetSum, ProbeReducer, ReadModel, ReduceModels
 from expunge.services.sums.voter_sums import VoterSum, decode_sum, run_arithmetic
-from expunge.storage.object_protocol import ConfirmCopies
-from expunge.transport.quorum import QuorumError, gather_quorum
+from expunge.storage.objects import check_digest
 from expunge.transport.rpc import RpcPool
 
 logger = logging.getLogger(__name__)
 
 Result = TypeVar("Result")
-Route = Callable[[], Awaitable[VoterSum]]
 
-# These concern a model and not the store that raised them, so another route would fail too.
-MODEL_ERRORS = (AttemptClosedError, ObjectUnavailableError)
-CALL_TIMEOUT_SECONDS = 15
-PROBE_INTERVAL_SECONDS = 1
-# A store should sum its own models within this time, plus their size at the rate below.
-LEVEL_SECONDS = 0.25
-SUMMED_BYTES_PER_SECOND = 500e6
+# While a call is unanswered, its reducer is probed at this interval, and must answer each probe within the timeout.
+PROBE_INTERVAL_SECONDS = 0.1
+PROBE_TIMEOUT_SECONDS = 0.5
+AVOIDANCE_SECONDS = 0.5
+# A reducer with a stuck disk answers probes. So each level of a call has this timeout, plus its bytes at this rate.
+LEVEL_TIMEOUT_SECONDS = 1.5
+MIN_SUMMED_BYTES_PER_SECOND = 50e6
 
 
 class SharedTasks(Generic[Result]):
@@ -55,93 +58,98 @@ class SharedTasks(Generic[Result]):
             task.cancel()
 
 
-async def race_routes(
-    routes: Sequence[Route], hedge_seconds: float, final_errors: tuple[type[ExpungeError], ...] = MODEL_ERRORS
-) -> VoterSum:
-    """Return the first sum. Each route starts when the one before it fails, or has run for `hedge_seconds`."""
-
-    async def run_route(route: Route) -> VoterSum | ExpungeError:
-        try:
-            return await route()
-        except final_errors as error:
-            return error
-
-    try:
-        results = await gather_quorum(run_route, routes, required_count=1, initial_count=1, hedge_seconds=hedge_seconds)
-    except QuorumError as quorum_error:
-        raise quorum_error.errors[-1] from None
-    if isinstance(results[0], ExpungeError):
-        raise results[0]
-    return results[0]
-
-
 class SumPeers:
     def __init__(self, pool: RpcPool, nodes: Sequence[NodeConfig]) -> None:
-        # A store that failed or was too slow is avoided until it answers a probe, so that it delays only one sum.
+        # A reducer that failed is avoided until it answers a probe, so that it delays only one sum.
         self.avoided_names: set[str] = set()
         self.tree = SumTree([])
         self._pool = pool
         self._nodes: dict[str, NodeConfig] = {}
-        self._probes: SharedTasks[None] = SharedTasks()
+        self._recoveries: SharedTasks[None] = SharedTasks()
         self.set_nodes(nodes)
 
     def set_nodes(self, nodes: Sequence[NodeConfig]) -> None:
         if nodes and list(nodes) != list(self._nodes.values()):
             self._nodes = {node.name: node for node in nodes}
-            self.tree = SumTree(list(self._nodes))
+            self.tree = SumTree(self._nodes)
 
     def close(self) -> None:
-        self._probes.cancel_tasks()
+        self._recoveries.cancel_tasks()
 
-    def estimate_reduction_seconds(self, voters: VoterSet, node_count: int | None = None) -> float:
-        """Return the time that `node_count` stores (by default all) may take to sum `voters`.
+    async def fetch_sum(self, voters: VoterSet, node_names: Sequence[str]) -> VoterSum | None:
+        """Return the sum of `voters` from the first of `node_names` that answers, or None."""
+        for name in node_names:
+            if name not in self.avoided_names and (voter_sum := await self.request_sum(name, GetSum(voters), voters)):
+                return voter_sum
+        return None
 
-        Each level gets more time than the one below it, so the direct caller of a frozen store is the first to hedge.
-        """
-        node_count = node_count or max(1, len(self._nodes))
+    async def request_sum(self, node_name: str, request: GetSum | ReduceModels, voters: VoterSet) -> VoterSum | None:
+        """Return the reply, verified to be the sum of `voters`, or None if the reducer failed."""
+        # A call gets more time than those that it causes, so the direct caller of a stuck reducer times out first.
+        if isinstance(request, ReduceModels):
+            node_count, level_count = len(request.assignments), 1
+        else:
+            node_count, level_count = len(self._nodes), 1 + len(self.tree.list_ancestors(node_name))
         node_bytes = sum(voter.reference.size for voter in voters) / node_count
-        return (1 + count_levels(node_count)) * (LEVEL_SECONDS + node_bytes / SUMMED_BYTES_PER_SECOND)
+        level_seconds = LEVEL_TIMEOUT_SECONDS + node_bytes / MIN_SUMMED_BYTES_PER_SECOND
+        with self._avoid_on_failure(node_name):
+            reply = await self._call_reducer(
+                node_name, request, (level_count + count_levels(node_count)) * level_seconds
+            )
+            return await run_arithmetic(len(reply.accumulators), decode_sum, reply, voters)
+        return None
 
-    async def fetch_sum(self, voters: VoterSet, node_names: Sequence[str], last_route: Route) -> VoterSum:
-        """Return the sum of `voters` from the first of `node_names` that answers, or else from `last_route`."""
-        request, hedge_seconds = GetSum(voters), self.estimate_reduction_seconds(voters) + LEVEL_SECONDS
+    async def request_model(self, node_name: str, reference: ObjectReference) -> memoryview | None:
+        """Return the verified model, or None if the reducer failed."""
+        timeout_seconds = LEVEL_TIMEOUT_SECONDS + reference.size / MIN_SUMMED_BYTES_PER_SECOND
+        with self._avoid_on_failure(node_name):
+            data = await self._call_reducer(node_name, ReadModel(reference), timeout_seconds)
+            await run_arithmetic(reference.size, check_digest, reference, data)
+            return data
+        return None
 
-        def create_route(node_name: str) -> Route:
-            return lambda: self.call_store(node_name, request, voters, hedge_seconds)
+    async def _call_reducer(self, node_name: str, request: Request[Result], timeout_seconds: float) -> Result:
+        call = asyncio.create_task(self._send_request(node_name, request, timeout_seconds))
+        watch = asyncio.create_task(self._probe_until_failure(node_name))
+        try:
+            await asyncio.wait([call, watch], return_when=asyncio.FIRST_COMPLETED)
+            if not call.done():
+                raise UnavailableError(f"no answer to a probe: {PROBE_TIMEOUT_SECONDS=}")
+            return call.result()
+        finally:
+            call.cancel()
+            watch.cancel()
 
-        routes = [create_route(name) for name in node_names if name not in self.avoided_names]
-        return await race_routes([*routes, last_route], hedge_seconds)
-
-    async def call_store(
-        self, node_name: str, request: GetSum | ReduceModels, voters: VoterSet, hedge_seconds: float
-    ) -> VoterSum:
-        """Return the store's reply, verified to be the sum of `voters`."""
+    async def _send_request(self, node_name: str, request: Request[Result], timeout_seconds: float) -> Result:
         if (node := self._nodes.get(node_name)) is None:
             raise UnavailableError(f"{node_name} is not a member")
-        start_time = time.monotonic()
+        return await self._pool.call(node.host, node.get_port("reducer"), request, timeout_seconds)
+
+    async def _send_probe(self, node_name: str, delay_seconds: float) -> bool:
+        await asyncio.sleep(delay_seconds)
         try:
-            reply = await self._pool.call(node.host, node.get_port("store"), request, CALL_TIMEOUT_SECONDS)
-            return await run_arithmetic(len(reply.accumulators), decode_sum, reply, voters)
-        except MODEL_ERRORS:
-            raise
-        except ExpungeError as error:
-            self._avoid_store(node_name, str(error))
-            raise
-        except asyncio.CancelledError:
-            if time.monotonic() - start_time >= hedge_seconds:
-                self._avoid_store(node_name, f"another route was faster, after {hedge_seconds=:.2f}")
-            raise
+            await self._send_request(node_name, ProbeReducer(), PROBE_TIMEOUT_SECONDS)
+        except ExpungeError:
+            return False
+        return True
 
-    def _avoid_store(self, node_name: str, reason: str) -> None:
-        if node_name not in self.avoided_names:
-            logger.info("sums avoid the store of %s: %s", node_name, reason)
-            self.avoided_names.add(node_name)
-            self._probes.start_task(object(), lambda: self._probe_store(node_name))
+    async def _probe_until_failure(self, node_name: str) -> None:
+        while await self._send_probe(node_name, PROBE_INTERVAL_SECONDS):
+            pass
 
-    async def _probe_store(self, node_name: str) -> None:
-        while node := self._nodes.get(node_name):
-            await asyncio.sleep(PROBE_INTERVAL_SECONDS)
-            with contextlib.suppress(ExpungeError):
-                await self._pool.call(node.host, node.get_port("store"), ConfirmCopies([]), PROBE_INTERVAL_SECONDS)
-                break
+    async def _probe_until_recovery(self, node_name: str) -> None:
+        while not await self._send_probe(node_name, AVOIDANCE_SECONDS) and node_name in self._nodes:
+            pass
         self.avoided_names.discard(node_name)
+
+    @contextlib.contextmanager
+    def _avoid_on_failure(self, node_name: str) -> Iterator[None]:
+        try:
+            yield
+        except ObjectUnavailableError:
+            raise  # This concerns a model, and not the reducer.
+        except ExpungeError as error:
+            if node_name not in self.avoided_names:
+                logger.info("avoiding the reducer of %s: %s", node_name, error)
+                self.avoided_names.add(node_name)
+                self._recoveries.start_task(object(), lambda: self._probe_until_recovery(node_name))

@@ -1,11 +1,14 @@
-"""The calls that a store answers for sums, from protocol version 2 on.
+"""The calls that a reducer answers, from protocol version 2 on.
 
-A request names its voters in full, so it needs no earlier request, and any store can answer it. Both calls raise
-AttemptClosedError if a voter's model has become garbage, and ObjectUnavailableError if no copy of one can be read.
+A request names its voters in full, so it needs no earlier request, and any reducer can answer it. A call raises
+ObjectUnavailableError if no copy of a model can be read, as happens once it is replaced and swept.
 """
 
+from expunge.catalog import Catalog
+from expunge.config import NodeConfig
 from expunge.control.sum_tree import Assignments, VoterSet
-from expunge.formats import Message
+from expunge.formats import Message, ObjectReference
+from expunge.protocol import Request
 from expunge.transport.rpc import BulkRequest
 
 MIN_PROTOCOL_VERSION = 2
@@ -27,3 +30,22 @@ class ReduceModels(BulkRequest[EncodedSum], frozen=True):
 
     assignments: Assignments
     excluded_names: frozenset[str]
+
+
+class ReadModel(BulkRequest[memoryview], frozen=True):
+    """Return a model. A fence needs one at once, and would wait behind a wave's writes at the store."""
+
+    reference: ObjectReference
+
+
+class ProbeReducer(Request[None], frozen=True):
+    """A heartbeat. It does not share a connection with the sums, so a busy reducer answers it promptly."""
+
+
+class ClusterLayout(Message, frozen=True):
+    nodes: list[NodeConfig]
+    catalog: Catalog | None
+
+
+class GetClusterLayout(Request[ClusterLayout], frozen=True):
+    """A reducer sends this to its node's store, which answers from its sweep view. The leader is not involved."""

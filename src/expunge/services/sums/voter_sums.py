@@ -9,8 +9,9 @@ from expunge.errors import UnavailableError
 from expunge.formats import ObjectReference
 from expunge.models.checksums import CHECKSUM_MODULUS, compute_checksum
 from expunge.models.fused_ensemble import Accumulators, Fusion, copy_accumulators
-from expunge.models.weights import Buffer, decode_weights, encode_weights
+from expunge.models.weights import Buffer, decode_weights, encode_sparse_weights
 from expunge.services.sums.protocol import EncodedSum
+from expunge.storage.objects import ObjectStore, check_digest
 
 Result = TypeVar("Result")
 
@@ -63,13 +64,12 @@ def add_sums(parts: Sequence[VoterSum]) -> VoterSum:
     return VoterSum(voters, accumulators, sum(part.checksum for part in parts) % CHECKSUM_MODULUS)
 
 
-async def apply_changes(
-    fusion: Fusion,
-    accumulators: Accumulators,
-    changes: Sequence[Change],
-    read_model: Callable[[Change], Awaitable[Buffer]],
-) -> None:
-    """Update `accumulators` in place, with few models in memory at a time. After an error they are unusable."""
+async def update_sum(
+    fusion: Fusion, base: VoterSum, voters: VoterSet, read_model: Callable[[ObjectReference], Awaitable[Buffer]]
+) -> VoterSum:
+    """Return the sum of `voters`, by adding and subtracting the models in which `base` differs from it."""
+    changes, sum_bytes = base.list_changes(voters), count_bytes(base.accumulators)
+    accumulators = await run_arithmetic(sum_bytes, copy_accumulators, base.accumulators)
 
     def add_models(batch: Sequence[Change], models: Sequence[Buffer]) -> None:
         for change, data in zip(batch, models, strict=True):
@@ -77,12 +77,21 @@ async def apply_changes(
 
     for start in range(0, len(changes), MAX_CONCURRENT_READ_COUNT):
         batch = changes[start : start + MAX_CONCURRENT_READ_COUNT]
-        models = await asyncio.gather(*map(read_model, batch))
-        await run_arithmetic(len(batch) * count_bytes(accumulators), add_models, batch, models)
+        models = await asyncio.gather(*(read_model(change.reference) for change in batch))
+        await run_arithmetic(len(batch) * sum_bytes, add_models, batch, models)
+    return VoterSum(voters, accumulators, await run_arithmetic(sum_bytes, compute_checksum, accumulators))
+
+
+async def read_verified_model(objects: ObjectStore, reference: ObjectReference) -> bytes:
+    """Return the model, and leave a copy on this node's disk, so that a later read does not depend on a bucket."""
+    # A mapping shows whatever its file holds now, so only a copy stays verified.
+    data = bytes(await objects.map(reference))
+    await run_arithmetic(reference.size, check_digest, reference, data)
+    return data
 
 
 def encode_sum(voter_sum: VoterSum) -> EncodedSum:
-    return EncodedSum(voter_sum.checksum, memoryview(encode_weights(voter_sum.accumulators)))
+    return EncodedSum(voter_sum.checksum, memoryview(encode_sparse_weights(voter_sum.accumulators)))
 
 
 def decode_sum(encoded: EncodedSum, voters: VoterSet) -> VoterSum:

@@ -46,6 +46,11 @@ LEADER_TIMEOUT_SECONDS = 2
 CACHED_PAGE_COUNT = 8
 
 
+def list_relay_tokens(settings: ProcessSettings) -> list[str]:
+    identity = create_identity(settings)
+    return [derive_relay_token(token, identity) for token in settings.secrets.list_accepted_values("worker_token")]
+
+
 class WorkerRelay:
     """Opens no connection until a worker calls."""
 
@@ -58,12 +63,6 @@ class WorkerRelay:
         # In a wave, hundreds of slots ask for the same pages, and the ledger must stay free for acknowledgments.
         self._pages: dict[ReadLedgerPage, list[bytes]] = {}
         self._page_lock = asyncio.Lock()
-
-    def list_tokens(self) -> list[str]:
-        identity = create_identity(self._settings)
-        return [
-            derive_relay_token(token, identity) for token in self._settings.secrets.list_accepted_values("worker_token")
-        ]
 
     def get_handlers(self) -> dict[type[Request[Any]], Handler]:
         return {

@@ -1,15 +1,17 @@
-"""The reduction and the broadcast of sums, between real stores."""
+"""The reduction and the broadcast of sums, between real reducers beside real stores."""
 
 import asyncio
 import random
+import socket
 from collections import Counter
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from expunge.cluster.ports import is_listening
 from expunge.config import Config, EnsembleConfig
-from expunge.errors import AttemptClosedError, ObjectUnavailableError, UnavailableError
+from expunge.errors import ForbiddenError, ObjectUnavailableError
 from expunge.formats import Voter
 from expunge.models.base import pack_texts
 from expunge.models.checksums import compute_checksum, compute_voter_checksum
@@ -18,10 +20,12 @@ from expunge.models.fused_ensemble import copy_accumulators
 from expunge.models.registry import load_model
 from expunge.models.weights import encode_weights
 from expunge.protocol import ShardReferences
-from expunge.services.sums import service
-from expunge.services.sums.protocol import GetSum
+from expunge.services.reducer import model_cache, sum_service
+from expunge.services.reducer.server import Reducer
+from expunge.services.sums.protocol import GetSum, ReadModel
 from expunge.services.sums.voter_sums import VoterSum, decode_sum, encode_sum
 from tests.support.store_cluster import run_store_cluster
+from tests.support.waiting import wait_until_async
 
 SPECIFICATION = Config(ensemble=EnsembleConfig()).get_specification()
 STORE_COUNT = 6
@@ -35,6 +39,18 @@ class Shards:
         self._weights = {}
         self._objects = cluster.open_objects()
         self._attempt_id = 0
+        self.reducers = {}
+
+    async def start_reducer(self, index):
+        stop, reducer = asyncio.Event(), Reducer(self.cluster.create_settings(index), self.cluster.pool)
+        self.reducers[index] = stop, asyncio.create_task(reducer.run(stop))
+        while not await is_listening(self.cluster.nodes[index], "reducer"):
+            assert not self.reducers[index][1].done()
+
+    async def stop_reducer(self, index):
+        stop, task = self.reducers.pop(index)
+        stop.set()
+        await task
 
     async def publish_models(self, shard_indexes):
         model = load_model(SPECIFICATION)
@@ -55,15 +71,18 @@ class Shards:
 
     async def get_sum(self, node_index, voters):
         node, voters = self.cluster.nodes[node_index], frozenset(voters)
-        return decode_sum(await self.cluster.pool.call(node.host, node.get_port("store"), GetSum(voters), 60), voters)
+        return decode_sum(await self.cluster.pool.call(node.host, node.get_port("reducer"), GetSum(voters), 60), voters)
 
     async def check_sums(self):
-        """Every running store must return the accumulators of an ensemble that is built from the weights."""
+        """Every running reducer must return the accumulators of an ensemble that is built from the weights."""
         expected = create_ensemble(SPECIFICATION).replace_voters({index: self._weights[index] for index in self.voters})
-        for actual in await asyncio.gather(
-            *(self.get_sum(index, self.voters.values()) for index in self.cluster.tasks)
-        ):
+        for actual in await asyncio.gather(*(self.get_sum(index, self.voters.values()) for index in self.reducers)):
             np.testing.assert_equal(actual.accumulators, expected.accumulators)
+
+
+def disable_timeouts(monkeypatch):
+    monkeypatch.setattr("expunge.services.sums.peers.LEVEL_TIMEOUT_SECONDS", 60)
+    monkeypatch.setattr("expunge.services.sums.peers.PROBE_TIMEOUT_SECONDS", 60)
 
 
 @pytest.fixture
@@ -71,44 +90,73 @@ async def shards(tmp_path):
     async with run_store_cluster(tmp_path, STORE_COUNT) as cluster:
         shards = Shards(cluster)
         await shards.publish_models(range(SHARD_COUNT))
+        for index in range(STORE_COUNT):
+            await shards.start_reducer(index)
         yield shards
+        for index in list(shards.reducers):
+            await shards.stop_reducer(index)
 
 
-async def test_sums_are_exact_while_voters_change_and_stores_restart(shards):
+async def test_sums_are_exact_while_voters_change_and_nodes_restart(shards):
     generator = random.Random(3)
     for stopped_index in generator.sample(range(STORE_COUNT), STORE_COUNT):
         del shards.voters[generator.choice(sorted(shards.voters))]
         await shards.publish_models(generator.sample(range(SHARD_COUNT), 3))
         await shards.check_sums()
         await shards.cluster.stop_nodes(stopped_index)
+        await shards.stop_reducer(stopped_index)
         await shards.publish_models(generator.sample(range(SHARD_COUNT), 3))
         await shards.check_sums()
         await shards.cluster.start_nodes(stopped_index)
+        await shards.start_reducer(stopped_index)
 
 
 @pytest.mark.parametrize("frozen_index", [0, STORE_COUNT - 2, STORE_COUNT - 1], ids=["leaf", "inner", "root"])
-async def test_frozen_store_is_bypassed(shards, frozen_index):
+async def test_frozen_node_is_bypassed(shards, frozen_index):
     await shards.cluster.freeze_node(frozen_index)
+    await shards.stop_reducer(frozen_index)
+    node = shards.cluster.nodes[frozen_index]
+    with socket.create_server((node.host, node.get_port("reducer"))):
+        await shards.check_sums()
+
+
+async def test_sums_need_no_store_process(shards):
+    await wait_until_async(
+        lambda: all(len(shards.cluster.list_holders(v.reference.key)) >= 3 for v in shards.voters.values())
+    )
+    await shards.cluster.stop_nodes(*range(STORE_COUNT))
     await shards.check_sums()
+
+
+async def test_slow_reducers_that_answer_probes_cause_no_repeated_work(shards, monkeypatch):
+    monkeypatch.setattr("expunge.services.sums.peers.PROBE_INTERVAL_SECONDS", 0.01)
+    disable_timeouts(monkeypatch)
+    update_sum, summed_voters = sum_service.update_sum, []
+
+    async def update_slowly(fusion, base, voters, read_model):
+        summed_voters.extend(voters)
+        await asyncio.sleep(1)
+        return await update_sum(fusion, base, voters, read_model)
+
+    monkeypatch.setattr(sum_service, "update_sum", update_slowly)
+    await shards.check_sums()
+    assert Counter(summed_voters) == Counter(shards.voters.values())
 
 
 async def test_next_sum_reads_only_the_changed_models(shards, monkeypatch):
-    monkeypatch.setattr("expunge.services.sums.peers.LEVEL_SECONDS", 60)
+    disable_timeouts(monkeypatch)
     await shards.check_sums()
-    read_file_range, read_keys = service.read_file_range, []
+    read_file_range, read_keys = model_cache.read_file_range, []
 
     def record_read(directory, object_range):
         read_keys.append(object_range.key)
         return read_file_range(directory, object_range)
 
-    monkeypatch.setattr(service, "read_file_range", record_read)
-    first_owners = {
-        index: shards.cluster.rank_indexes(voter.reference.key)[0] for index, voter in shards.voters.items()
-    }
-    fenced = shards.voters.pop(max(first_owners, key=lambda index: Counter(first_owners.values())[first_owners[index]]))
-    await shards.sweep()
+    monkeypatch.setattr(model_cache, "read_file_range", record_read)
+    del shards.voters[0]
+    await shards.publish_models([1])
     await shards.check_sums()
-    assert read_keys == [fenced.reference.key]
+    assert read_keys == [shards.voters[1].reference.key]
 
 
 async def test_released_models_without_checksums_are_summed(shards):
@@ -117,7 +165,7 @@ async def test_released_models_without_checksums_are_summed(shards):
 
 
 async def test_wrong_partial_sum_is_refused_although_it_matches_its_own_checksum(shards, monkeypatch):
-    reduce_models, corrupted_requests = service.SumService.reduce_models, []
+    reduce_models, corrupted_requests = sum_service.SumService.reduce_models, []
 
     async def reduce_wrongly(self, request):
         reply = await reduce_models(self, request)
@@ -129,7 +177,7 @@ async def test_wrong_partial_sum_is_refused_although_it_matches_its_own_checksum
         accumulators["weights"][7] += 1
         return encode_sum(VoterSum(voters, accumulators, compute_checksum(accumulators)))
 
-    monkeypatch.setattr(service.SumService, "reduce_models", reduce_wrongly)
+    monkeypatch.setattr(sum_service.SumService, "reduce_models", reduce_wrongly)
     await shards.check_sums()
     assert corrupted_requests
 
@@ -141,14 +189,28 @@ async def test_corrupt_copy_is_replaced_by_another_replica(shards):
     await shards.check_sums()
 
 
-async def test_cached_sums_are_swept_with_their_models(shards):
+async def test_sums_and_models_leave_the_memory_after_their_sweep(shards, monkeypatch):
+    for module in (model_cache, sum_service):
+        monkeypatch.setattr(module, "RETENTION_SECONDS", 0)
     await shards.check_sums()
     tainted_voters = list(shards.voters.values())
     del shards.voters[0]
     await shards.sweep()
     for node_index in range(STORE_COUNT):
-        with pytest.raises(AttemptClosedError):
-            await shards.get_sum(node_index, tainted_voters)
+        with pytest.raises(ObjectUnavailableError):
+            await request_repeatedly(shards, node_index, tainted_voters)
+
+
+async def request_repeatedly(shards, node_index, voters):
+    for delay_seconds in (0, 2.5, 5, 10):
+        await asyncio.sleep(delay_seconds)
+        await shards.get_sum(node_index, voters)
+
+
+async def test_reducer_serves_no_object_but_models(shards):
+    node, reference = shards.cluster.nodes[0], replace(shards.voters[0].reference, key="shard-0/1-segment")
+    with pytest.raises(ForbiddenError):
+        await shards.cluster.pool.call(node.host, node.get_port("reducer"), ReadModel(reference), 60)
 
 
 async def test_lost_model_fails_the_sum(shards):
@@ -157,13 +219,3 @@ async def test_lost_model_fails_the_sum(shards):
         shards.cluster.get_path(node_index, key).unlink()
     with pytest.raises(ObjectUnavailableError):
         await shards.get_sum(0, shards.voters.values())
-
-
-async def test_store_that_starts_without_a_leader_refuses_sums_and_keeps_running(shards, monkeypatch):
-    monkeypatch.setattr("expunge.services.readiness._WAIT_SECONDS", 0.01)
-    await shards.cluster.stop_nodes(4)
-    shards.cluster.is_leader_up = False
-    await shards.cluster.start_nodes(4)
-    with pytest.raises(UnavailableError, match="first sweep"):
-        await shards.get_sum(4, shards.voters.values())
-    assert not shards.cluster.tasks[4].done()

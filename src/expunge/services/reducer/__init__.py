@@ -1,0 +1,1 @@
+"""The reducer process, which sums the models of fused ensembles on the nodes that store them."""
