@@ -143,7 +143,11 @@ def _check_received_time(facts: Facts, number: int) -> Iterator[Violation]:
     """The deadline runs while a gateway waits for a frozen leader. Other faults can delay the gateway itself."""
     call = facts.erasure_calls[number][0]
     if call.info and call.client == "http":
-        delay_seconds = facts.convert_time(call.info.received_at) - call.sent_at
+        # Of concurrent requests for the same targets, the first to reach a leader sets the time.
+        received_at = facts.convert_time(call.info.received_at)
+        delay_seconds = min(
+            abs(received_at - facts.get_send_time(other)) for other in facts.erasure_numbers[call.info.id]
+        )
         if delay_seconds > _MAX_RECEIPT_DELAY_SECONDS and any(
             fault.kind in ("lose_leader", "outlast_deadline") and fault.started_at < call.sent_at < fault.ended_at
             for fault in facts.history.select_events(Fault)
