@@ -7,6 +7,7 @@ fails, or if one version and message give two scores.
 import dataclasses
 import os
 import sys
+from contextlib import suppress
 from pathlib import Path
 
 import psutil
@@ -28,7 +29,8 @@ WARM_UP_SECONDS = 3
 
 def pin_process(process: psutil.Process, cpus: list[int]) -> None:
     for thread in process.threads():
-        os.sched_setaffinity(thread.id, cpus)
+        with suppress(ProcessLookupError):
+            os.sched_setaffinity(thread.id, cpus)
 
 
 def count_shared_bytes(process: psutil.Process, field_name: str) -> int:
