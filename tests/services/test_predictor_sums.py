@@ -9,6 +9,7 @@ from expunge.errors import UnavailableError
 from expunge.models.checksums import compute_checksum
 from expunge.models.ensemble import create_ensemble
 from expunge.models.weights import decode_weights
+from expunge.services.predictor.sum_loader import SumLoader
 from expunge.services.sums.protocol import ProbeReducer, ReadModel
 from expunge.services.sums.voter_sums import VoterSum, encode_sum
 from tests.support.fake_serving import FakeControlPlane, create_config, start_predictor
@@ -122,3 +123,22 @@ async def test_scores_match_their_version_while_loads_finish_in_any_order(tmp_pa
             seen_version = reply["version"]
             assert reply["scores"] == expected_scores[seen_version]
         await check_version(running, {0: None})
+
+
+async def test_small_announcement_is_loaded_beside_an_earlier_group(tmp_path, plane, monkeypatch):
+    loaded_voter_counts, prefetch_sum = [], SumLoader._prefetch_sum
+
+    async def record_prefetch(loader, voters):
+        await prefetch_sum(loader, voters)
+        loaded_voter_counts.append(len(voters))
+
+    monkeypatch.setattr(SumLoader, "_prefetch_sum", record_prefetch)
+    async with start_predictor(tmp_path, plane=plane) as running:
+        plane.stores.may_answer.clear()
+        models = [plane.create_model(100 + index) for index in range(7)]
+        plane.announce_models(models[:6])
+        await wait_until_async(lambda: len(plane.stores.requests) == 2)
+        plane.announce_models(models)
+        await wait_until_async(lambda: loaded_voter_counts)
+        del plane.objects[plane.voters[6].key]
+        await check_version(running, {6: models[6]})

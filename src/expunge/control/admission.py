@@ -13,6 +13,7 @@ from collections.abc import Iterable
 from dataclasses import dataclass
 
 from expunge.catalog import FOUNDING_ENSEMBLE_ID, Routes
+from expunge.control.erasures import MAX_LONE_ID_COUNT
 from expunge.control.events import AppendEntry, Caller, Command, FinishedErasuresRead, ReadFinishedErasures, SendReply
 from expunge.control.machine import ControlMachine
 from expunge.control.state import Erasure
@@ -78,6 +79,7 @@ class ErasureAdmission:
         self._queue: deque[_Submission] = deque()
         self._group: _Group | None = None
         self._queued_tombstone_count = 0
+        self._has_new_submission = False
         self._lookup_ids = itertools.count()
         self._open_lookups: dict[int, _Lookup] = {}
         # New erasures in this term. A repeated request does not count.
@@ -85,7 +87,7 @@ class ErasureAdmission:
 
     @property
     def needs_iteration(self) -> bool:
-        return self._group is not None and self._group.is_ready_for_iteration
+        return self._has_new_submission or (self._group is not None and self._group.is_ready_for_iteration)
 
     def list_callers(self) -> list[Caller]:
         """Return the callers that have no reply yet."""
@@ -111,6 +113,26 @@ class ErasureAdmission:
             _Submission(caller, erasures, tombstone_count, self._start_lookup(erasures), requested_times, routes)
         )
         self._queued_tombstone_count += tombstone_count
+        self._has_new_submission = self._are_erasures_individual()
+
+    def announce_fences(self) -> None:
+        """In an iteration, tell the predictors which shards the individual erasures in steps 1 and 2 will drop."""
+        self._has_new_submission = False
+        submissions: list[_Submission] = []
+        if self._are_erasures_individual():
+            submissions += self._queue
+            submissions += self._group.submissions if self._group and not self._group.is_committing else ()
+        table, sequence = self._machine.shards, self._machine.header.ledger_head.sequence + 1
+        self._machine.publisher.announce_fences(
+            shard
+            for submission in submissions
+            for erasure in submission.erasures
+            for shard in table.select_shards(erasure.shard_indexes, submission.routes.get(erasure.id, {}), sequence)
+        )
+
+    def _are_erasures_individual(self) -> bool:
+        recent_id_count = self._machine.erasures.count_recent_ids(self._machine.now)
+        return self._queued_tombstone_count + recent_id_count <= MAX_LONE_ID_COUNT
 
     def handle_lookup(self, event: FinishedErasuresRead) -> None:
         lookup = self._open_lookups.pop(event.lookup_id)

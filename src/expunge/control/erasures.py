@@ -135,8 +135,7 @@ class ErasureTracker:
     ) -> None:
         records = [create_erasure_record(erasure, entry.sequence) for erasure in entry.erasures]
         id_counts = [record.status.id_count for record in records]
-        # The count decays exponentially, with a time constant of one second.
-        self._recent_id_count *= math.exp(self._last_admission_time - now)
+        self._recent_id_count = self.count_recent_ids(now)
         self._recent_id_count += sum(id_count for id_count in id_counts if id_count <= MAX_LONE_ID_COUNT)
         self._last_admission_time = now
         for record in records:
@@ -151,6 +150,10 @@ class ErasureTracker:
             self._journal.save(get_erasure_key(record.status.id), record)
             is_lone = max(record.status.id_count, self._recent_id_count) <= MAX_LONE_ID_COUNT
             self._track_erasure(record, routes, now, unix_time, is_lone)
+
+    def count_recent_ids(self, now: float) -> float:
+        """Return the ids of the recent small erasures. The count decays with a time constant of one second."""
+        return self._recent_id_count * math.exp(self._last_admission_time - now)
 
     def _track_erasure(
         self, record: ErasureRecord, routes: Routes, now: float, unix_time: float, is_lone: bool

@@ -220,6 +220,7 @@ class Leader:
             except ExpungeError as error:
                 request.result = error
         must_commit |= self.admission.admit_group()
+        self.admission.announce_fences()
         self._history.forget_stored_history()
         changes = self.machine.finish_turn()
         if changes or must_commit:

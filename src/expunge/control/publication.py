@@ -7,6 +7,7 @@ journal/version-rate.md and journal/sum-distribution.md have the measurements.
 """
 
 import math
+from collections.abc import Iterable
 
 from expunge.control.acknowledgment import PredictorRegistry
 from expunge.control.journal import Journal
@@ -63,6 +64,7 @@ class ModelPublisher:
         # The number and the time of the last group's announcement.
         self._group_number = 0
         self._announcement_time = -math.inf
+        self._expected_fence_indexes: set[int] = set()
         self.prefetch_number = leader_term * PREFETCH_NUMBERS_PER_COMMIT
 
     def list_announced_models(self, known_prefetch_number: int) -> list[ObjectReference]:
@@ -72,15 +74,29 @@ class ModelPublisher:
             if attempt.prefetch_number > known_prefetch_number and attempt.result and attempt.result.model
         ]
 
+    def announce_fences(self, shards: Iterable[Shard]) -> None:
+        """Replace the shards that are about to be fenced, so that the predictors compute their sum in advance.
+
+        Otherwise they would finish at different times after the commit, and the tokens from the first would stall the
+        requests at all the others.
+        """
+        indexes = {
+            shard.record.index for shard in shards if (model := shard.record.model) and model.checksum is not None
+        }
+        if not indexes <= self._expected_fence_indexes:
+            self.prefetch_number += 1
+        self._expected_fence_indexes = indexes
+
     def get_announced_voters(self) -> dict[int, Voter | None]:
-        """Return the changes that publishing all announced models would make now. None is an emptied shard."""
-        return {
+        """Return the changes that all announced models and fences would make now. None is a shard without a vote."""
+        voters = {
             shard.record.index: Voter(model.reference, model.checksum) if (model := attempt.result.model) else None
             for shard, attempt in self._list_attempts()
             if attempt.prefetch_number
             and attempt.result
             and self._transitions.is_publishable(shard, attempt.job.snapshot.erasure_sequence)
         }
+        return voters | dict.fromkeys(self._expected_fence_indexes)
 
     def advance_models(self, now: float, unix_time: float) -> None:
         self._publish_loaded_models(now, unix_time)

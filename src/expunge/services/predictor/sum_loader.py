@@ -89,6 +89,7 @@ class SumLoader:
         self._latest_voters: dict[int, Voter | None] = {}
         # The number and the voters of the newest announcement whose load has not started.
         self._announcement: tuple[int, VoterSet] | None = None
+        self._announced_voters: Mapping[int, Voter | None] = {}
         self._is_loading_versions = self._is_prefetching = False
         self._outage_start_time = math.inf
         self._loads: SharedTasks[LoadedSum] = SharedTasks()
@@ -106,6 +107,12 @@ class SumLoader:
             self._tasks.create_task(self._load_versions())
 
     def prefetch_models(self, update: VersionUpdate) -> None:
+        changes = dict(update.announced_voters.items() - self._announced_voters.items())
+        self._announced_voters = update.announced_voters
+        has_earlier_changes = self._is_prefetching or len(changes) < len(update.announced_voters)
+        if has_earlier_changes and 0 < len(changes) <= MAX_DIRECT_CHANGE_COUNT:
+            # The fence or the model of an individual erasure may be committed before the earlier group.
+            self._tasks.create_task(self._prefetch_sum(_collect_voters(self._latest_voters | changes)))
         self._announcement = (update.prefetch_number, _collect_voters(self._latest_voters | update.announced_voters))
         if not self._is_prefetching:
             self._is_prefetching = True
@@ -149,12 +156,15 @@ class SumLoader:
     async def _load_announcements(self) -> None:
         while self._announcement is not None:
             (prefetch_number, voters), self._announcement = self._announcement, None
-            # A failure is reported like a success. If the models are committed, the load of their version retries.
-            with contextlib.suppress(ExpungeError):
-                loaded = await self._load_sum(voters)
-                self._prefetched.append(loaded._replace(load_time=read_lease_clock()))
+            await self._prefetch_sum(voters)
             self._listener.report_prefetch(prefetch_number)
         self._is_prefetching = False
+
+    async def _prefetch_sum(self, voters: VoterSet) -> None:
+        """A failure counts like a success. If the voters are committed, the load of their version retries."""
+        with contextlib.suppress(ExpungeError):
+            loaded = await self._load_sum(voters)
+            self._prefetched.append(loaded._replace(load_time=read_lease_clock()))
 
     async def _load_sum(self, voters: VoterSet) -> LoadedSum:
         known = [self._applied, *self._prefetched, self._empty]
