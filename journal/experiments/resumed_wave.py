@@ -109,6 +109,11 @@ def main():
         "leader_wave": summarize_leader_time(events, start, end),
         "steps_quiet": summarize_steps(events, [trace for trace in history.lone if trace.sent_at / 1e9 < start]),
         "steps_wave": summarize_steps(events, [trace for trace in history.lone if start < trace.sent_at / 1e9 < end]),
+        "quartile_times": {
+            name: np.percentile(times, [0, 25, 50, 75, 100]).round(2).tolist()
+            for name in ("EntryAppended", "FinishShardJob")
+            if (times := [at - start for at, _, names in events if start <= at <= end and names[0] == name])
+        },
         "version_spreads": summarize_version_spreads(events, start, end),
         "quiet_sweeps": Counter(name for at, _, names in events for name in names if "lag=" in name and at < start),
         "quiet_purges": [
