@@ -9,10 +9,11 @@ are called routes, and are stored only encrypted (`data/sealing.py`).
 """
 
 import re
+from collections.abc import Iterable, Mapping
 
 from msgspec import Struct
 
-from expunge.config import Config, TrainingSpecification
+from expunge.config import Config, EnsembleConfig, TrainingSpecification
 from expunge.errors import InvalidInputError, NotFoundError
 
 MAX_SHARD_COUNT = 4096
@@ -28,6 +29,8 @@ _NAME_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,62}")
 
 # By the id of each ensemble but the founding one, local shard indexes as little-endian uint16.
 Routes = dict[int, bytes]
+# By ensemble id, what places and hashes its records.
+Layouts = Mapping[int, EnsembleConfig]
 
 
 class EnsembleDefinition(Struct, frozen=True, array_like=True):
@@ -81,6 +84,10 @@ def create_founding_catalog(specification: TrainingSpecification) -> Catalog:
 
 def resolve_catalog(catalog: Catalog | None, config: Config) -> Catalog:
     return catalog or create_founding_catalog(config.get_specification())
+
+
+def get_layouts(ensembles: Iterable[EnsembleDefinition]) -> Layouts:
+    return {ensemble.id: ensemble.specification.ensemble for ensemble in ensembles}
 
 
 def get_ensemble_id(shard_index: int) -> int:

@@ -38,7 +38,7 @@ def retrain_without_matches(driver, state):
         driver.run_turn(*(replace(report, results=(create_result(0),)) for report in reports))
         driver.advance_time(TICK_SECONDS)
     assert driver.get_state(ERASURE.id) == "retrained"
-    return ErasureOutcome(ERASURE, driver.machine.erasures.get_details(ERASURE.id)).describe_request()
+    return ErasureOutcome(ERASURE, driver.machine.erasures.get_details(ERASURE.id), b"").describe_request()
 
 
 def test_erasure_is_purged_only_once_the_archive_has_its_final_record():

@@ -81,7 +81,9 @@ def test_reader_thread_sees_exactly_its_sequence_while_the_index_grows() -> None
 
 def test_batch_holds_each_remaining_record_in_the_range_of_its_shard() -> None:
     records = [create_record(f"u{number}", number % 3 or None, "r") for number in range(30)]
-    batch = encode_batch(create_table(records, ENSEMBLE), ENSEMBLE, KEY, create_index({"e": ["u0", ("u1", "r")]}), 1)
+    batch = encode_batch(
+        create_table(records, ENSEMBLE), {0: ENSEMBLE}, KEY, create_index({"e": ["u0", ("u1", "r")]}), 1
+    )
     assert (batch.accepted_count, len(batch.suppressed_rows)) == (28, 2)
     assert records[0]["text"].encode() not in bytes(batch.data)
     user_ids = []
@@ -98,7 +100,7 @@ def test_batch_holds_each_remaining_record_in_the_range_of_its_shard() -> None:
 @pytest.mark.parametrize("record_count", [0, 1])
 def test_batch_without_remaining_records_names_no_shard(record_count: int) -> None:
     table = create_table([create_record("a", 0)] * record_count, ENSEMBLE)
-    batch = encode_batch(table, ENSEMBLE, KEY, create_index({"e": ["a"]}), 1)
+    batch = encode_batch(table, {0: ENSEMBLE}, KEY, create_index({"e": ["a"]}), 1)
     assert (batch.accepted_count, len(batch.suppressed_rows), batch.shard_indexes) == (0, record_count, b"")
 
 

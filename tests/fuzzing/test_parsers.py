@@ -86,7 +86,7 @@ def mutate_bytes(draw: st.DrawFn, *originals: bytes, keeps_size: bool = False) -
 def store_records(table: pa.Table, ensemble: EnsembleConfig) -> pa.RecordBatch:
     """Run the kernels of ingest, which trust validated records."""
     table.validate(full=True)
-    batch = encode_batch(table, ensemble, bytes(32), TombstoneIndex(bytes(32)), 0)
+    batch = encode_batch(table, {0: ensemble}, bytes(32), TombstoneIndex(bytes(32)), 0)
     assert batch.accepted_count == table.num_rows
     part = find_shard_range(bytes(batch.data[: batch.index_size]), 0)
     return part and decode_shard_range(batch.data[part.offset : part.offset + part.size], ensemble)

@@ -8,6 +8,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from expunge.catalog import resolve_catalog
 from expunge.errors import ExpungeError
 from expunge.formats import LedgerHead, ShardCopy
 from expunge.services.gateway import backups
@@ -28,15 +29,20 @@ async def start_shard_backup(
     async def load_index(head):
         return None
 
+    async def fetch_ensemble(name):
+        return resolve_catalog(None, create_config()).get_ensemble(name)
+
     monkeypatch.setattr(backups, "ShardCopier", create_copier)
     pin = SimpleNamespace(id=1, snapshot=SimpleNamespace(ledger_head=LedgerHead()))
     shards = SimpleNamespace(pin_shard=lambda shard_index: contextlib.nullcontext(pin))
     context = SimpleNamespace(
-        settings=SimpleNamespace(config=create_config()),
+        fetch_ensemble=fetch_ensemble,
         objects=None,
         tombstones=SimpleNamespace(load_index=load_index),
     )
-    response = await backups.BackupRoutes(context, shards).back_up_shard(SimpleNamespace(path_params={"index": 0}))
+    response = await backups.BackupRoutes(context, shards).back_up_shard(
+        SimpleNamespace(path_params={"index": 0}, query_params={})
+    )
     return response.body_iterator
 
 

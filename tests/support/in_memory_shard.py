@@ -154,7 +154,7 @@ class InMemoryShard:
         ensemble = self.specification.ensemble
         table = records if isinstance(records, pa.Table) else create_table(records, ensemble)
         sequence = self.tombstones.sequence if filtered_sequence is None else filtered_sequence
-        batch = encode_batch(table, ensemble, self.key, self.tombstones, sequence)
+        batch = encode_batch(table, {0: ensemble}, self.key, self.tombstones, sequence)
         reference = self.objects.put(f"batches/{next(self._attempt_ids)}-batch", batch.data)
         self.batch_number += 1
         self.batches.append(Batch(self.batch_number, BatchObject(reference, batch.index_size, batch.index_digest)))

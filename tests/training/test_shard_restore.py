@@ -4,6 +4,7 @@ import random
 
 import pytest
 
+from expunge.catalog import create_founding_catalog
 from expunge.data.object_kinds import ObjectKind, get_object_kind
 from expunge.formats import BATCH_GROUP, EPOCH_SHIFT, LedgerHead
 from expunge.models.registry import load_model
@@ -48,7 +49,9 @@ def create_backup(shard):
 def restore_shard(shard, backup=None):
     """Replace the objects and references of `shard` with the restored ones."""
     disks, head = InMemoryDisks(shard.objects.data), LedgerHead(shard.tombstones.sequence)
-    batches = [read_stored_batch(disks, key, ONE_SHARD.ensemble) for key in disks.list_keys(BATCH_GROUP)]
+    batches = [
+        read_stored_batch(disks, key, create_founding_catalog(ONE_SHARD)) for key in disks.list_keys(BATCH_GROUP)
+    ]
     restorer = ShardRestorer(ONE_SHARD, load_model(ONE_SHARD), shard.tombstones, head, 0, FIRST_NUMBER)
     shard.objects = InMemoryObjects()
     restored = restorer.restore_shard(
@@ -140,7 +143,7 @@ def test_flipped_bit_never_changes_a_record(kind):
         damaged_byte = data[offset] ^ 1 << generator.randrange(8)
         disks = InMemoryDisks({key: data[:offset] + bytes([damaged_byte]) + data[offset + 1 :]})
         if kind is ObjectKind.BATCH:
-            assert read_stored_batch(disks, key, ONE_SHARD.ensemble) is None, f"{offset=}"
+            assert read_stored_batch(disks, key, create_founding_catalog(ONE_SHARD)) is None, f"{offset=}"
         else:
             table = read_stored_segment(disks, key, 0, ONE_SHARD.ensemble)
             assert table is None or table.equals(expected_table), f"{offset=}"

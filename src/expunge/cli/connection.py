@@ -70,7 +70,7 @@ def find_cluster(options: ConnectionOptions) -> ClusterAddress:
     return ClusterAddress(description.gateway_urls, description.token, description.predictor_urls, description.ca_file)
 
 
-def open_client(options: ConnectionOptions) -> Client:
+def open_client(options: ConnectionOptions, ensemble: str | None = None) -> Client:
     """The client starts without a version token, so its first prediction is no older than an earlier command's."""
     address = find_cluster(options)
     return Client(
@@ -79,4 +79,16 @@ def open_client(options: ConnectionOptions) -> Client:
         predictor_urls=address.predictor_urls,
         ca_file=address.ca_file,
         timeout_seconds=options.timeout_seconds,
+        ensemble=ensemble,
     )
+
+
+def open_ensemble_client(options: ConnectionOptions, ensemble: str | None) -> Client:
+    """Return a client that stays with `ensemble`, or with the one that is promoted now.
+
+    A command that reads shard by shard would otherwise mix two layouts if a promotion interrupted it.
+    """
+    if ensemble is None:
+        with open_client(options) as client:
+            ensemble = client.get_status().ensemble
+    return open_client(options, ensemble)

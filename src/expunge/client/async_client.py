@@ -3,9 +3,9 @@
 import asyncio
 import functools
 import os
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from datetime import UTC, datetime
-from typing import BinaryIO, Self
+from typing import Any, BinaryIO, Self
 from urllib.parse import quote, urlencode
 
 import msgspec
@@ -14,17 +14,22 @@ from expunge.api import (
     ARROW_CONTENT_TYPE,
     AuditResult,
     ClusterStatus,
+    EnsembleList,
+    EnsembleStatus,
     ErasureInfo,
     IngestResult,
     Prediction,
+    Promotion,
     QuorumStatus,
     VersionInfo,
 )
+from expunge.catalog import check_ensemble_name
 from expunge.client.bodies import (
     Id,
     Record,
     RecordChunk,
     encode_erasure_body,
+    encode_json,
     encode_prediction_body,
     encode_receipt_request,
     encode_record_chunks,
@@ -38,7 +43,7 @@ from expunge.client.predictors import Predictors
 from expunge.client.session import JSON_HEADERS, HttpRequest, HttpSession, decode_reply
 from expunge.client.version_order import VersionOrder
 from expunge.config import TrainingSpecification
-from expunge.errors import InvalidInputError, NotFoundError, RequestTooLargeError, UnavailableError
+from expunge.errors import ExpungeError, InvalidInputError, NotFoundError, RequestTooLargeError, UnavailableError
 from expunge.formats import ERASURE_STATES, ErasureState
 from expunge.privacy.bodies import (
     DamagedId,
@@ -55,12 +60,19 @@ LONG_POLL_SECONDS = 10
 MAX_PREVIEW_PARTS = 16
 MIN_STATUS_INTERVAL_SECONDS = 0.01
 MAX_STATUS_INTERVAL_SECONDS = 0.25
+# A build whose jobs fail, and that makes no progress for this long, is reported as failed.
+BUILD_FAILURE_SECONDS = 15
 
 
 def get_state_index(state: ErasureState) -> int:
     if state not in ERASURE_STATES:
         raise InvalidInputError(f"state must be one of {', '.join(ERASURE_STATES)}, not {state!r}")
     return ERASURE_STATES.index(state)
+
+
+def get_ensemble_path(name: str) -> str:
+    check_ensemble_name(name)
+    return f"/v1/ensembles/{name}"
 
 
 def sum_ingest_results(results: Sequence[IngestResult]) -> IngestResult:
@@ -121,6 +133,8 @@ class AsyncClient:
     `timeout_seconds` without a successful reply. `min_version` is the initial version token. By default, the first
     prediction has none, so its version is no older than any that another client has received.
 
+    `ensemble` is the default of every method that takes one. None stands for the promoted ensemble.
+
     A method refuses an id that a tool has damaged, such as `7.0`, unless its `verbatim_ids` is true.
     """
 
@@ -133,6 +147,7 @@ class AsyncClient:
         ca_file: str | os.PathLike[str] | None = None,
         timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
         min_version: int | None = None,
+        ensemble: str | None = None,
     ) -> None:
         if not timeout_seconds > 0:
             raise InvalidInputError(f"timeout_seconds must be positive, not {timeout_seconds}")
@@ -141,11 +156,16 @@ class AsyncClient:
         fixed_urls = [] if predictor_urls is None else parse_urls(predictor_urls, "predictor_urls")
         self._predictors = Predictors(self._session, self._gateways, fixed_urls)
         self._version_order = VersionOrder(min_version)
+        self._ensemble = ensemble
 
     @property
     def min_version(self) -> int | None:
         """The version token: the highest version in any prediction, erasure or status that this client has received."""
         return self._version_order.min_version
+
+    @property
+    def ensemble(self) -> str | None:
+        return self._ensemble
 
     async def predict(
         self,
@@ -153,9 +173,12 @@ class AsyncClient:
         *,
         features: Iterable[Sequence[float]] | None = None,
         timeout_seconds: float | None = None,
+        ensemble: str | None = None,
     ) -> Prediction:
         """Score up to 1,024 `texts` or `features` vectors, at a version no older than any that was returned before."""
-        return await self._predict_encoded(encode_prediction_body(texts, features), timeout_seconds)
+        return await self._predict_encoded(
+            encode_prediction_body(texts, features, self._select_ensemble(ensemble)), timeout_seconds
+        )
 
     async def _predict_encoded(self, body: bytes, timeout_seconds: float | None) -> Prediction:
         if timeout_seconds is None:
@@ -299,59 +322,132 @@ class AsyncClient:
         request = HttpRequest("GET", f"/v1/erasure-report?{urlencode(query)}")
         return decode_reply(await self._gateways.call_long_running(request), ErasureReport)
 
-    async def get_status(self) -> ClusterStatus:
+    async def get_status(self, *, ensemble: str | None = None) -> ClusterStatus:
         """Return the cluster's status. Later predictions of this client use its version or a newer one."""
-        status = decode_reply(await self._gateways.call(HttpRequest("GET", "/v1/status")), ClusterStatus)
+        status = decode_reply(
+            await self._gateways.call(HttpRequest("GET", self._add_ensemble("/v1/status", ensemble))), ClusterStatus
+        )
         self._version_order.observe_version(status.version)
         return status
 
-    async def wait_until_trained(self, batch_number: int, timeout_seconds: float | None = None) -> ClusterStatus:
+    async def wait_until_trained(
+        self, batch_number: int, timeout_seconds: float | None = None, *, ensemble: str | None = None
+    ) -> ClusterStatus:
         """Wait until the records of the IngestResult with this `batch_number` are in the vote."""
-        return await self._poll_status(lambda status: status.trained_batch_number >= batch_number, timeout_seconds)
+        return await self._poll_status(
+            lambda status: status.trained_batch_number >= batch_number, timeout_seconds, ensemble
+        )
 
-    async def wait_until_settled(self, timeout_seconds: float | None = None) -> ClusterStatus:
+    async def wait_until_settled(
+        self, timeout_seconds: float | None = None, *, ensemble: str | None = None
+    ) -> ClusterStatus:
         """Wait until every erasure and record is in the served models and every shard with records votes."""
-        return await self._poll_status(lambda status: status.is_settled, timeout_seconds)
+        return await self._poll_status(lambda status: status.is_settled, timeout_seconds, ensemble)
 
     async def _poll_status(
-        self, condition: Callable[[ClusterStatus], bool], timeout_seconds: float | None
+        self, condition: Callable[[ClusterStatus], bool], timeout_seconds: float | None, ensemble: str | None
     ) -> ClusterStatus:
         interval_seconds = MIN_STATUS_INTERVAL_SECONDS
         try:
             async with asyncio.timeout(timeout_seconds):
-                while not condition(status := await self.get_status()):
+                while not condition(status := await self.get_status(ensemble=ensemble)):
                     await asyncio.sleep(interval_seconds)
                     interval_seconds = min(1.5 * interval_seconds, MAX_STATUS_INTERVAL_SECONDS)
         except TimeoutError:
             raise TimeoutError(f"training has not finished after {timeout_seconds} s") from None
         return status
 
-    async def get_specification(self) -> TrainingSpecification:
-        """Return the training specification, which is fixed for the life of the cluster."""
-        return decode_reply(await self._gateways.call(HttpRequest("GET", "/v1/specification")), TrainingSpecification)
+    async def get_specification(self, *, ensemble: str | None = None) -> TrainingSpecification:
+        """Return the training specification, which is fixed for the life of an ensemble."""
+        return decode_reply(
+            await self._gateways.call(HttpRequest("GET", self._add_ensemble("/v1/specification", ensemble))),
+            TrainingSpecification,
+        )
 
-    async def get_version(self, version: int) -> VersionInfo:
+    async def get_version(self, version: int, *, ensemble: str | None = None) -> VersionInfo:
         """Return the voters of `version`, with their digests and erasure sequences."""
-        return decode_reply(await self._gateways.call(HttpRequest("GET", f"/v1/versions/{version}")), VersionInfo)
+        return decode_reply(
+            await self._gateways.call(HttpRequest("GET", self._add_ensemble(f"/v1/versions/{version}", ensemble))),
+            VersionInfo,
+        )
 
-    async def audit_shard(self, shard_index: int) -> AuditResult:
+    async def audit_shard(self, shard_index: int, *, ensemble: str | None = None) -> AuditResult:
         """Have a trainer retrain the shard from nothing and compare the result with the served weights."""
-        request = HttpRequest("POST", f"/v1/shards/{shard_index}/audit")
+        request = HttpRequest("POST", self._add_ensemble(f"/v1/shards/{shard_index}/audit", ensemble))
         return decode_reply(await self._gateways.call_long_running(request), AuditResult)
 
-    async def export_shard(self, shard_index: int, output: BinaryIO) -> None:
+    async def export_shard(self, shard_index: int, output: BinaryIO, *, ensemble: str | None = None) -> None:
         """Replace the content of the seekable file `output` with the shard's records, as an Arrow IPC stream."""
-        await self._gateways.call_long_running(HttpRequest("GET", f"/v1/shards/{shard_index}/records", output=output))
+        await self._gateways.call_long_running(
+            HttpRequest("GET", self._add_ensemble(f"/v1/shards/{shard_index}/records", ensemble), output=output)
+        )
 
     async def export_user(self, user_id: Id, output: BinaryIO, *, verbatim_ids: bool = False) -> None:
         """Replace the content of the seekable file `output` with the user's records, as an Arrow IPC stream."""
         request = HttpRequest("POST", "/v1/user-exports", encode_user_request(user_id, verbatim_ids), output=output)
         await self._gateways.call_long_running(request)
 
-    async def download_backup_archive(self, shard_index: int | None, output: BinaryIO) -> None:
+    async def download_backup_archive(
+        self, shard_index: int | None, output: BinaryIO, *, ensemble: str | None = None
+    ) -> None:
         """Replace the content of the seekable file `output` with a shard's archive, or with the ledger's for None."""
-        path = "/v1/backup/ledger" if shard_index is None else f"/v1/backup/shards/{shard_index}"
+        path = (
+            "/v1/backup/ledger"
+            if shard_index is None
+            else self._add_ensemble(f"/v1/backup/shards/{shard_index}", ensemble)
+        )
         await self._gateways.call_long_running(HttpRequest("POST", path, output=output))
+
+    def _select_ensemble(self, ensemble: str | None) -> str | None:
+        return self.ensemble if ensemble is None else ensemble
+
+    def _add_ensemble(self, path: str, ensemble: str | None) -> str:
+        name = self._select_ensemble(ensemble)
+        return path if name is None else f"{path}?{urlencode({'ensemble': name})}"
+
+    async def create_ensemble(self, name: str, config: Mapping[str, Any] | None = None) -> EnsembleStatus:
+        """Start to build an ensemble. `config` has the tables "ensemble" and "model" of a configuration file."""
+        request = HttpRequest("PUT", get_ensemble_path(name), encode_json(dict(config or {}), "config"))
+        return decode_reply(await self._gateways.call_long_running(request), EnsembleStatus)
+
+    async def get_ensemble(self, name: str) -> EnsembleStatus:
+        return decode_reply(await self._gateways.call(HttpRequest("GET", get_ensemble_path(name))), EnsembleStatus)
+
+    async def list_ensembles(self) -> list[EnsembleStatus]:
+        return decode_reply(await self._gateways.call(HttpRequest("GET", "/v1/ensembles")), EnsembleList).ensembles
+
+    async def wait_until_built(
+        self,
+        name: str,
+        timeout_seconds: float | None = None,
+        report_progress: Callable[[EnsembleStatus], object] = lambda status: None,
+    ) -> EnsembleStatus:
+        """Wait until every predictor answers from the ensemble. Raises ExpungeError if its jobs keep failing."""
+        loop = asyncio.get_running_loop()
+        progress, progress_time = 0.0, loop.time()
+        async with asyncio.timeout(timeout_seconds):
+            while (status := await self.get_ensemble(name)).state in ("building", "loading"):
+                report_progress(status)
+                if status.error is None or status.build_progress > progress:
+                    progress, progress_time = status.build_progress, loop.time()
+                elif loop.time() > progress_time + BUILD_FAILURE_SECONDS:
+                    raise ExpungeError(
+                        f"the jobs of ensemble {name} fail until it is repaired or deleted: {status.error}"
+                    )
+                await asyncio.sleep(MAX_STATUS_INTERVAL_SECONDS)
+        await self.get_status(ensemble=name)  # This advances the version token to a version that has the ensemble.
+        return status
+
+    async def promote_ensemble(self, name: str) -> Promotion:
+        """Make the ensemble answer the predictions that name none. Later predictions of this client reflect that."""
+        request = HttpRequest("POST", f"{get_ensemble_path(name)}/promotion")
+        promotion = decode_reply(await self._gateways.call_long_running(request), Promotion)
+        self._version_order.observe_version(promotion.version)
+        return promotion
+
+    async def delete_ensemble(self, name: str) -> None:
+        """Delete an unpromoted ensemble. The others keep all records."""
+        await self._gateways.call_long_running(HttpRequest("DELETE", get_ensemble_path(name)))
 
     async def remove_node(self, name: str) -> None:
         """Declare the disk of the node `name` destroyed."""

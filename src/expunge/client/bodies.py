@@ -70,10 +70,14 @@ def check_record(record: object, index: int) -> None:
         raise InvalidInputError(f"records[{index}] must be a dict, not {type(record).__name__}")
 
 
-def encode_prediction_body(texts: Iterable[str] | None, features: Iterable[Sequence[float]] | None) -> bytes:
+def encode_prediction_body(
+    texts: Iterable[str] | None, features: Iterable[Sequence[float]] | None, ensemble: str | None = None
+) -> bytes:
+    # A predictor of release 0.1.0 refuses the field, even if it is null.
+    fields = {} if ensemble is None else {"ensemble": ensemble}
     if features is not None and texts is None:
         check_collection(features, "features")
-        return encode_json({"features": list(features)}, "features")
+        return encode_json({"features": list(features), **fields}, "features")
     if texts is None or features is not None:
         raise InvalidInputError("pass either texts or features")
     check_collection(texts, "texts")
@@ -81,7 +85,7 @@ def encode_prediction_body(texts: Iterable[str] | None, features: Iterable[Seque
     for index, text in enumerate(texts):
         if not isinstance(text, str):
             raise InvalidInputError(f"texts[{index}] must be a string, not {type(text).__name__}")
-    return encode_json({"texts": texts}, "texts")
+    return encode_json({"texts": texts, **fields}, "texts")
 
 
 def convert_user_ids(user_ids: Iterable[Id]) -> list[str]:

@@ -129,6 +129,7 @@ class Client:
         ca_file: str | os.PathLike[str] | None = None,
         timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
         min_version: int | None = None,
+        ensemble: str | None = None,
     ) -> None:
         self._create_client = functools.partial(
             AsyncClient,
@@ -137,6 +138,7 @@ class Client:
             predictor_urls=None if predictor_urls is None else parse_urls(predictor_urls, "predictor_urls"),
             ca_file=ca_file,
             timeout_seconds=timeout_seconds,
+            ensemble=ensemble,
         )
         self._lock = threading.Lock()
         self._start_thread(self._create_client(min_version=min_version))
@@ -162,15 +164,21 @@ class Client:
         """The version token: the highest version in any prediction, erasure or status that this client has received."""
         return self._thread.client.min_version
 
+    @property
+    def ensemble(self) -> str | None:
+        return self._thread.client.ensemble
+
     def predict(
         self,
         texts: Iterable[str] | None = None,
         *,
         features: Iterable[Sequence[float]] | None = None,
         timeout_seconds: float | None = None,
+        ensemble: str | None = None,
     ) -> Prediction:
         """Score up to 1,024 `texts` or `features` vectors, at a version no older than any that was returned before."""
-        return self._predict_encoded(encode_prediction_body(texts, features), timeout_seconds)
+        body = encode_prediction_body(texts, features, self.ensemble if ensemble is None else ensemble)
+        return self._predict_encoded(body, timeout_seconds)
 
     def ingest(self, records: Iterable[Record], *, verbatim_ids: bool = False) -> IngestResult:
         """Store any number of `records` durably, in chunks. After an error, it is safe to send all of them again."""
@@ -219,6 +227,12 @@ class Client:
     export_shard = create_blocking_method(AsyncClient.export_shard)
     export_user = create_blocking_method(AsyncClient.export_user)
     download_backup_archive = create_blocking_method(AsyncClient.download_backup_archive)
+    create_ensemble = create_blocking_method(AsyncClient.create_ensemble)
+    get_ensemble = create_blocking_method(AsyncClient.get_ensemble)
+    list_ensembles = create_blocking_method(AsyncClient.list_ensembles)
+    wait_until_built = create_blocking_method(AsyncClient.wait_until_built)
+    promote_ensemble = create_blocking_method(AsyncClient.promote_ensemble)
+    delete_ensemble = create_blocking_method(AsyncClient.delete_ensemble)
     remove_node = create_blocking_method(AsyncClient.remove_node)
     add_quorum_member = create_blocking_method(AsyncClient.add_quorum_member)
     remove_quorum_member = create_blocking_method(AsyncClient.remove_quorum_member)

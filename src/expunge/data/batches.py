@@ -2,17 +2,21 @@
 
 Layout: the format version (uint64), one index entry for each shard present, then each shard's range. A range is one
 Arrow IPC record batch message, so a trainer fetches and verifies its own shard's records only.
+
+A batch holds each of its records once for each ensemble that it was written for, under cluster-wide shard indexes.
 """
 
 import functools
+from collections import Counter
 from dataclasses import dataclass
 
 import numpy as np
 import pyarrow as pa
 from blake3 import blake3
 
+from expunge.catalog import FOUNDING_ENSEMBLE_ID, MAX_SHARD_COUNT, Layouts, Routes, get_ensemble_id, get_local_index
 from expunge.config import EnsembleConfig
-from expunge.data.columns import HASH_TYPE, create_hash_column, get_contiguous_array
+from expunge.data.columns import HASH_TYPE, create_hash_column, get_contiguous_array, get_hashes
 from expunge.data.placement import compute_record_hashes, compute_shard_indexes, group_rows
 from expunge.data.records import get_record_schema
 from expunge.data.tombstones import TombstoneIndex, compute_user_hashes
@@ -29,8 +33,9 @@ class EncodedBatch:
     data: memoryview
     index_size: int
     index_digest: bytes
-    # The shards that have records in the batch, ascending, as little-endian uint16.
+    # The founding ensemble's shards that have records in the batch, ascending, as little-endian uint16.
     shard_indexes: bytes
+    routes: Routes
     shard_ranges: dict[int, ByteRange]
     accepted_count: int
     # The first four bytes of each accepted record's user hash.
@@ -46,38 +51,42 @@ def get_batch_schema(ensemble: EnsembleConfig) -> pa.Schema:
 
 
 def encode_batch(
-    table: pa.Table, ensemble: EnsembleConfig, key: bytes, tombstones: TombstoneIndex, erasure_sequence: int
+    table: pa.Table, layouts: Layouts, key: bytes, tombstones: TombstoneIndex, erasure_sequence: int
 ) -> EncodedBatch:
     """Encode the validated records of `table`, less those that a tombstone through `erasure_sequence` matches."""
     table = table.combine_chunks()
     user_hashes = compute_user_hashes(table["user_id"], key)
     matches = tombstones.match_records(user_hashes, table["record_id"], erasure_sequence)
     accepted_rows = np.flatnonzero(matches.create_remaining_mask(table.num_rows))
-    columns = [get_contiguous_array(column) for column in table.columns]
-    columns += [create_hash_column(user_hashes), create_hash_column(compute_record_hashes(table, ensemble))]
-    groups = list(group_rows(compute_shard_indexes(table["user_id"], ensemble)[accepted_rows]))
-    order = accepted_rows[np.concatenate([rows for _, rows in groups])] if groups else accepted_rows
-    records = pa.RecordBatch.from_arrays(columns, schema=get_batch_schema(ensemble)).take(order)
+    columns = [*map(get_contiguous_array, table.columns), create_hash_column(user_hashes)]
+    ranges: dict[int, memoryview] = {}
+    routes: Routes = {}
+    for ensemble_id, layout in layouts.items():
+        groups = list(group_rows(compute_shard_indexes(table["user_id"], layout)[accepted_rows]))
+        order = accepted_rows[np.concatenate([rows for _, rows in groups])] if groups else accepted_rows
+        record_hashes = create_hash_column(compute_record_hashes(table, layout))
+        records = pa.RecordBatch.from_arrays([*columns, record_hashes], schema=get_batch_schema(layout)).take(order)
+        first_row = 0
+        for local_index, rows in groups:
+            message = records.slice(first_row, len(rows)).serialize()
+            ranges[ensemble_id * MAX_SHARD_COUNT + local_index] = memoryview(message).cast("B")
+            first_row += len(rows)
+        routes[ensemble_id] = np.array([local_index for local_index, _ in groups], "<u2").tobytes()
+        del records
 
-    index_size = len(_HEADER) + len(groups) * _INDEX_ENTRY.itemsize
-    entries, ranges = [], []
-    first_row, offset = 0, index_size
-    for shard_index, rows in groups:
-        data = memoryview(records.slice(first_row, len(rows)).serialize()).cast("B")
+    entries = []
+    offset = index_size = len(_HEADER) + len(ranges) * _INDEX_ENTRY.itemsize
+    for shard_index, data in ranges.items():
         entries.append((shard_index, offset, len(data), blake3(data).digest()))
-        ranges.append(data)
-        first_row += len(rows)
         offset += len(data)
-    index_entries = np.array(entries, _INDEX_ENTRY)
-    index = _HEADER + index_entries.tobytes()
-    encoded_shard_indexes = index_entries["shard_index"].astype("<u2").tobytes()
-    del records
+    index = _HEADER + np.array(entries, _INDEX_ENTRY).tobytes()
     return EncodedBatch(
         # Unlike bytes.join on buffers, np.concatenate releases the GIL.
-        data=np.concatenate([np.frombuffer(part, np.uint8) for part in (memoryview(index), *ranges)]).data,
+        data=np.concatenate([np.frombuffer(part, np.uint8) for part in (memoryview(index), *ranges.values())]).data,
         index_size=index_size,
         index_digest=blake3(index).digest(),
-        shard_indexes=encoded_shard_indexes,
+        shard_indexes=routes.pop(FOUNDING_ENSEMBLE_ID, b""),
+        routes=routes,
         shard_ranges={shard_index: ByteRange(offset, size, digest) for shard_index, offset, size, digest in entries},
         accepted_count=len(accepted_rows),
         user_prefixes=user_hashes[accepted_rows, 0].astype("<u4").tobytes(),
@@ -95,8 +104,11 @@ def find_shard_range(index: bytes, shard_index: int) -> ByteRange | None:
     return None
 
 
-def verify_batch(data: bytes | memoryview, key: str, ensemble: EnsembleConfig) -> BatchObject:
-    """Check a whole batch against its own index and return its description, or raise InvariantError."""
+def verify_batch(data: bytes | memoryview, key: str, layouts: Layouts, last_ensemble_id: int) -> BatchObject:
+    """Check a whole batch against its own index and return its description, or raise InvariantError.
+
+    An ensemble through `last_ensemble_id` that `layouts` lacks was deleted.
+    """
     if data[: len(_HEADER)] != _HEADER or len(data) < len(_HEADER) + _INDEX_ENTRY.itemsize:
         raise InvariantError(f"{key} is not a batch of format version {BATCH_FORMAT.version}")
     # The first range starts where the index ends.
@@ -105,14 +117,21 @@ def verify_batch(data: bytes | memoryview, key: str, ensemble: EnsembleConfig) -
     entry_count = max(len(index) - len(_HEADER), 0) // _INDEX_ENTRY.itemsize
     entries = np.frombuffer(data, _INDEX_ENTRY, entry_count, len(_HEADER))
     expected_offset = len(_HEADER) + entries.nbytes
+    user_checksums: Counter[int] = Counter()
     for shard_index, offset, size, digest in entries.tolist():
         if offset != expected_offset or blake3(data[offset : offset + size]).digest() != digest:
             raise InvariantError(f"the range of {key} at {expected_offset=} does not match the index")
         # No digest covers the shard index of a range.
-        first_user_id = decode_shard_range(data[offset : offset + size], ensemble)["user_id"][:1]
-        if int(compute_shard_indexes(first_user_id, ensemble)[0]) != shard_index:
+        ensemble_id = get_ensemble_id(shard_index)
+        records = decode_shard_range(data[offset : offset + size], next(iter(layouts.values())))
+        user_checksums[ensemble_id] += int(get_hashes(records["user_hash"]).astype(np.uint32).sum(dtype=np.uint64))
+        layout = layouts.get(ensemble_id)
+        if layout and compute_shard_indexes(records["user_id"][:1], layout)[0] != get_local_index(shard_index):
             raise InvariantError(f"the range of {key} at {offset=} belongs to another shard than {shard_index=}")
         expected_offset += size
+    # A damaged shard index may name an ensemble whose layout is unknown. That ensemble then has other records.
+    if len(set(user_checksums.values())) != 1 or min(user_checksums) > last_ensemble_id:
+        raise InvariantError(f"the ranges of {key} do not form the same records in ensembles {sorted(user_checksums)}")
     if expected_offset != len(data):
         raise InvariantError(f"{key} has {len(data)} bytes, and its index covers {expected_offset}")
     return BatchObject(ObjectReference(key, len(data), blake3(data).digest()), index_size, blake3(index).digest())

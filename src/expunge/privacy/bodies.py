@@ -5,10 +5,11 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
+from expunge.catalog import FOUNDING_ENSEMBLE_NAME
 from expunge.formats import ErasureState
 
-# The versions have the same fields. They differ in the page for an erasure that matched no record.
-RECEIPT_FORMAT_VERSIONS = (1, 2)
+# Version 2 has another page for an erasure that matched no record. Version 3 adds the ensemble of each shard.
+RECEIPT_FORMAT_VERSIONS = (1, 2, 3)
 # In one request for the receipts of a list of users. The reply has about 1.4 kB for each.
 MAX_RECEIPT_USERS = 20_000
 
@@ -38,12 +39,14 @@ class ReceiptRequest(StrictBody, frozen=True):
     verbatim_ids: bool | None = None
 
 
-class ShardReceipt(StrictBody, frozen=True):
+class ShardReceipt(StrictBody, frozen=True, omit_defaults=True):
     """Both values are None until the shard is retrained. The digest stays None if no record remains in the shard."""
 
     index: int
     matched_records: int | None
     model_digest: str | None
+    # None if the cluster has only ever had one ensemble.
+    ensemble: str | None = None
 
 
 class ErasureReceipt(StrictBody, frozen=True):
@@ -172,6 +175,7 @@ class ShardAudit(Struct, frozen=True):
     index: int
     result: Literal["passed", "failed", "not_audited"]
     last_audit_at: datetime | None
+    ensemble: str = FOUNDING_ENSEMBLE_NAME
 
 
 class ErasureReport(Struct, frozen=True):

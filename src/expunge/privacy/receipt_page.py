@@ -53,6 +53,8 @@ class Section(NamedTuple):
 
 def select_format_version(erasures: Sequence[ErasureReceipt]) -> int:
     """Return the lowest version that describes `erasures` correctly, so that older releases can verify the receipt."""
+    if any(shard.ensemble for erasure in erasures for shard in erasure.shards):
+        return 3
     return 2 if any(erasure.matched_records == 0 for erasure in erasures) else 1
 
 
@@ -94,7 +96,9 @@ def _create_erasure_section(erasure: ErasureReceipt, format_version: int) -> Sec
         rows.append(("Models", f"{len(erasure.shards):,} shards; their digests are in the signed data of the file"))
     for shard in erasure.shards if is_listed else ():
         digest = "not yet known" if shard.matched_records is None else shard.model_digest or "no record remains"
-        rows.append((f"Model of shard {shard.index}", digest))
+        rows.append(
+            (f"Model of shard {shard.index}", f"{digest} (ensemble {shard.ensemble})" if shard.ensemble else digest)
+        )
     summary = _STATE_SUMMARIES[erasure.state]
     if erasure.matched_records == 0 and format_version >= 2:
         summary = _NO_MATCH_SUMMARY

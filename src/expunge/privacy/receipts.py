@@ -7,7 +7,10 @@ import numpy as np
 from msgspec.structs import asdict, replace
 
 from expunge.api import create_erasure_info
-from expunge.formats import TOMBSTONE_BYTES, ErasureDetails, ErasureStatus, LedgerErasure, VoterRecord
+from expunge.catalog import FOUNDING_ENSEMBLE_ID, get_local_index
+from expunge.data.sealing import ResultCipher
+from expunge.data.tombstones import compute_tombstone_fingerprints
+from expunge.formats import TOMBSTONE_BYTES, ErasureDetails, ErasureStatus, LedgerErasure, ShardResult, VoterRecord
 from expunge.privacy.bodies import ErasureReceipt, ShardReceipt, VersionCheck, VersionReason
 
 PURGE_MEANINGS = {
@@ -38,30 +41,27 @@ _VERSION_FINDINGS: dict[VersionReason, tuple[bool, str]] = {
 }
 
 
-def list_match_counts(erasure: LedgerErasure, details: ErasureDetails) -> np.ndarray:
-    """Return the records that each tombstone of `erasure` matched, or -1 where its shard has no result."""
-    shard_indexes = np.frombuffer(erasure.shard_indexes, "<u2")
-    counts = np.full(len(shard_indexes), -1, np.int64)
-    for result in details.results:
-        counts[shard_indexes == result.shard_index] = np.frombuffer(result.match_counts, "<u4")
-    return counts
-
-
 class ErasureOutcome:
     """An erasure and its state, indexed so that one user is described without a scan of the others."""
 
-    def __init__(self, erasure: LedgerErasure, details: ErasureDetails) -> None:
+    def __init__(self, erasure: LedgerErasure, details: ErasureDetails, tombstone_key: bytes) -> None:
         self.erasure = erasure
         self.details = details
-        self._shard_indexes = np.frombuffer(erasure.shard_indexes, "<u2")
-        if details.status.has_partial_counts:
-            # A count of 0 would be signed as "No records matched", and the model may not be the first retrained one.
-            details = replace(details, results=[])
-        self._match_counts = list_match_counts(erasure, details)
-        self._shards = {
-            item.shard_index: ShardReceipt(item.shard_index, item.matched_records, item.weights_digest.hex() or None)
-            for item in details.results
-        }
+        self._names = dict(details.status.ensembles)
+        # The records that each tombstone matched, or -1 if that is not known.
+        self.match_counts = np.full(details.status.id_count, -1, np.int64)
+        # By ensemble id, the local shard index of each tombstone, or -1 if that is not known.
+        self._shard_indexes: dict[int, np.ndarray] = {}
+        # By ensemble id and local shard index.
+        self._shards: dict[tuple[int, int], ShardReceipt] = {}
+        # With partial counts, 0 would be signed as "No records matched", and a model may not be the first clean one.
+        results = [] if details.status.has_partial_counts else details.results
+        self._add_founding_results([result for result in results if not result.sealed_fields])
+        if sealed_results := [result for result in results if result.sealed_fields]:
+            self._add_sealed_results(sealed_results, ResultCipher(tombstone_key))
+        if self._names and details.status.retrained_at is not None and not details.status.has_partial_counts:
+            # Outside the founding ensemble, no shard reports on a tombstone that matched nothing.
+            self.match_counts = np.maximum(self.match_counts, 0)
         # A receipt signs only what the cluster knows, so it omits the caller's `requested_at`.
         info = asdict(create_erasure_info(details.status))
         fields = {name: value for name, value in info.items() if name in ErasureReceipt.__struct_fields__}
@@ -70,11 +70,16 @@ class ErasureOutcome:
             self._whole = replace(self._whole, matched_records=None, unmatched_count=None)
 
     def describe_request(self) -> ErasureReceipt:
-        return replace(self._whole, shards=list(map(self._get_shard, np.unique(self._shard_indexes).tolist())))
+        shards = [
+            self._get_shard(ensemble_id, index)
+            for ensemble_id, indexes in self._shard_indexes.items()
+            for index in np.unique(indexes[indexes >= 0]).tolist()
+        ]
+        return replace(self._whole, shards=shards)
 
     def describe_user(self, user_hash: bytes) -> ErasureReceipt:
         """Describe the part that names the user. No value depends on which other users the erasure names."""
-        tombstones, indexes = self.erasure.tombstones, range(len(self._shard_indexes))
+        tombstones, indexes = self.erasure.tombstones, range(len(self.match_counts))
 
         def get_user_hash(index: int) -> bytes:
             return tombstones[index * TOMBSTONE_BYTES : index * TOMBSTONE_BYTES + len(user_hash)]
@@ -84,7 +89,7 @@ class ErasureOutcome:
         is_whole_user = tombstones.startswith(user_hash.ljust(TOMBSTONE_BYTES, b"\0"), start * TOMBSTONE_BYTES)
         # The count of a whole user includes the records that the erasure also names one by one.
         end = start + 1 if is_whole_user else bisect_right(indexes, user_hash, key=get_user_hash)
-        counts = self._match_counts[start:end].tolist()
+        counts = self.match_counts[start:end].tolist()
         has_result = min(counts) >= 0
         matched_records = sum(counts) if has_result else None
         return replace(
@@ -93,11 +98,44 @@ class ErasureOutcome:
             id_count=len(counts),
             matched_records=matched_records,
             unmatched_count=counts.count(0) if has_result else None,
-            shards=[replace(self._get_shard(int(self._shard_indexes[start])), matched_records=matched_records)],
+            shards=[
+                replace(self._get_shard(ensemble_id, int(shard_indexes[start])), matched_records=matched_records)
+                for ensemble_id, shard_indexes in self._shard_indexes.items()
+                if shard_indexes[start] >= 0
+            ],
         )
 
-    def _get_shard(self, shard_index: int) -> ShardReceipt:
-        return self._shards.get(shard_index, ShardReceipt(shard_index, None, None))
+    def _get_shard(self, ensemble_id: int, index: int) -> ShardReceipt:
+        return self._shards.get((ensemble_id, index)) or ShardReceipt(index, None, None, self._names.get(ensemble_id))
+
+    def _add_shard(self, result: ShardResult, index: int, weights_digest: bytes) -> None:
+        name = self._names.get(result.ensemble_id)
+        self._shards[result.ensemble_id, index] = ShardReceipt(
+            index, result.matched_records, weights_digest.hex() or None, name
+        )
+
+    def _add_founding_results(self, results: list[ShardResult]) -> None:
+        shard_indexes = np.frombuffer(self.erasure.shard_indexes, "<u2").astype(np.int32)
+        for result in results:
+            self.match_counts[shard_indexes == result.shard_index] = np.frombuffer(result.match_counts, "<u4")
+            self._add_shard(result, result.shard_index, result.weights_digest)
+        if self._names and (FOUNDING_ENSEMBLE_ID not in self._names or self.details.status.retrained_at is not None):
+            shard_indexes[self.match_counts < 0] = -1  # The ensemble was deleted before these shards reported.
+        self._shard_indexes[FOUNDING_ENSEMBLE_ID] = shard_indexes
+
+    def _add_sealed_results(self, results: list[ShardResult], cipher: ResultCipher) -> None:
+        fingerprints = compute_tombstone_fingerprints(np.frombuffer(self.erasure.tombstones, "<u8").reshape(-1, 4))
+        order = np.argsort(fingerprints)
+        for result in results:
+            fields = cipher.open_result(result)
+            rows = order[fingerprints.searchsorted(np.frombuffer(fields.tombstone_fingerprints, "<u8"), sorter=order)]
+            # Each ensemble counts the same records, unless it was still being built.
+            self.match_counts[rows] = np.maximum(self.match_counts[rows], np.frombuffer(result.match_counts, "<u4"))
+            if result.ensemble_id in self._names:
+                if result.ensemble_id not in self._shard_indexes:
+                    self._shard_indexes[result.ensemble_id] = np.full(len(order), -1, np.int32)
+                self._shard_indexes[result.ensemble_id][rows] = get_local_index(fields.shard_index)
+                self._add_shard(result, get_local_index(fields.shard_index), fields.weights_digest)
 
 
 def check_version(

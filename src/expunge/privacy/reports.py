@@ -16,6 +16,7 @@ def create_report(
     cluster: ClusterStatus,
     audit_interval_seconds: float,
     unix_time: float,
+    unpromoted_ensembles: Sequence[ClusterStatus] = (),
 ) -> ErasureReport:
     """Summarize `statuses`, which are the distinct erasures of the period."""
     statuses = sorted(statuses, key=lambda status: status.received_at)
@@ -46,15 +47,22 @@ def create_report(
         deadline_misses=misses,
         no_matches=no_matches,
         audit_interval_seconds=audit_interval_seconds,
-        audits=[describe_audit(shard) for shard in cluster.shards if shard.state != "empty"],
+        audits=[
+            describe_audit(shard, status.ensemble)
+            for status in (cluster, *unpromoted_ensembles)
+            for shard in status.shards
+            if shard.state != "empty"
+        ],
         request_times=tuple(request_times),
     )
 
 
-def describe_audit(shard: ShardStatus) -> ShardAudit:
+def describe_audit(shard: ShardStatus, ensemble_name: str) -> ShardAudit:
     if shard.has_failed_audit:
-        return ShardAudit(shard.index, "failed", shard.last_audit_at)
-    return ShardAudit(shard.index, "not_audited" if shard.last_audit_at is None else "passed", shard.last_audit_at)
+        return ShardAudit(shard.index, "failed", shard.last_audit_at, ensemble_name)
+    return ShardAudit(
+        shard.index, "not_audited" if shard.last_audit_at is None else "passed", shard.last_audit_at, ensemble_name
+    )
 
 
 def _summarize_stage(intervals: Sequence[tuple[float, float | None]], unix_time: float) -> StageDurations:

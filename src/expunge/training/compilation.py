@@ -2,6 +2,7 @@
 
 import pyarrow as pa
 
+from expunge.catalog import FOUNDING_ENSEMBLE_ID
 from expunge.config import TrainingSpecification
 from expunge.data.batches import encode_batch
 from expunge.data.records import get_input_field, validate_records
@@ -22,7 +23,7 @@ def compile_kernels(specification: TrainingSpecification) -> None:
     record = {"user_id": "0" * 32, get_input_field(ensemble): value, "label": 1}
     table = validate_records(pa.Table.from_pylist([record]), ensemble)
     key = bytes(32)
-    encode_batch(table, ensemble, key, TombstoneIndex(key), 0)
+    encode_batch(table, {FOUNDING_ENSEMBLE_ID: ensemble}, key, TombstoneIndex(key), 0)
 
     (weights,) = train_records(table, specification).values()
     apply_delta(copy_state(weights), DeltaEncoder(weights).encode_delta(weights))

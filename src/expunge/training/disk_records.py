@@ -12,7 +12,7 @@ import msgspec
 import numpy as np
 import pyarrow as pa
 
-from expunge.catalog import get_local_index
+from expunge.catalog import Catalog, get_layouts, get_local_index
 from expunge.config import EnsembleConfig
 from expunge.data.batches import verify_batch
 from expunge.data.columns import get_hashes
@@ -53,8 +53,9 @@ def read_stored_manifests(objects: StoredObjects, shard_index: int) -> dict[str,
     return {key: manifest for key, manifest in manifests.items() if manifest is not None}
 
 
-def read_stored_batch(objects: StoredObjects, key: str, ensemble: EnsembleConfig) -> BatchObject | None:
-    return _decode_first_valid_copy(objects, key, lambda data, key: verify_batch(data, key, ensemble))
+def read_stored_batch(objects: StoredObjects, key: str, catalog: Catalog) -> BatchObject | None:
+    layouts = get_layouts(catalog.ensembles)
+    return _decode_first_valid_copy(objects, key, lambda data, key: verify_batch(data, key, layouts, catalog.last_id))
 
 
 def read_stored_segment(

@@ -15,13 +15,14 @@ from expunge.models.checksums import compute_voter_checksum
 from expunge.models.registry import describe_environment
 from expunge.models.validation import find_weights_error
 from expunge.models.weights import compute_weights_digest, encode_sparse_weights, encode_weights
-from expunge.protocol import FinishAudit, FinishShardJob
+from expunge.protocol import FinishAudit, FinishCopy, FinishShardJob
 from expunge.training.audit import audit_shard
 from expunge.training.checkpoint_packs import CheckpointWriter, find_stale_entries
 from expunge.training.checkpoints import CheckpointChain
 from expunge.training.context import JobContext
 from expunge.training.durable_writes import DurableWrites
 from expunge.training.manifests import read_manifest
+from expunge.training.record_copy import copy_records
 from expunge.training.shard_update import ShardUpdate
 from expunge.training.slice_training import group_slices, train_parts
 
@@ -33,11 +34,13 @@ _DURABLE_SLICE_SECONDS = 0.25
 _MIN_SAMPLE_SHARE = 0.01
 
 
-def run_job(context: JobContext) -> FinishShardJob | FinishAudit:
+def run_job(context: JobContext) -> FinishShardJob | FinishAudit | FinishCopy:
     """Run `context.job`. Raises concurrent.futures.CancelledError if it is cancelled."""
     context.check_cancellation()
     if context.job.kind == "audit":
         return FinishAudit(context.job.attempt_id, audit_shard(context))
+    if context.job.kind == "copy":
+        return copy_records(context)
     manifest = read_manifest(context.job.snapshot, context.objects)
     if context.job.protocol_version > PROTOCOL.oldest_version:
         manifest = replace(manifest, format_version=MANIFEST_FORMAT.version)

@@ -13,6 +13,7 @@ import pyarrow as pa
 from blake3 import blake3
 from msgspec.structs import replace
 
+from expunge.catalog import get_ensemble_id
 from expunge.config import TrainingSpecification
 from expunge.data.batches import encode_batch
 from expunge.data.object_kinds import ObjectKind, get_object_kind
@@ -131,7 +132,7 @@ class ShardRestorer:
                     else:
                         merged_keys.add(key)
                         tables.append(table)
-            snapshot = replace(snapshot, batches=self._create_batches(tables, trained_sequence, source))
+            snapshot = replace(snapshot, batches=self._create_batches(shard_index, tables, trained_sequence, source))
             # Of two checkpoints with one chain key, the later entry is used, and that of the backup is verified.
             manifest = replace(manifest, checkpoints=[*checkpoints, *manifest.checkpoints])
         if backup:
@@ -146,7 +147,9 @@ class ShardRestorer:
         table = read_batch_records(batches, shard_index, copier, self.batch_indexes, ensemble)
         return table.select(schema.names).cast(schema)
 
-    def _create_batches(self, tables: list[pa.Table], trained_sequence: int, source: _CombinedSource) -> list[Batch]:
+    def _create_batches(
+        self, shard_index: int, tables: list[pa.Table], trained_sequence: int, source: _CombinedSource
+    ) -> list[Batch]:
         """Return `tables` as one batch in memory, or as none if they are empty.
 
         The records of erasures after `trained_sequence` stay in it, so that the copy counts them as it removes them.
@@ -154,7 +157,8 @@ class ShardRestorer:
         table = pa.concat_tables(tables)
         if table.num_rows == 0:
             return []
-        batch = encode_batch(table, self.specification.ensemble, self.tombstones.key, self.tombstones, trained_sequence)
+        layouts = {get_ensemble_id(shard_index): self.specification.ensemble}
+        batch = encode_batch(table, layouts, self.tombstones.key, self.tombstones, trained_sequence)
         reference = source.add_buffer("batch", batch.data)
         return [Batch(self.first_number, BatchObject(reference, batch.index_size, batch.index_digest))]
 

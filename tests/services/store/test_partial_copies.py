@@ -30,7 +30,7 @@ async def placed(tmp_path, monkeypatch):
     monkeypatch.setattr(batch_placement, "WRITE_TIMEOUT_SECONDS", WAIT_SECONDS)
     records = [{"user_id": index, "text": f"message {index}", "label": 0} for index in range(500)]
     table = decode_json_records(json.dumps({"records": records}).encode(), ENSEMBLE)
-    batch = encode_batch(table, ENSEMBLE, bytes(16), TombstoneIndex(bytes(16)), 0)
+    batch = encode_batch(table, {0: ENSEMBLE}, bytes(16), TombstoneIndex(bytes(16)), 0)
     async with run_store_cluster(tmp_path, NODE_COUNT) as cluster:
         objects = cluster.open_objects()
         attempt = IngestAttempt(1, LedgerHead(), cluster.nodes, batch_placement.MIN_PROTOCOL_VERSION)

@@ -6,7 +6,7 @@ from pathlib import Path
 
 from expunge.api import AuditResult
 from expunge.cli.auditing import audit_in_cluster, compare_shard, train_locally
-from expunge.cli.connection import DEFAULT_CONNECTION, ConnectionOptions, open_client
+from expunge.cli.connection import DEFAULT_CONNECTION, ConnectionOptions, open_ensemble_client
 from expunge.cli.file_options import FileOptions
 from expunge.cli.output import create_progress, format_table, print_result, track_rows
 from expunge.client.sync_client import Client
@@ -65,6 +65,7 @@ def run_audit(
     shard: Sequence[int] = (),
     records: Path | None = None,
     file_options: FileOptions | None = None,
+    ensemble: str | None = None,
     connection: ConnectionOptions = DEFAULT_CONNECTION,
     json: bool = False,
 ) -> int:
@@ -76,10 +77,12 @@ def run_audit(
         Audit only this shard. May be repeated.
     records
         Train on this machine, on exactly this file. An uncompressed copy is kept in TMPDIR while the audit runs.
+    ensemble
+        Audit this ensemble instead of the promoted one.
     json
         Print the result as JSON.
     """
-    with open_client(connection) as client:
+    with open_ensemble_client(connection, ensemble) as client:
         specification = client.get_specification()
         shard_count = specification.ensemble.shard_count
         shard_indexes = sorted(set(shard)) or list(range(shard_count))

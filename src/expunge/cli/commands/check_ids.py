@@ -7,7 +7,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from msgspec import Struct
 
-from expunge.cli.connection import DEFAULT_CONNECTION, ConnectionOptions, open_client
+from expunge.cli.connection import DEFAULT_CONNECTION, ConnectionOptions, open_ensemble_client
 from expunge.cli.output import create_progress, format_table, print_result
 from expunge.cli.user_results import MAX_LISTED_IDS
 from expunge.client.sync_client import Client
@@ -56,7 +56,7 @@ def run_check_ids(*, connection: ConnectionOptions = DEFAULT_CONNECTION, json: b
     json
         Print every such id as JSON.
     """
-    with open_client(connection) as client, create_progress() as progress:
+    with open_ensemble_client(connection, None) as client, create_progress() as progress:
         shard_count = client.get_specification().ensemble.shard_count
         shards = map_in_threads(partial(find_irregular_ids, client), range(shard_count), DOWNLOAD_THREAD_COUNT)
         items = [item for shard in progress.track(shards, shard_count, description="Reading") for item in shard]

@@ -8,10 +8,11 @@ from typing import Any
 
 import msgspec
 import pyarrow as pa
+from rich.progress import Progress
 
 from expunge.cli.commands.export import DOWNLOAD_THREAD_COUNT, download_shard
 from expunge.cli.comparisons import DRAW_COUNT, DropoutReport, UnshardedResult, measure_dropout, tune_unsharded_model
-from expunge.cli.connection import DEFAULT_CONNECTION, ConnectionOptions, open_client
+from expunge.cli.connection import DEFAULT_CONNECTION, ConnectionOptions, open_ensemble_client
 from expunge.cli.file_options import FileOptions
 from expunge.cli.local_training import create_unsharded_specification, train_voters
 from expunge.cli.output import create_progress, format_table, print_result, track_rows
@@ -72,6 +73,21 @@ def format_served(scored: ScoredRecords, metrics: Metrics, decisions: DecisionMe
     return format_table(rows)
 
 
+def format_comparison(results: Sequence[dict[str, Any]]) -> str:
+    rows = [
+        ("", "ensemble", ""),
+        ("Voting shards", "min_voting_shards", ","),
+        ("AUC", "auc", ".4f"),
+        ("Average precision", "average_precision", ".4f"),
+        ("Recall at 1% false positives", "recall_at_1_percent_fpr", ".4f"),
+        ("Threshold at 1% false positives", "threshold_at_1_percent_fpr", ".4f"),
+        ("Precision at the served threshold", "precision", ".4f"),
+        ("Recall at the served threshold", "recall", ".4f"),
+        ("F1 at the served threshold", "f1", ".4f"),
+    ]
+    return format_table([(title, *(format(result[key], spec) for result in results)) for title, key, spec in rows])
+
+
 def format_share(value: float, reference: float) -> str:
     return f"{value:.4f} ({value / reference:.1%})" if reference else f"{value:.4f}"
 
@@ -118,6 +134,7 @@ def run_evaluate(
     threshold: float | None = None,
     records: Path | None = None,
     file_options: FileOptions | None = None,
+    ensemble: Sequence[str] = (),
     connection: ConnectionOptions = DEFAULT_CONNECTION,
     json: bool = False,
 ) -> None:
@@ -140,6 +157,8 @@ def run_evaluate(
         The threshold for --shard-dropout. The default gives 1% false positives with all shards voting.
     records
         Train on this file instead of the cluster's export. The file options apply to both files.
+    ensemble
+        Measure this ensemble instead of the promoted one. Repeat it to compare several side by side.
     json
         Print the result as JSON.
     """
@@ -150,17 +169,21 @@ def run_evaluate(
     if records is not None and not (unsharded or shard_dropout):
         raise InvalidInputError("--records needs --unsharded or --shard-dropout")
 
-    def read_held_out() -> Iterator[pa.Table]:
-        return read_records(file, ensemble, file_options)
+    if len(ensemble) > 1 and (unsharded or shard_dropout):
+        raise InvalidInputError("--unsharded and --shard-dropout take at most one --ensemble")
 
-    def read_training_records(description: str) -> Iterator[pa.Table]:
-        if records is None:
-            return track_rows(progress, download_records(client, ensemble.shard_count), description)
-        return track_rows(progress, read_records(records, ensemble, file_options), description)
-
-    with open_client(connection) as client, create_progress() as progress:
+    def evaluate_ensemble(client: Client, progress: Progress) -> tuple[dict[str, Any], str]:
         specification = client.get_specification()
-        ensemble = specification.ensemble
+        layout = specification.ensemble
+
+        def read_held_out() -> Iterator[pa.Table]:
+            return read_records(file, layout, file_options)
+
+        def read_training_records(description: str) -> Iterator[pa.Table]:
+            if records is None:
+                return track_rows(progress, download_records(client, layout.shard_count), description)
+            return track_rows(progress, read_records(records, layout, file_options), description)
+
         if unsharded or shard_dropout:
             # A plug-in that is not installed here, or an invalid rate, fails before any record is read.
             for rate in [None, *learning_rate]:
@@ -169,7 +192,7 @@ def run_evaluate(
         metrics = compute_metrics(scored.labels, scored.scores)
         decisions = compute_decision_metrics(scored.labels, scored.predicted_labels)
         records_per_shard = fetch_records_per_shard(client)
-        warning = describe_small_shards(ensemble, records_per_shard)
+        warning = describe_small_shards(layout, records_per_shard)
         result: dict[str, Any] = {
             **msgspec.structs.asdict(metrics),
             **msgspec.structs.asdict(decisions),
@@ -181,7 +204,7 @@ def run_evaluate(
             "last_version": scored.last_version,
             "min_voting_shards": scored.min_voting_shards,
         }
-        sections = [format_served(scored, metrics, decisions, ensemble.shard_count)]
+        sections = [format_served(scored, metrics, decisions, layout.shard_count)]
         if warning:
             sections.append(warning)
         if unsharded:
@@ -192,4 +215,14 @@ def run_evaluate(
             voters = train_voters(read_training_records("Training the shards"), specification)
             result["shard_dropout"] = measure_dropout(voters, read_held_out(), specification, threshold)
             sections.append(format_dropout(result["shard_dropout"]))
-    print_result(result, "\n\n".join(sections), json)
+        return result, "\n\n".join(sections)
+
+    results = []
+    for name in ensemble or (None,):
+        with open_ensemble_client(connection, name) as client, create_progress() as progress:
+            result, text = evaluate_ensemble(client, progress)
+            results.append({"ensemble": client.ensemble, **result})
+    if len(results) == 1:
+        print_result(results[0], text, json)
+    else:
+        print_result({"ensembles": results}, format_comparison(results), json)

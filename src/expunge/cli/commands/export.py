@@ -11,7 +11,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 from cyclopts import Parameter
 
-from expunge.cli.connection import DEFAULT_CONNECTION, ConnectionOptions, open_client
+from expunge.cli.connection import DEFAULT_CONNECTION, ConnectionOptions, open_client, open_ensemble_client
 from expunge.cli.output import create_progress, print_result
 from expunge.cli.private_file import create_private_file
 from expunge.cli.user_results import write_csv
@@ -80,6 +80,7 @@ def run_export(
     output: Path,
     user_id: Annotated[str | None, Parameter(allow_leading_hyphen=True)] = None,
     verbatim_ids: bool = False,
+    ensemble: str | None = None,
     connection: ConnectionOptions = DEFAULT_CONNECTION,
     json: bool = False,
 ) -> None:
@@ -93,10 +94,13 @@ def run_export(
         Write only this user's records, for which export_token is enough. --output may then be .json, .jsonl or .csv.
     verbatim_ids
         Accept a --user-id that looks damaged, such as 7.0.
+    ensemble
+        Read the shards of this ensemble instead of the promoted one. All have the same records.
     json
         Print the result as JSON.
     """
-    with open_client(connection) as client, create_private_file(output) as path:
+    client = open_ensemble_client(connection, ensemble) if user_id is None else open_client(connection)
+    with client, create_private_file(output) as path:
         if user_id is None:
             record_count = export_shards(client, path, output.parent)
         else:

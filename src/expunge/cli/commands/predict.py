@@ -21,7 +21,11 @@ def parse_vectors(arguments: Sequence[str]) -> list[list[float]]:
 
 
 def run_predict(
-    *texts: str, features: bool = False, connection: ConnectionOptions = DEFAULT_CONNECTION, json: bool = False
+    *texts: str,
+    features: bool = False,
+    ensemble: str | None = None,
+    connection: ConnectionOptions = DEFAULT_CONNECTION,
+    json: bool = False,
 ) -> None:
     """Print the scores of texts and the ensemble version.
 
@@ -31,12 +35,14 @@ def run_predict(
         Up to 1,024 messages. Put `--` before one that starts with a hyphen.
     features
         Read each argument as a vector, such as 0.1,0.2,0.3. An ensemble with feature_count needs this.
+    ensemble
+        Score with this ensemble instead of the promoted one.
     json
         Print the result as JSON.
     """
     if not texts:
         raise InvalidInputError("pass at least one TEXT")
-    with open_client(connection) as client:
+    with open_client(connection, ensemble) as client:
         prediction = client.predict(features=parse_vectors(texts)) if features else client.predict(texts)
     lines = [
         f"score {score:.6f}  label {label}  {format_excerpt(text)}"

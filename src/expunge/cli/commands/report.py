@@ -101,11 +101,11 @@ def format_audits(report: ErasureReport) -> str:
     )
     listed_results = ("passed", "failed") if len(report.audits) <= MAX_AUDIT_TABLE_ROWS else ("failed",)
     rows = [
-        (audit.index, audit.result, format_time(audit.last_audit_at))
+        (audit.index, audit.result, format_time(audit.last_audit_at), audit.ensemble)
         for audit in report.audits
         if audit.result in listed_results
     ]
-    return f"{title}\n{format_table([('SHARD', 'RESULT', 'TIME'), *rows])}" if rows else title
+    return f"{title}\n{format_table([('SHARD', 'RESULT', 'TIME', 'ENSEMBLE'), *rows])}" if rows else title
 
 
 def run_report(

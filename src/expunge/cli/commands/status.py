@@ -7,6 +7,8 @@ from typing import Annotated
 from cyclopts import Parameter
 
 from expunge.api import ClusterStatus, Problem, ShardStatus, StatusErrorBody, WaveProgress
+from expunge.catalog import FOUNDING_ENSEMBLE_ID
+from expunge.cli.commands.ensemble import format_ensembles
 from expunge.cli.connection import DEFAULT_CONNECTION, ConnectionOptions, open_client
 from expunge.cli.output import format_table, print_error, print_result
 from expunge.client.sync_client import Client
@@ -35,6 +37,10 @@ def format_wave(wave: WaveProgress, recovery_seconds: float | None) -> str:
     )
 
 
+def has_other_ensembles(status: ClusterStatus) -> bool:
+    return any(ensemble.id != FOUNDING_ENSEMBLE_ID for ensemble in status.ensembles)
+
+
 def format_summary(status: ClusterStatus) -> str:
     queued = f"{status.queued_erasures:,} queued"
     if status.queued_erasures:
@@ -48,6 +54,7 @@ def format_summary(status: ClusterStatus) -> str:
             ("Version", f"{status.version} ({'settled' if status.is_settled else 'not settled'})"),
             ("Leader", status.leader_node),
             *([("Quorum", ", ".join(status.quorum.members))] if status.quorum else []),
+            *([("Ensemble", status.ensemble)] if has_other_ensembles(status) else []),
             ("Voting", f"{status.voting_shards:,} of {status.total_shards:,} shards"),
             ("Predictions", f"{status.predictions_per_second:,.0f} a second"),
             ("Records", f"{status.record_count:,}"),
@@ -124,6 +131,7 @@ def format_status(status: ClusterStatus, lists_all_shards: bool) -> str:
     sections = [
         format_summary(status),
         format_problems(status.problems),
+        format_ensembles(status.ensembles) if has_other_ensembles(status) else "",
         format_nodes(status),
         format_shard_table(status.shards) if is_table else format_shard_grid(status.shards),
         "\n".join(f"Warning: {warning}" for warning in list_warnings(status)),
@@ -169,6 +177,7 @@ def run_status(
     wait_healthy: bool = False,
     wait_seconds: float = 600,
     ignore: Annotated[Sequence[str], Parameter(negative=())] = (),
+    ensemble: str | None = None,
     connection: ConnectionOptions = DEFAULT_CONNECTION,
     json: bool = False,
 ) -> int:
@@ -184,6 +193,8 @@ def run_status(
         How long --wait-healthy waits before it fails.
     ignore
         A problem code that --wait-healthy does not wait for, such as one that the restart is meant to fix. Repeatable.
+    ensemble
+        Show the shards of this ensemble instead of the promoted one.
     json
         Print the body of GET /v1/status.
     """
@@ -191,7 +202,7 @@ def run_status(
         raise InvalidInputError(f"--ignore got {unknown_codes}; the codes are {', '.join(sorted(PROBLEM_SEVERITIES))}")
     if ignore and not wait_healthy:
         raise InvalidInputError("--ignore needs --wait-healthy")
-    with open_client(connection) as client:
+    with open_client(connection, ensemble) as client:
         if wait_healthy:
             status = wait_until_healthy(client, wait_seconds, ignore)
         else:

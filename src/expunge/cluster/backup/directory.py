@@ -1,6 +1,7 @@
-"""A backup directory: one archive for each shard, one for the ledger, and a summary that is written last."""
+"""A backup directory: one archive for each built shard, one for the ledger, and a summary that is written last."""
 
 import fcntl
+import functools
 import itertools
 import os
 import re
@@ -14,6 +15,7 @@ from typing import BinaryIO, TypeVar
 import msgspec
 from msgspec.structs import replace
 
+from expunge.catalog import MAX_SHARD_COUNT, Catalog, create_founding_catalog, get_local_index
 from expunge.client.sync_client import Client
 from expunge.cluster.backup.ledger_copy import LedgerCut
 from expunge.cluster.files import create_private_directory, open_private, read_versioned_json, write_private_file
@@ -33,7 +35,7 @@ LEDGER_FILE_NAME = "ledger.archive"
 MAX_DOWNLOAD_ATTEMPTS = 3
 RETRY_DELAY_SECONDS = 1
 # What a killed backup can leave: archives, and the temporary file of the summary.
-_INCOMPLETE_FILE_NAME = re.compile(r"(shard-\d{4}|ledger)\.archive|\.backup\.json")
+_INCOMPLETE_FILE_NAME = re.compile(r"(shard-\d{4,}|ledger)\.archive|\.backup\.json")
 
 Contents = TypeVar("Contents")
 
@@ -98,19 +100,29 @@ def _remove_incomplete_backup(directory: Path) -> None:
 
 
 def _download_archives(client: Client, directory: Path, report_progress: Callable[[int, int], None]) -> BackupSummary:
-    started_at, shard_count = datetime.now(UTC), client.get_status().total_shards
+    started_at, status = datetime.now(UTC), client.get_status()
+    # By shard index. A leader of release 0.1.0 lists no ensembles.
+    ensemble_names: dict[int, str | None] = {
+        ensemble.id * MAX_SHARD_COUNT + index: ensemble.name
+        for ensemble in status.ensembles
+        if ensemble.state != "building"
+        for index in range(ensemble.total_shards)
+    } or dict.fromkeys(range(status.total_shards))
 
     def download_shard(index: int) -> ArchiveReader[ShardCopy]:
-        path = directory / get_shard_file_name(index)
-        return _download_archive(lambda file: client.download_backup_archive(index, file), path, ShardCopy)
+        download = functools.partial(
+            client.download_backup_archive, get_local_index(index), ensemble=ensemble_names[index]
+        )
+        return _download_archive(download, directory / get_shard_file_name(index), ShardCopy)
 
     digests, record_count, model_count, size_bytes = {}, 0, 0, 0
-    for index, shard in enumerate(map_in_threads(download_shard, range(shard_count))):
+    for index, shard in zip(ensemble_names, map_in_threads(download_shard, ensemble_names), strict=True):
         digests[get_shard_file_name(index)] = shard.digest.hex()
-        record_count += shard.contents.record_count
+        if ensemble_names[index] in (None, status.ensemble):
+            record_count += shard.contents.record_count
         model_count += shard.contents.model is not None
         size_bytes += shard.size
-        report_progress(index + 1, shard_count)
+        report_progress(len(digests), len(ensemble_names))
     # The ledger comes last, so that it has every erasure that a shard has applied.
     ledger = _download_archive(
         lambda file: client.download_backup_archive(None, file), directory / LEDGER_FILE_NAME, LedgerCopy
@@ -157,11 +169,12 @@ class Backup:
         self._directory = directory
         self.summary = summary or _read_summary(directory)
         self.ledger = self._verify_archive(LEDGER_FILE_NAME, LedgerCopy)
-        shard_indexes = range(self.ledger.identity.specification.ensemble.shard_count)
+        self.catalog = self._create_catalog()
+        shard_indexes = [index for item in self.catalog.ensembles if item.is_ready for index in item.shard_indexes]
         self.shards = list(
             map_in_threads(lambda index: self._verify_archive(get_shard_file_name(index), ShardCopy), shard_indexes)
         )
-        if [shard.shard_index for shard in self.shards] != list(shard_indexes):
+        if [shard.shard_index for shard in self.shards] != shard_indexes:
             raise InvalidInputError(f"the backup is damaged: the shard files in {directory} were renamed")
         for shard in self.shards:
             self._verify_references(shard)
@@ -172,6 +185,20 @@ class Backup:
         )
         erasures = [item for item in self.ledger.unfinished_erasures if item.status.id in self._cut.erasure_ids]
         self.ledger = replace(self.ledger, unfinished_erasures=erasures)
+
+    def _create_catalog(self) -> Catalog:
+        """The catalog is that of the backup's end. An ensemble that was built only by then has no archives."""
+        catalog = self.ledger.catalog or create_founding_catalog(self.ledger.identity.specification)
+        ensembles = tuple(
+            item
+            if get_shard_file_name(item.shard_indexes[0]) in self.summary.digests
+            else replace(item, ready_sequence=None)
+            for item in catalog.ensembles
+        )
+        catalog = replace(catalog, ensembles=ensembles)
+        if not catalog.get_ensemble(None).is_ready:
+            raise InvalidInputError("the backup lacks the promoted ensemble, which was built while it ran; repeat it")
+        return catalog
 
     def open_shard(self, shard_index: int) -> ArchiveReader[ShardCopy]:
         return ArchiveReader(self._directory / get_shard_file_name(shard_index), ShardCopy)

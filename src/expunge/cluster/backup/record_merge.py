@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
+from expunge.catalog import Catalog, get_ensemble_id
 from expunge.cluster.backup.directory import Backup
 from expunge.cluster.backup.surviving_disks import SurvivingDisks
 from expunge.config import NodeConfig, ProcessSettings
@@ -15,7 +16,7 @@ from expunge.control.restore_plan import RestorePlan
 from expunge.data.parallel import DEFAULT_THREAD_COUNT, map_in_threads
 from expunge.data.tombstones import TombstoneIndex
 from expunge.formats import ShardCopy, get_shard_group
-from expunge.models.registry import load_model
+from expunge.services.ensemble_models import load_ensemble_model
 from expunge.services.object_access import BlockingObjectAccess
 from expunge.storage.object_backends import open_object_store
 from expunge.training.shard_restore import BackupShard, DiskShard, RestoredShard, ShardRestorer
@@ -46,6 +47,7 @@ class MergedRecords:
 class RecordMerge:
     settings: ProcessSettings
     plan: RestorePlan
+    catalog: Catalog
     backup: Backup | None
     # None if the records on the disks are discarded.
     disks: SurvivingDisks | None
@@ -69,51 +71,57 @@ class RecordMerge:
     def _write_all_shards(
         self, destinations: dict[str, BlockingObjectAccess], report_progress: ReportProgress
     ) -> MergedRecords:
-        specification, disks, plan = self.settings.config.get_specification(), self.disks, self.plan
+        catalog, disks, plan = self.catalog, self.disks, self.plan
         tombstones = TombstoneIndex(bytes.fromhex(self.settings.secrets.tombstone_key))
         tombstones.add_entries(list(plan.ledger.chain.values()))
-        restorer = ShardRestorer(
-            specification,
-            load_model(specification),
-            tombstones,
-            plan.ledger.head,
-            finished_sequence=plan.find_finished_sequence(),
-            first_number=plan.epoch_start + 1,
-        )
-        stored_batches = disks.verify_batches(specification.ensemble) if disks else {}
+        restorers = {
+            ensemble.id: ShardRestorer(
+                ensemble.specification,
+                load_ensemble_model(ensemble),
+                tombstones,
+                plan.ledger.head,
+                finished_sequence=plan.find_finished_sequence(),
+                first_number=plan.epoch_start + 1,
+            )
+            for ensemble in catalog.ensembles
+        }
+        backup_copies = {copy.shard_index: copy for copy in self.backup.shards} if self.backup else {}
+        stored_batches = disks.verify_batches(catalog) if disks else {}
         batches = [batch for batch in stored_batches.values() if batch]
         result = MergedRecords(merged_keys={batch.reference.key for batch in batches})
         result.damaged_keys = stored_batches.keys() - result.merged_keys
+        result.damaged_keys.update(disks.list_unknown_segments(catalog) if disks else ())
 
         def restore_shard(shard_index: int) -> RestoredShard:
             destination = destinations[rank_nodes(get_shard_group(shard_index), destinations)[0]]
-            disk_shard = DiskShard(disks, disks.manifests[shard_index], batches) if disks else None
-            with self._open_backup_shard(shard_index) as backup_shard:
-                return restorer.restore_shard(shard_index, backup_shard, disk_shard, destination)
+            disk_shard = DiskShard(disks, disks.manifests.get(shard_index, {}), batches) if disks else None
+            with self._open_backup_shard(backup_copies.get(shard_index)) as backup_shard:
+                return restorers[get_ensemble_id(shard_index)].restore_shard(
+                    shard_index, backup_shard, disk_shard, destination
+                )
 
-        shard_count = specification.ensemble.shard_count
-        for shard in map_in_threads(restore_shard, range(shard_count), self._compute_thread_count()):
+        shard_indexes = [index for ensemble in catalog.ensembles for index in ensemble.shard_indexes]
+        for shard in map_in_threads(restore_shard, shard_indexes, self._compute_thread_count()):
             result.copies.append(shard.copy)
             result.merged_keys |= shard.merged_keys
             result.damaged_keys |= shard.damaged_keys
-            report_progress(len(result.copies), shard_count)
+            report_progress(len(result.copies), len(shard_indexes))
         return result
 
     @contextlib.contextmanager
-    def _open_backup_shard(self, shard_index: int) -> Iterator[BackupShard | None]:
-        if self.backup is None:
+    def _open_backup_shard(self, copy: ShardCopy | None) -> Iterator[BackupShard | None]:
+        if self.backup is None or copy is None:
             yield None
             return
-        copy = self.backup.shards[shard_index]
         if not self.plan.ledger.has_head(copy.ledger_head):
             # The copy's sequences are those of another branch, so it counts as having applied no erasure.
             copy = replace(copy, model=None, trained_sequence=0)
-        with self.backup.open_shard(shard_index) as archive:
+        with self.backup.open_shard(copy.shard_index) as archive:
             yield BackupShard(archive, copy)
 
     def _compute_thread_count(self) -> int:
         if self.disks is None:
             return DEFAULT_THREAD_COUNT
-        segments = self.disks.list_segments(self.disks.list_latest_manifest_keys())
+        segments = self.disks.list_segments(self.disks.list_latest_manifest_keys(self.catalog))
         shard_bytes = max([1, *(sum(segment.size for segment in references) for references in segments.values())])
         return max(1, min(DEFAULT_THREAD_COUNT, _MAX_CONCURRENT_SEGMENT_BYTES // shard_bytes))

@@ -16,8 +16,9 @@ from dataclasses import dataclass
 from typing import Literal, TypeVar
 
 import msgspec
+from msgspec.structs import replace
 
-from expunge.catalog import resolve_catalog
+from expunge.catalog import Catalog, get_ensemble_id, resolve_catalog
 from expunge.cluster.backup.directory import Backup
 from expunge.cluster.backup.ledger_history import (
     LedgerSource,
@@ -33,6 +34,7 @@ from expunge.control import restore
 from expunge.control.acknowledgment import MAX_CLOCK_DRIFT
 from expunge.control.quorum import compute_majority_size
 from expunge.control.replicas import compute_quorum_size
+from expunge.control.restore_catalog import select_restored_catalog
 from expunge.control.restore_plan import (
     LOST_LEDGER_ADVICE,
     LedgerContents,
@@ -44,6 +46,7 @@ from expunge.control.start_rule import count_tolerated_absences
 from expunge.errors import DiskFullError, InvalidInputError, InvariantError, UnavailableError
 from expunge.formats import EPOCH_SHIFT, ClusterIdentity
 from expunge.protocol import Request, UnreadData
+from expunge.services.ensemble_models import load_ensemble_model
 from expunge.services.identity import IDENTITY_KEY
 from expunge.storage.commit_log import CommitLog, read_position
 from expunge.storage.ledger import MARK_KEY, Ledger
@@ -153,22 +156,21 @@ class Restoration:
         old_state = await self._read_old_state(log)
         self._check_metadata_owner(old_state)
         plan = self._create_plan(LedgerContents({}, old_state.commit_number, old_state.ledger_head, old_state.erasures))
+        catalog = self._select_catalog(old_state, plan)
 
         await write_merged_ledger(self._ledger, plan, self._node_ledger, self._other_ledgers)
         await log.stop_serving()
         lease_end_time = time.monotonic() + lease_seconds * (1 + MAX_CLOCK_DRIFT)
         if old_state.version_history:
             await self._ledger.put_versions(old_state.version_history)
-        records = await self._merge_records(plan, report_progress)
+        records = await self._merge_records(plan, catalog, report_progress)
         # I6: the commit acknowledges erasures, so a predictor that was overlooked must have lost its lease.
         await asyncio.sleep(lease_end_time - time.monotonic())
 
-        missing_keys, unread_data = self._find_unread_data(plan, old_state, records)
+        missing_keys, unread_data = self._find_unread_data(plan, catalog, old_state, records)
         members = {node.name: node for node in (*(record.node for record in old_state.members), *self._cluster.nodes)}
         state = restore.RestoredState(plan.epoch_start + 1, plan.ledger.head, time.time())
-        state.add_shards(
-            resolve_catalog(None, self._settings.config), records.copies, self._settings.config.serving.threshold
-        )
+        state.add_shards(catalog, records.copies, self._settings.config.serving.threshold)
         # For an erasure that both have applied, the backup has the count.
         copies = [*records.copies, *(self._backup.shards if self._backup else ())]
         results = [result for copy in copies for result in copy.results]
@@ -182,14 +184,15 @@ class Restoration:
         await store.compare_and_write({}, {IDENTITY_KEY: msgspec.json.encode(self._identity)})
         await log.replace_state(plan.epoch_start + 1, state.take_changes())
         read_names = {node.name for node in self._disks.descriptions}
+        promoted_copies = [copy for copy in records.copies if get_ensemble_id(copy.shard_index) == catalog.promoted_id]
         return RestoreResult(
             epoch=plan.epoch_start >> EPOCH_SHIFT,
             version=plan.epoch_start + 1,
-            record_count=sum(copy.record_count for copy in records.copies),
-            removed_record_count=sum(result.matched_records for copy in records.copies for result in copy.results),
+            record_count=sum(copy.record_count for copy in promoted_copies),
+            removed_record_count=sum(result.matched_records for copy in promoted_copies for result in copy.results),
             erasure_sequence=plan.ledger.head.sequence,
-            voting_shards=sum(copy.model is not None for copy in records.copies),
-            dropped_shards=sum(copy.model is None and copy.record_count > 0 for copy in records.copies),
+            voting_shards=sum(copy.model is not None for copy in promoted_copies),
+            dropped_shards=sum(copy.model is None and copy.record_count > 0 for copy in promoted_copies),
             renumbered_erasure_count=sum(len(entry.erasures) for entry in plan.ledger.new_entries),
             lost_erasure_ids=plan.lost_erasure_ids,
             missing_keys=sorted(missing_keys),
@@ -197,6 +200,24 @@ class Restoration:
             unread_nodes=sorted(members.keys() - read_names) if unread_data and not self._cluster.s3 else [],
             unread_keys=sorted(unread_data.damaged_keys) if unread_data else [],
         )
+
+    def _select_catalog(self, old_state: restore.OldState, plan: RestorePlan) -> Catalog:
+        # A disk without a catalog has the founding one.
+        catalogs = [
+            resolve_catalog(None, self._settings.config),
+            *self._disks.catalogs,
+            *filter(None, [old_state.catalog]),
+        ]
+        shard_indexes = list(self._disks.manifests)
+        if self._backup:
+            catalogs.append(self._backup.catalog)
+            shard_indexes += (copy.shard_index for copy in self._backup.shards)
+        sources = [self._backup.catalog] if self._backup and self._options.discards_newer_records else catalogs
+        catalog = select_restored_catalog(sources, set(map(get_ensemble_id, shard_indexes)))
+        for ensemble in catalog.ensembles:
+            load_ensemble_model(ensemble)  # A missing plug-in must fail before anything has changed.
+        # The new revision supersedes every copy of an earlier catalog.
+        return replace(catalog, revision=plan.epoch_start + 1) if any(item.revision for item in catalogs) else catalog
 
     def _create_plan(self, metadata: LedgerContents) -> RestorePlan:
         return plan_restore(
@@ -229,7 +250,7 @@ class Restoration:
                 f"only {len(descriptions)} stores accept writes: start `expunge node --restore` on each"
             )
         disks = SurvivingDisks(self._pool, descriptions, open_bucket(self._settings))
-        await disks.scan_objects(self._identity.specification.ensemble.shard_count)
+        await disks.scan_objects()
         return disks
 
     async def _call_nodes(
@@ -283,9 +304,11 @@ class Restoration:
                 " give this one another etcd_prefix"
             )
 
-    async def _merge_records(self, plan: RestorePlan, report_progress: ReportProgress) -> MergedRecords:
+    async def _merge_records(
+        self, plan: RestorePlan, catalog: Catalog, report_progress: ReportProgress
+    ) -> MergedRecords:
         disks = None if self._options.discards_newer_records else self._disks
-        merge = RecordMerge(self._settings, plan, self._backup, disks)
+        merge = RecordMerge(self._settings, plan, catalog, self._backup, disks)
         try:
             return await merge.write_shards(self._pool, list(self._disks.descriptions), report_progress)
         except DiskFullError as error:
@@ -295,7 +318,7 @@ class Restoration:
             ) from error
 
     def _find_unread_data(
-        self, plan: RestorePlan, old_state: restore.OldState, records: MergedRecords
+        self, plan: RestorePlan, catalog: Catalog, old_state: restore.OldState, records: MergedRecords
     ) -> tuple[set[str], UnreadData | None]:
         """Return the keys that are known to be missing from `records`, and what the stores must keep."""
         if self._options.discards_newer_records:
@@ -310,7 +333,7 @@ class Restoration:
         if is_metadata_current:
             missing_keys = records.find_missing_keys(self._disks, old_state.manifest_keys, old_state.batch_keys)
         else:
-            missing_keys = records.find_missing_keys(self._disks, self._disks.list_latest_manifest_keys(), [])
+            missing_keys = records.find_missing_keys(self._disks, self._disks.list_latest_manifest_keys(catalog), [])
         if self._options.discards_unread_data:
             return missing_keys, None
         read_disk_ids = frozenset(disk.disk_id for disk in self._disks.descriptions.values())

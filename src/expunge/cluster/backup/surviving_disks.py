@@ -7,13 +7,25 @@ from collections.abc import Coroutine, Iterator, Mapping, Sequence
 from concurrent.futures import Future
 from typing import Any, TypeVar
 
-from expunge.config import EnsembleConfig, NodeConfig
+from expunge.catalog import Catalog, get_ensemble_id
+from expunge.config import NodeConfig
 from expunge.control.restore_plan import DiskEvidence
+from expunge.data.object_kinds import ObjectKind, get_object_kind
 from expunge.data.parallel import map_in_threads
 from expunge.data.shard_manifest import ShardManifest
 from expunge.errors import NotFoundError, ObjectUnavailableError
-from expunge.formats import BATCH_GROUP, EPOCH_SHIFT, BatchObject, ByteRange, ObjectReference, parse_object_key
+from expunge.formats import (
+    BATCH_GROUP,
+    EPOCH_SHIFT,
+    BatchObject,
+    ByteRange,
+    ObjectReference,
+    get_shard_group,
+    parse_object_key,
+    parse_shard_group,
+)
 from expunge.protocol import Request
+from expunge.services.store.catalog_copy import read_bucket_catalog
 from expunge.storage.bucket import Bucket
 from expunge.storage.object_files import KEY_PATTERN
 from expunge.storage.object_protocol import DiskDescription, ListObjects, ObjectRange, ReadUnverifiedObject
@@ -44,10 +56,11 @@ class SurvivingDisks:
         # By group and key, the holders of a copy.
         self._holders: dict[str, dict[str, list[NodeConfig | Bucket]]] = defaultdict(dict)
         self.descriptions = descriptions
-        # By shard index and key.
-        self.manifests: list[dict[str, ShardManifest]] = []
+        # By shard index and key, for every shard that has an object.
+        self.manifests: dict[int, dict[str, ShardManifest]] = {}
+        self.catalogs = [description.catalog for description in descriptions.values() if description.catalog]
 
-    async def scan_objects(self, shard_count: int) -> None:
+    async def scan_objects(self) -> None:
         """List the objects, and read the manifests."""
 
         async def list_node(node: NodeConfig) -> None:
@@ -57,30 +70,41 @@ class SurvivingDisks:
         await asyncio.gather(*map(list_node, self.descriptions))
         if self._bucket:
             self._add_keys(self._bucket, list(filter(KEY_PATTERN.fullmatch, await self._bucket.list_keys())))
-        manifests = map_in_threads(lambda shard_index: read_stored_manifests(self, shard_index), range(shard_count))
-        self.manifests = await asyncio.to_thread(list, manifests)
+            self.catalogs += filter(None, [await read_bucket_catalog(self._bucket)])
+        shard_indexes = sorted(index for index in map(parse_shard_group, self._holders) if index is not None)
+        manifests = map_in_threads(lambda shard_index: read_stored_manifests(self, shard_index), shard_indexes)
+        self.manifests = await asyncio.to_thread(dict, zip(shard_indexes, manifests, strict=True))
+
+    def list_unknown_segments(self, catalog: Catalog) -> list[str]:
+        """Return the keys of the segments whose ensemble is newer than `catalog`."""
+        groups = [get_shard_group(index) for index in self.manifests if get_ensemble_id(index) > catalog.last_id]
+        return [key for group in groups for key in self.list_keys(group) if get_object_kind(key) is ObjectKind.SEGMENT]
 
     def collect_evidence(self) -> DiskEvidence:
         sequences: dict[int, int] = defaultdict(int)
-        for manifests in self.manifests:
+        for manifests in self.manifests.values():
             for key, manifest in manifests.items():
                 epoch = _get_attempt_id(key) >> EPOCH_SHIFT
                 sequences[epoch] = max(sequences[epoch], manifest.erasure_sequence)
         attempt_ids = (_get_attempt_id(key) for holders in self._holders.values() for key in holders)
         return DiskEvidence(max(attempt_ids, default=0), sequences)
 
-    def list_latest_manifest_keys(self) -> list[str]:
-        return [max(manifests, key=_get_attempt_id) for manifests in self.manifests if manifests]
+    def list_latest_manifest_keys(self, catalog: Catalog) -> list[str]:
+        return [
+            max(manifests, key=_get_attempt_id)
+            for index, manifests in self.manifests.items()
+            if manifests and catalog.find_ensemble(get_ensemble_id(index))
+        ]
 
     def list_segments(self, manifest_keys: Sequence[str]) -> dict[str, list[ObjectReference]]:
         """Return the segments of each of `manifest_keys` that is readable."""
-        manifests = {key: manifest for stored in self.manifests for key, manifest in stored.items()}
+        manifests = {key: manifest for stored in self.manifests.values() for key, manifest in stored.items()}
         return {key: manifests[key].list_segments() for key in manifest_keys if key in manifests}
 
-    def verify_batches(self, ensemble: EnsembleConfig) -> dict[str, BatchObject | None]:
+    def verify_batches(self, catalog: Catalog) -> dict[str, BatchObject | None]:
         """Return every batch by key, or None for one without a valid copy."""
         keys = self.list_keys(BATCH_GROUP)
-        return dict(zip(keys, map_in_threads(lambda key: read_stored_batch(self, key, ensemble), keys), strict=True))
+        return dict(zip(keys, map_in_threads(lambda key: read_stored_batch(self, key, catalog), keys), strict=True))
 
     def list_keys(self, group: str) -> list[str]:
         return sorted(self._holders.get(group, ()))

@@ -11,12 +11,14 @@ import msgspec
 from starlette.requests import Request
 from starlette.responses import Response, StreamingResponse
 
+from expunge.catalog import EnsembleDefinition, get_local_index
 from expunge.control.purge import PIN_TIMEOUT_SECONDS
 from expunge.errors import ExpungeError, ObjectUnavailableError
 from expunge.formats import ShardCopy
 from expunge.models.base import Model
-from expunge.models.registry import load_model
+from expunge.services.ensemble_models import load_ensemble_model
 from expunge.services.gateway.context import GatewayContext
+from expunge.services.gateway.ensemble_routes import EnsembleQuery, fetch_requested_shard
 from expunge.services.gateway.http import Endpoint, describe_exception
 from expunge.services.gateway.receipt_issuer import read_unfinished_erasures
 from expunge.services.gateway.shards import MAX_CONCURRENT_PINS, ShardService
@@ -39,30 +41,31 @@ class BackupRoutes:
     def __init__(self, context: GatewayContext, shards: ShardService) -> None:
         self._context = context
         self._shards = shards
-        self._specification = context.settings.config.get_specification()
+        # By ensemble id. It keeps only the last, since a backup copies one ensemble after another.
+        self._models: dict[int, Model] = {}
         # A writer blocks while its client does not read, so it must not take a thread from ingests and erasures.
         self._executor = ThreadPoolExecutor(MAX_CONCURRENT_PINS + 1, "backup")
 
     def list_endpoints(self) -> list[Endpoint]:
         return [
             Endpoint(
-                "POST", "/v1/backup/shards/{index:int}", "admin", self.back_up_shard, Contract(ARCHIVE_CONTENT_TYPE)
+                "POST",
+                "/v1/backup/shards/{index:int}",
+                "admin",
+                self.back_up_shard,
+                Contract(ARCHIVE_CONTENT_TYPE, query=EnsembleQuery),
             ),
             Endpoint("POST", "/v1/backup/ledger", "admin", self.back_up_ledger, Contract(ARCHIVE_CONTENT_TYPE)),
         ]
 
     async def back_up_shard(self, request: Request) -> Response:
         """Return an archive of a shard's remaining records, clean checkpoints and model."""
-        producer = functools.partial(self._copy_shard, request.path_params["index"])
+        producer = functools.partial(self._copy_shard, *await fetch_requested_shard(self._context, request))
         return StreamingResponse(self._stream_archive(producer), media_type=ARCHIVE_CONTENT_TYPE)
 
     async def back_up_ledger(self, request: Request) -> Response:
         """Record a backup in the ledger, and return an archive of the ledger and of the unfinished erasures."""
         return StreamingResponse(self._stream_archive(self._copy_ledger), media_type=ARCHIVE_CONTENT_TYPE)
-
-    @functools.cached_property
-    def _model(self) -> Model:
-        return load_model(self._specification)
 
     async def _stream_archive(self, producer: Producer) -> AsyncIterator[bytes | memoryview]:
         queue: asyncio.Queue[bytes | memoryview | None] = asyncio.Queue(MAX_QUEUED_PARTS)
@@ -89,18 +92,22 @@ class BackupRoutes:
             task.cancel()
             objects.cancel_operations()
 
-    async def _copy_shard(self, shard_index: int, writer: ArchiveWriter, objects: BlockingObjectAccess) -> ShardCopy:
-        model = await asyncio.to_thread(lambda: self._model)
+    async def _copy_shard(
+        self, ensemble: EnsembleDefinition, shard_index: int, writer: ArchiveWriter, objects: BlockingObjectAccess
+    ) -> ShardCopy:
+        model = self._models.get(ensemble.id) or await asyncio.to_thread(load_ensemble_model, ensemble)
+        self._models = {ensemble.id: model}
         async with self._shards.pin_shard(shard_index) as pin:
             tombstones = await self._context.tombstones.load_index(pin.snapshot.ledger_head)
-            copier = ShardCopier(self._specification, model, tombstones, objects, writer, attempt_id=pin.id)
+            copier = ShardCopier(ensemble.specification, model, tombstones, objects, writer, attempt_id=pin.id)
             loop = asyncio.get_running_loop()
             try:
                 return await loop.run_in_executor(self._executor, copier.copy_shard, pin.snapshot)
             except ObjectUnavailableError as error:
                 raise ObjectUnavailableError(
-                    f"cannot copy shard {shard_index}: {error}. Either its stores are down, or the shard changed after"
-                    f" its pin ended; a pin lasts {PIN_TIMEOUT_SECONDS} s, or until the leader changes"
+                    f"cannot copy shard {get_local_index(shard_index)} of {ensemble.name}: {error}. Either its stores"
+                    f" are down, or the shard changed after its pin ended; a pin lasts"
+                    f" {PIN_TIMEOUT_SECONDS} s, or until the leader changes"
                 ) from error
 
     async def _copy_ledger(self, writer: ArchiveWriter, objects: BlockingObjectAccess) -> LedgerCopy:
@@ -113,4 +120,6 @@ class BackupRoutes:
         async for items in ledger.iterate_items(""):
             data = msgspec.msgpack.encode(items)
             await asyncio.get_running_loop().run_in_executor(self._executor, writer.start_put, items[0].key, data)
-        return LedgerCopy(create_identity(self._context.settings), marker_key, erasures)
+        return LedgerCopy(
+            create_identity(self._context.settings), marker_key, erasures, await self._context.fetch_catalog()
+        )

@@ -1,6 +1,11 @@
 """The connections that the parts of a gateway share."""
 
+import contextlib
+
+from expunge.catalog import Catalog, EnsembleDefinition, resolve_catalog
 from expunge.config import ProcessSettings
+from expunge.errors import InvalidInputError
+from expunge.protocol import GetCatalog
 from expunge.services.leader_client import LeaderClient
 from expunge.services.tombstone_follower import TombstoneFollower
 from expunge.storage.ledger import Ledger
@@ -15,13 +20,27 @@ class GatewayContext:
         # The members, as the leader last reported them.
         self.nodes = list(settings.config.cluster.nodes)
         self.worker_predictor_urls: tuple[str, ...] = ()
+        # The founding ensemble's table. It has the cluster's id types and input, and gives the ledger's shard indexes.
         self.ensemble = settings.config.get_specification().ensemble
+        # It may be outdated. The leader refuses an erasure that was routed by one that lacks an ensemble.
+        self.catalog = resolve_catalog(None, settings.config)
         self.tombstone_key = bytes.fromhex(settings.secrets.tombstone_key)
         self._pool = RpcPool(settings.secrets.internal_token, settings.config.cluster.tls)
         self.leader = LeaderClient(self._pool, settings)
         self.ledger = Ledger(self._pool, open_quorum_view(settings))
         self.objects = open_object_store(settings, self._pool)
         self.tombstones = TombstoneFollower(self.ledger, self.tombstone_key, settings.node_directory)
+
+    async def fetch_catalog(self, timeout_seconds: float = 10) -> Catalog:
+        """Return a catalog with every change that was answered before this call."""
+        # A leader of release 0.1.0 refuses the request, and has only the founding ensemble.
+        with contextlib.suppress(InvalidInputError):
+            self.catalog = await self.leader.call(GetCatalog(), timeout_seconds)
+        return self.catalog
+
+    async def fetch_ensemble(self, name: str | None = None) -> EnsembleDefinition:
+        """Return the ensemble `name`, or the promoted one. Raises NotFoundError."""
+        return (await self.fetch_catalog()).get_ensemble(name)
 
     async def close(self) -> None:
         await self.objects.close()

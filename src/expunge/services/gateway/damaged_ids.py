@@ -19,10 +19,11 @@ async def find_damaged_ids(
     # Only `string` has ever stored such a spelling without the operator's `verbatim_ids`.
     if context.ensemble.user_id_type != "string":
         return []
+    ensemble = await context.fetch_ensemble()
 
     def hash_spellings() -> tuple[list[str], HashedUsers]:
         spellings = sorted({spelling for user_id in user_ids for spelling in list_damaged_spellings(user_id)})
-        return spellings, hash_users(spellings, context)
+        return spellings, hash_users(spellings, context, ensemble)
 
     spellings, users = await asyncio.to_thread(hash_spellings)
     counts = (await previews.preview_erasure(users, part_index=0, part_count=1)).matched_records

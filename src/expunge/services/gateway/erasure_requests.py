@@ -5,12 +5,15 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 
 import numpy as np
+import pyarrow as pa
 from blake3 import blake3
 
 from expunge.api import MAX_ERASURE_IDS, ErasureBody
+from expunge.catalog import FOUNDING_ENSEMBLE_ID, EnsembleDefinition
 from expunge.config import EnsembleConfig, IdType
 from expunge.data.ids import ROUNDED_INTEGER_REASON, find_rounded_integers, normalize_id
 from expunge.data.keys import derive_key
+from expunge.data.placement import compute_shard_indexes
 from expunge.data.tombstones import compute_tombstones
 from expunge.errors import InvalidInputError
 from expunge.formats import ERASURE_ID_BYTES, TOMBSTONE_BYTES
@@ -63,11 +66,21 @@ def normalize_json_ids(values: Sequence[str | int], id_type: IdType, path_format
     return ids
 
 
-def create_requests(group: list[ErasureTargets], key: bytes, ensemble: EnsembleConfig) -> list[ErasureRequest]:
+def create_requests(
+    group: list[ErasureTargets],
+    key: bytes,
+    founding_ensemble: EnsembleConfig,
+    ensembles: Sequence[EnsembleDefinition] = (),
+) -> list[ErasureRequest]:
     """Return one request for each item. Its id depends only on the set of tombstones, so a retry has the same id."""
     user_ids = [user_id for targets in group for user_id in targets.user_ids]
     record_ids = [record_id for targets in group for record_id in targets.record_ids]
-    tombstones, shard_indexes = compute_tombstones(user_ids, record_ids, key, ensemble)
+    tombstones, shard_indexes = compute_tombstones(user_ids, record_ids, key, founding_ensemble)
+    routes = {
+        item.id: compute_shard_indexes(pa.array(user_ids, pa.large_string()), item.specification.ensemble)
+        for item in ensembles
+        if item.id != FOUNDING_ENSEMBLE_ID
+    }
     id_key = derive_key(key, "erasure id", 32)
     requests, start, now = [], 0, time.monotonic()
     for targets in group:
@@ -79,8 +92,17 @@ def create_requests(group: list[ErasureTargets], key: bytes, ensemble: EnsembleC
         erasure_id = blake3(data, key=id_key).hexdigest(ERASURE_ID_BYTES)
         requests.append(
             ErasureRequest(
-                erasure_id, now - targets.received_time, data, shard_indexes[rows].tobytes(), targets.requested_at
+                erasure_id,
+                now - targets.received_time,
+                data,
+                shard_indexes[rows].tobytes(),
+                targets.requested_at,
+                {key: _encode_distinct(indexes[rows]) for key, indexes in routes.items()} if routes else None,
             )
         )
         start = end
     return requests
+
+
+def _encode_distinct(shard_indexes: np.ndarray) -> bytes:
+    return (np.unique(shard_indexes) if len(shard_indexes) > 1 else shard_indexes).tobytes()

@@ -9,7 +9,8 @@ from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
-from expunge.errors import NotFoundError, OverloadedError, UnavailableError
+from expunge.catalog import Catalog
+from expunge.errors import CatalogChangedError, NotFoundError, OverloadedError, UnavailableError
 from expunge.formats import ERASURE_ID_BYTES, ERASURE_STATES, ErasureState, ErasureStatus
 from expunge.protocol import GetErasures, PollErasureChanges, SubmitErasures
 from expunge.services.gateway.context import GatewayContext
@@ -73,6 +74,7 @@ class ErasureService:
                 changes = await self._context.leader.call(PollErasureChanges(leader_term, cursor))
                 self._leader_contact_time = time.monotonic()
                 self._context.nodes = changes.nodes
+                self._context.catalog = changes.catalog or self._context.catalog
                 self._context.worker_predictor_urls = changes.worker_predictor_urls
                 if changes.statuses is None:
                     await self._look_up_group(list(self._waiters))
@@ -110,8 +112,15 @@ class ErasureService:
         return waiter.status
 
     async def _submit_group(self, group: list[tuple[ErasureTargets, _Waiter]]) -> list[None]:
+        catalog = self._context.catalog
+        while True:
+            with contextlib.suppress(CatalogChangedError):
+                return await self._submit_routed_group(group, catalog)
+            catalog = await self._context.fetch_catalog()
+
+    async def _submit_routed_group(self, group: list[tuple[ErasureTargets, _Waiter]], catalog: Catalog) -> list[None]:
         context = self._context
-        arguments = ([targets for targets, _ in group], context.tombstone_key, context.ensemble)
+        arguments = ([targets for targets, _ in group], context.tombstone_key, context.ensemble, catalog.ensembles)
         if sum(len(targets.user_ids) for targets, _ in group) < MIN_THREAD_ID_COUNT:
             requests = create_requests(*arguments)
         else:
@@ -125,6 +134,7 @@ class ErasureService:
             return SubmitErasures(
                 [replace(request, waited_seconds=now - targets.received_time) for request, (targets, _) in items],
                 sent_at=time.time(),
+                routed_ensemble_ids=tuple(ensemble.id for ensemble in catalog.ensembles),
             )
 
         self._publish_statuses(await context.leader.call_with_factory(create_submission, SUBMIT_TIMEOUT_SECONDS))

@@ -7,6 +7,7 @@ import numpy as np
 import pyarrow as pa
 
 from expunge.api import IngestResult
+from expunge.catalog import FOUNDING_ENSEMBLE_ID, get_layouts
 from expunge.control.ingest import MAX_BATCH_USER_COUNT
 from expunge.data.arrow_records import decode_arrow_records
 from expunge.data.batches import EncodedBatch, encode_batch
@@ -80,14 +81,19 @@ class Ingestor:
                 await leader.call(CommitBatch(attempt.attempt_id, None, b"", is_bulk), timeout_seconds=1)
             raise
         user_prefixes = batch.user_prefixes if batch.accepted_count <= MAX_BATCH_USER_COUNT else None
-        request = CommitBatch(attempt.attempt_id, batch_object, batch.shard_indexes, is_bulk, user_prefixes)
+        request = CommitBatch(
+            attempt.attempt_id, batch_object, batch.shard_indexes, is_bulk, user_prefixes, batch.routes
+        )
         return batch, await leader.call(request)
 
     async def _write_batch(self, table: pa.Table, attempt: IngestAttempt) -> tuple[EncodedBatch, BatchObject | None]:
         context = self._context
         tombstones = await context.tombstones.load_index(attempt.ledger_head)
+        layouts = (
+            get_layouts(attempt.catalog.ensembles) if attempt.catalog else {FOUNDING_ENSEMBLE_ID: context.ensemble}
+        )
         batch = await asyncio.to_thread(
-            encode_batch, table, context.ensemble, context.tombstone_key, tombstones, attempt.ledger_head.sequence
+            encode_batch, table, layouts, context.tombstone_key, tombstones, attempt.ledger_head.sequence
         )
         if batch.accepted_count == 0:
             return batch, None

@@ -156,14 +156,21 @@ class PrivacyRoutes:
         unfinished = await context.leader.call(protocol.GetErasures(None))
         unix_time = time.time()
         finished = await context.ledger.list_erasure_statuses(start_time, end_time)
-        cluster = msgspec.json.decode(await context.leader.call(protocol.GetClusterStatus()), type=api.ClusterStatus)
+        cluster = await self._fetch_status(None)
+        others = [await self._fetch_status(item.name) for item in cluster.ensembles if item.name != cluster.ensemble]
         statuses = {item.id: item for item in unfinished + finished if start_time <= item.received_at < end_time}
         interval_seconds = context.settings.config.training.audit_interval_seconds
-        arguments = (list(statuses.values()), query.since, query.until, cluster, interval_seconds, unix_time)
+        arguments = (list(statuses.values()), query.since, query.until, cluster, interval_seconds, unix_time, others)
         return create_json_response(await asyncio.to_thread(create_report, *arguments))
 
+    async def _fetch_status(self, ensemble_name: str | None) -> api.ClusterStatus:
+        data = await self._context.leader.call(protocol.GetClusterStatus(ensemble_name))
+        return msgspec.json.decode(data, type=api.ClusterStatus)
+
     async def _read_users(self, request: Request) -> HashedUsers:
-        return await asyncio.to_thread(hash_users, await self._read_user_ids(request), self._context)
+        return await asyncio.to_thread(
+            hash_users, await self._read_user_ids(request), self._context, await self._context.fetch_ensemble()
+        )
 
     async def _read_user_ids(self, request: Request) -> list[str]:
         return await self._normalize_id_list(await self._read_id_list(request))

@@ -1,19 +1,22 @@
 """Collects the state of erasures from the leader and the ledger, and signs receipts of it."""
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from datetime import UTC, datetime
 
+import pyarrow as pa
+
 from expunge import protocol
-from expunge.data.tombstones import TombstoneIndex
+from expunge.catalog import FOUNDING_ENSEMBLE_ID, get_ensemble_id, get_layouts, get_local_index
+from expunge.data.placement import compute_shard_indexes
+from expunge.data.tombstones import TombstoneIndex, compute_user_hashes
 from expunge.errors import NotFoundError, UnavailableError
-from expunge.formats import ErasureDetails
+from expunge.formats import ErasureDetails, VoterRecord
 from expunge.privacy.bodies import ErasureReceipt, Receipt, SignedReceipt, VersionCheck
 from expunge.privacy.receipt_page import select_format_version
 from expunge.privacy.receipts import LOST_COUNTS_NOTE, NOT_COVERED, PURGE_MEANINGS, ErasureOutcome, check_version
 from expunge.privacy.signing import ReceiptSigner
 from expunge.services.gateway.context import GatewayContext
-from expunge.services.gateway.user_matches import hash_users
 from expunge.services.gateway.versions import read_voters
 from expunge.services.leader_client import LeaderClient
 
@@ -46,8 +49,7 @@ class ReceiptIssuer:
         # an earlier epoch are no evidence: a restore can renumber the erasures, or join two histories that used the
         # same version numbers.
         voters = None if version is None else await read_voters(self._context, version, includes_earlier_epochs=False)
-        users = hash_users([user_id], self._context)
-        user_hash = users.hashes.tobytes()
+        (user_hash,) = self._hash_users([user_id])
         (outcomes,) = await self._read_user_outcomes([user_hash])
         parts = [outcome.describe_user(user_hash) for outcome in outcomes]
         if version is None:
@@ -55,13 +57,14 @@ class ReceiptIssuer:
                 raise NotFoundError("no erasure names this user; check the spelling of the id")
             return self._sign_receipt(user_id, parts)
         statuses = [item.details.status for item, part in zip(outcomes, parts, strict=True) if part.scope == "user"]
-        check = check_version(version, voters, int(users.shard_indexes[0]), statuses, bool(parts))
+        check = check_version(
+            version, voters, await self._find_oldest_voter(user_id, voters or {}), statuses, bool(parts)
+        )
         return self._sign_receipt(user_id, parts, check)
 
     async def issue_user_receipts(self, user_ids: Sequence[str]) -> list[SignedReceipt | None]:
         """Return a receipt for each of `user_ids`, or None where no erasure names the user."""
-        users = await asyncio.to_thread(hash_users, user_ids, self._context)
-        user_hashes = [row.tobytes() for row in users.hashes[users.request_indexes]]
+        user_hashes = await asyncio.to_thread(self._hash_users, user_ids)
         outcome_lists = await self._read_user_outcomes(user_hashes)
 
         def sign_user_receipt(user_id: str, user_hash: bytes, outcomes: list[ErasureOutcome]) -> SignedReceipt | None:
@@ -84,9 +87,29 @@ class ReceiptIssuer:
                 raise NotFoundError("no erasure has this id")
             if erasure_id not in details:
                 raise UnavailableError(f"neither the leader nor the ledger has the state of erasure {erasure_id}")
-            return ErasureOutcome(erasure, details[erasure_id])
+            return ErasureOutcome(erasure, details[erasure_id], tombstones.key)
 
         return await asyncio.to_thread(lambda: {erasure_id: create_outcome(erasure_id) for erasure_id in erasure_ids})
+
+    def _hash_users(self, user_ids: Sequence[str]) -> list[bytes]:
+        hashes = compute_user_hashes(pa.array(user_ids, pa.large_string()), self._context.tombstone_key)
+        return [row.tobytes() for row in hashes]
+
+    async def _find_oldest_voter(self, user_id: str, voters: Mapping[int, VoterRecord]) -> int:
+        """Return the shard with the lowest erasure sequence among the `voters` that can hold the user, or else -1.
+
+        The layout of a deleted ensemble is no longer known, so any of its shards can.
+        """
+        column = pa.array([user_id], pa.large_string())
+        layouts = {
+            FOUNDING_ENSEMBLE_ID: self._context.ensemble,
+            **get_layouts((await self._context.fetch_catalog()).ensembles),
+        }
+        local_indexes = {key: int(compute_shard_indexes(column, layout)[0]) for key, layout in layouts.items()}
+        candidates = [
+            index for index in voters if local_indexes.get(get_ensemble_id(index)) in (None, get_local_index(index))
+        ]
+        return min(candidates, key=lambda index: voters[index].erasure_sequence, default=-1)
 
     async def _read_user_outcomes(self, user_hashes: Sequence[bytes]) -> list[list[ErasureOutcome]]:
         """Return the erasures that name each user, oldest first. An erasure of many users is read once."""

@@ -1,6 +1,7 @@
 """The gateway's routes for records, erasures, shards and the cluster's state."""
 
 import asyncio
+import contextlib
 import re
 import time
 from typing import Annotated
@@ -11,11 +12,13 @@ from starlette.responses import Response
 
 from expunge import api, formats, protocol
 from expunge.api import create_erasure_info
+from expunge.catalog import get_local_index
 from expunge.config import TrainingSpecification
 from expunge.data.json_records import RecordsBody
-from expunge.errors import NotFoundError
+from expunge.errors import NotFoundError, UnavailableError
 from expunge.services.gateway.backups import BackupRoutes
 from expunge.services.gateway.context import GatewayContext
+from expunge.services.gateway.ensemble_routes import EnsembleQuery, EnsembleRoutes, fetch_requested_shard
 from expunge.services.gateway.erasure_requests import ErasureTargets, normalize_targets
 from expunge.services.gateway.erasures import ErasureService
 from expunge.services.gateway.http import Endpoint, create_json_response, decode_body, decode_query, read_body
@@ -28,6 +31,7 @@ from expunge.services.gateway.versions import read_voters
 from expunge.services.gateway.worker_routes import WorkerRoutes
 from expunge.services.openapi import Contract
 
+SPECIFICATION_TIMEOUT_SECONDS = 1
 # RFC 7240: preferences are separated by commas, and a value may be quoted.
 _PREFERRED_ASYNC = re.compile(r"(?:^|,)\s*respond-async\s*(?:[,;]|$)")
 _PREFERRED_WAIT = re.compile(r'(?:^|[,;])\s*wait\s*=\s*"?([0-9]{1,6})')
@@ -61,15 +65,38 @@ class CoreRoutes:
                 "GET", "/v1/erasures/{id}", "erase", self.get_erasure, Contract(api.ErasureInfo, query=ErasureQuery)
             ),
             Endpoint("POST", "/v1/records", "ingest", self.ingest_records, _INGEST_CONTRACT),
-            Endpoint("GET", "/v1/specification", "ingest", self.get_specification, Contract(TrainingSpecification)),
+            Endpoint(
+                "GET",
+                "/v1/specification",
+                "ingest",
+                self.get_specification,
+                Contract(TrainingSpecification, query=EnsembleQuery),
+            ),
             *WorkerRoutes(self._context).list_endpoints(),
             Endpoint("GET", "/v1/status", "monitor", self.get_status, Contract(api.ClusterStatus, query=StatusQuery)),
-            Endpoint("GET", "/v1/versions/{version:int}", "admin", self.get_version, Contract(api.VersionInfo)),
             Endpoint(
-                "GET", "/v1/shards/{index:int}/records", "admin", self.export_shard, Contract(api.ARROW_CONTENT_TYPE)
+                "GET",
+                "/v1/versions/{version:int}",
+                "admin",
+                self.get_version,
+                Contract(api.VersionInfo, query=EnsembleQuery),
             ),
-            Endpoint("POST", "/v1/shards/{index:int}/audit", "admin", self.audit_shard, Contract(api.AuditResult)),
+            Endpoint(
+                "GET",
+                "/v1/shards/{index:int}/records",
+                "admin",
+                self.export_shard,
+                Contract(api.ARROW_CONTENT_TYPE, query=EnsembleQuery),
+            ),
+            Endpoint(
+                "POST",
+                "/v1/shards/{index:int}/audit",
+                "admin",
+                self.audit_shard,
+                Contract(api.AuditResult, query=EnsembleQuery),
+            ),
             Endpoint("DELETE", "/v1/nodes/{name}", "admin", self.remove_node, Contract(api.RemovedNode)),
+            *EnsembleRoutes(self._context).list_endpoints(),
             *QuorumRoutes(self._context.leader).list_endpoints(),
             *PrivacyRoutes(self._context, self.shards).list_endpoints(),
             # A stalled download keeps its pin, so backups do not share their pins with exports and previews.
@@ -109,41 +136,41 @@ class CoreRoutes:
         return create_json_response(result)
 
     async def get_specification(self, request: Request) -> Response:
-        """Return the training specification."""
-        return create_json_response(self._context.settings.config.get_specification())
+        """Return the training specification of an ensemble. Without a leader, the last known catalog applies."""
+        with contextlib.suppress(UnavailableError):
+            await self._context.fetch_catalog(SPECIFICATION_TIMEOUT_SECONDS)
+        ensemble = self._context.catalog.get_ensemble(decode_query(request, EnsembleQuery).ensemble)
+        return create_json_response(ensemble.specification)
 
     async def get_status(self, request: Request) -> Response:
         """Return the cluster's health and state. Without a leader, the 503 body also has `health` and `problems`."""
         return await create_status_response(self._context.leader, decode_query(request, StatusQuery))
 
     async def get_version(self, request: Request) -> Response:
-        """List the voters of one of the last 100,000 versions."""
+        """List an ensemble's voters in one of the last 100,000 versions."""
         version = request.path_params["version"]
+        ensemble = await self._context.fetch_ensemble(decode_query(request, EnsembleQuery).ensemble)
         voters = await read_voters(self._context, version)
         if voters is None:
             raise NotFoundError("this version does not exist, or is older than the last 100,000")
         items = [
-            api.Voter(index, voter.weights_digest.hex(), voter.erasure_sequence) for index, voter in voters.items()
+            api.Voter(get_local_index(index), voter.weights_digest.hex(), voter.erasure_sequence)
+            for index, voter in voters.items()
+            if index in ensemble.shard_indexes
         ]
-        return create_json_response(api.VersionInfo(version, items))
+        return create_json_response(api.VersionInfo(version, items, ensemble.name))
 
     async def export_shard(self, request: Request) -> Response:
         """Return the remaining records of a shard as an Arrow IPC stream."""
-        return Response(
-            await self.shards.export_records(self._get_shard_index(request)), media_type=api.ARROW_CONTENT_TYPE
-        )
+        ensemble, shard_index = await fetch_requested_shard(self._context, request)
+        return Response(await self.shards.export_records(ensemble, shard_index), media_type=api.ARROW_CONTENT_TYPE)
 
     async def audit_shard(self, request: Request) -> Response:
         """Retrain a shard from nothing, and compare the result with the served weights."""
-        return create_json_response(await self.shards.audit_shard(self._get_shard_index(request)))
+        _, shard_index = await fetch_requested_shard(self._context, request)
+        return create_json_response(await self.shards.audit_shard(shard_index))
 
     async def remove_node(self, request: Request) -> Response:
         """Declare a node's disk destroyed."""
         await self._context.leader.call(protocol.RemoveNode(request.path_params["name"]))
         return create_json_response(api.RemovedNode(request.path_params["name"]))
-
-    def _get_shard_index(self, request: Request) -> int:
-        shard_index: int = request.path_params["index"]
-        if shard_index >= self._context.ensemble.shard_count:
-            raise NotFoundError(f"the shard index must be below {self._context.ensemble.shard_count}")
-        return shard_index

@@ -7,6 +7,8 @@ from collections.abc import AsyncIterator
 import pyarrow as pa
 
 from expunge.api import AuditResult
+from expunge.catalog import EnsembleDefinition, get_local_index
+from expunge.config import EnsembleConfig
 from expunge.data.arrow_records import encode_arrow_records
 from expunge.data.records import get_record_schema
 from expunge.errors import ExpungeError, UnavailableError
@@ -35,18 +37,19 @@ class ShardService:
                 with contextlib.suppress(ExpungeError):  # The pin expires by itself.
                     await self._context.leader.call(ReleasePin(pin.id), timeout_seconds=1)
 
-    async def read_records(self, snapshot: ShardSnapshot) -> pa.Table:
+    async def read_records(self, layout: EnsembleConfig, snapshot: ShardSnapshot) -> pa.Table:
         """Return the remaining records of a pinned shard."""
         context = self._context
         tombstones = await context.tombstones.load_index(snapshot.ledger_head)
         objects = BlockingObjectAccess(context.objects, asyncio.get_running_loop())
-        tables = await asyncio.to_thread(list, read_shard_records(snapshot, objects, tombstones, context.ensemble))
-        return pa.concat_tables([get_record_schema(context.ensemble).empty_table(), *tables])
+        tables = await asyncio.to_thread(list, read_shard_records(snapshot, objects, tombstones, layout))
+        return pa.concat_tables([get_record_schema(layout).empty_table(), *tables])
 
-    async def export_records(self, shard_index: int) -> memoryview:
+    async def export_records(self, ensemble: EnsembleDefinition, shard_index: int) -> memoryview:
         """Return the shard's remaining records as an Arrow IPC stream."""
         async with self.pin_shard(shard_index) as pin:
-            return await asyncio.to_thread(encode_arrow_records, await self.read_records(pin.snapshot))
+            table = await self.read_records(ensemble.specification.ensemble, pin.snapshot)
+            return await asyncio.to_thread(encode_arrow_records, table)
 
     async def audit_shard(self, shard_index: int) -> AuditResult:
         leader, outcome = self._context.leader, None
@@ -56,9 +59,9 @@ class ShardService:
                 while outcome is None:
                     outcome = await leader.call(PollAudit(shard_index, ticket))
         except TimeoutError:
-            raise UnavailableError(f"no trainer audited shard {shard_index} in {AUDIT_TIMEOUT_SECONDS} s") from None
+            raise UnavailableError(f"no trainer audited the shard in {AUDIT_TIMEOUT_SECONDS} s") from None
         return AuditResult(
-            shard_index,
+            get_local_index(shard_index),
             is_match=outcome.served_digest == outcome.computed_digest,
             served_digest=outcome.served_digest.hex() or None,
             computed_digest=outcome.computed_digest.hex() or None,

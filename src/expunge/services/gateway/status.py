@@ -17,14 +17,16 @@ from expunge.services.leader_client import LeaderClient
 class StatusQuery(Struct):
     # How long to wait for a leader.
     timeout_seconds: Annotated[float, Meta(ge=0, le=30)] = 10
+    # None stands for the promoted ensemble.
+    ensemble: str | None = None
 
 
 class _HealthField(Struct):
     health: Health | None = None
 
 
-async def read_status_json(leader: LeaderClient, timeout_seconds: float) -> bytes:
-    data = await leader.call(GetClusterStatus(), timeout_seconds)
+async def read_status_json(leader: LeaderClient, timeout_seconds: float, ensemble_name: str | None = None) -> bytes:
+    data = await leader.call(GetClusterStatus(ensemble_name), timeout_seconds)
     if msgspec.json.decode(data, type=_HealthField).health is not None:
         return data
     # During a rolling upgrade, the leader may run a release that computes no verdict.
@@ -33,7 +35,9 @@ async def read_status_json(leader: LeaderClient, timeout_seconds: float) -> byte
 
 async def create_status_response(leader: LeaderClient, query: StatusQuery) -> Response:
     try:
-        return Response(await read_status_json(leader, query.timeout_seconds), media_type="application/json")
+        return Response(
+            await read_status_json(leader, query.timeout_seconds, query.ensemble), media_type="application/json"
+        )
     except (UnavailableError, OverloadedError) as error:
         response = create_json_response(create_status_error(error), error.http_status)
         response.headers["Retry-After"] = "1"

@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from expunge.catalog import EnsembleDefinition
 from expunge.config import EnsembleConfig
 from expunge.data.columns import get_hashes
 from expunge.data.sorted_index import NOT_FOUND, create_sorted_index
@@ -13,7 +14,7 @@ from expunge.data.tombstones import TombstoneIndex, compute_tombstones
 from expunge.errors import InvalidInputError
 from expunge.formats import ErasureDetails, LedgerErasure
 from expunge.privacy.bodies import UserMatches
-from expunge.privacy.receipts import list_match_counts
+from expunge.privacy.receipts import ErasureOutcome
 from expunge.protocol import GetLedgerHead, ShardSnapshot
 from expunge.services.gateway.context import GatewayContext
 from expunge.services.gateway.shards import ShardService
@@ -33,8 +34,10 @@ class HashedUsers(NamedTuple):
     """Distinct users, and for each id of the request its index among them."""
 
     hashes: np.ndarray
+    # Local to `ensemble`.
     shard_indexes: np.ndarray
     request_indexes: np.ndarray
+    ensemble: EnsembleDefinition
 
     def create_matches(self, counts: np.ndarray, tombstones: TombstoneIndex, sequence: int) -> UserMatches:
         """`counts` has one item for each distinct user. Erasures through `sequence` count as earlier ones."""
@@ -43,13 +46,15 @@ class HashedUsers(NamedTuple):
         return UserMatches(counts[indexes].tolist(), is_erased[indexes].tolist(), int(counts.sum()))
 
 
-def hash_users(user_ids: Sequence[str], context: GatewayContext) -> HashedUsers:
+def hash_users(user_ids: Sequence[str], context: GatewayContext, ensemble: EnsembleDefinition) -> HashedUsers:
     indexes: dict[str, int] = {}
     request_indexes = np.array([indexes.setdefault(user_id, len(indexes)) for user_id in user_ids])
     tombstones, shard_indexes = compute_tombstones(
-        list(indexes), [None] * len(indexes), context.tombstone_key, context.ensemble
+        list(indexes), [None] * len(indexes), context.tombstone_key, ensemble.specification.ensemble
     )
-    return HashedUsers(np.ascontiguousarray(tombstones.view(np.uint64)[:, :2]), shard_indexes, request_indexes)
+    return HashedUsers(
+        np.ascontiguousarray(tombstones.view(np.uint64)[:, :2]), shard_indexes, request_indexes, ensemble
+    )
 
 
 def select_results(
@@ -61,7 +66,7 @@ def select_results(
     positions = create_sorted_index(words[is_whole_user, :2]).find_positions(users.hashes)
     if len(missing_indexes := np.flatnonzero(positions[users.request_indexes] == NOT_FOUND)):
         raise InvalidInputError(f"user_ids[{missing_indexes[0]}]: the erasure does not name this user")
-    counts = list_match_counts(erasure, details)[is_whole_user][positions]
+    counts = ErasureOutcome(erasure, details, tombstones.key).match_counts[is_whole_user][positions]
     if (counts < 0).any():
         raise InvalidInputError(f"the erasure is {details.status.get_state()}, and a shard has reported no counts")
     return users.create_matches(counts, tombstones, details.status.sequence - 1)
@@ -110,9 +115,15 @@ class PreviewService:
             while pending_indexes:
                 shard_index = pending_indexes.pop()
                 is_selected = users.shard_indexes == shard_index
-                async with self._semaphore, self._shards.pin_shard(shard_index) as pin:
+                async with self._semaphore, self._shards.pin_shard(users.ensemble.shard_indexes[shard_index]) as pin:
                     tombstones = await context.tombstones.load_index(pin.snapshot.ledger_head)
-                    arguments = (pin.snapshot, objects, tombstones, context.ensemble, batch_indexes)
+                    arguments = (
+                        pin.snapshot,
+                        objects,
+                        tombstones,
+                        users.ensemble.specification.ensemble,
+                        batch_indexes,
+                    )
                     hashes = users.hashes[is_selected]
                     counts[is_selected] = await asyncio.to_thread(count_shard_records, hashes, *arguments)
 

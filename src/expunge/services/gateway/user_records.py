@@ -42,9 +42,10 @@ def read_user_records(
 
 async def export_user_records(context: GatewayContext, shards: ShardService, user_id: str) -> memoryview:
     """Return the records of the canonical `user_id` as an Arrow IPC stream."""
-    users = hash_users([user_id], context)
+    ensemble = await context.fetch_ensemble()
+    users = hash_users([user_id], context, ensemble)
     objects = BlockingObjectAccess(context.objects, asyncio.get_running_loop())
-    async with shards.pin_shard(int(users.shard_indexes[0])) as pin:
+    async with shards.pin_shard(ensemble.shard_indexes[users.shard_indexes[0]]) as pin:
         tombstones = await context.tombstones.load_index(pin.snapshot.ledger_head)
-        arguments = (users.hashes, pin.snapshot, objects, tombstones, context.ensemble)
+        arguments = (users.hashes, pin.snapshot, objects, tombstones, ensemble.specification.ensemble)
         return await asyncio.to_thread(lambda: encode_arrow_records(read_user_records(*arguments)))

@@ -128,6 +128,16 @@ function createWorkerRow(worker) {
   return row;
 }
 
+function createEnsembleRow(ensemble) {
+  const row = createElement("tr");
+  const progress = ensemble.state === "building" ? ` (${Math.floor(100 * ensemble.build_progress)}%)` : "";
+  const voters = `${formatCount(ensemble.voting_shards)} of ${formatCount(ensemble.total_shards)}`;
+  const model = ensemble.specification.model.name;
+  const values = [ensemble.name, ensemble.state + progress, model, voters, formatCount(ensemble.record_count)];
+  row.append(...values.map((value) => createElement("td", value)));
+  return row;
+}
+
 function showStatus(status) {
   showState(...getStateLabel(status), status.problems, status.warnings);
   getElement("summary").textContent =
@@ -136,6 +146,9 @@ function showStatus(status) {
   getElement("prediction-rate").textContent = formatCount(status.predictions_per_second);
   const nodeRows = status.nodes.map((node) => createNodeRow(node, status.leader_node));
   getElement("nodes").replaceChildren(...nodeRows, ...(status.workers ?? []).map(createWorkerRow));
+  const ensembles = status.ensembles ?? [];
+  getElement("ensemble-section").hidden = ensembles.every((ensemble) => ensemble.id === 0);
+  getElement("ensembles").replaceChildren(...ensembles.map(createEnsembleRow));
   showErasures(status);
   showWave(status, lastStatusTime);
   grid.showShards(status.shards);

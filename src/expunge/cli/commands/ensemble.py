@@ -1,0 +1,133 @@
+"""`expunge ensemble`."""
+
+import tomllib
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Any
+
+from cyclopts import App
+
+from expunge.api import DeletedEnsemble, EnsembleList, EnsembleStatus
+from expunge.cli.connection import DEFAULT_CONNECTION, ConnectionOptions, open_client
+from expunge.cli.output import create_progress, format_table, print_result
+from expunge.client.sync_client import Client
+from expunge.config import load_config
+from expunge.errors import InvalidInputError
+
+run_ensemble = App(
+    name="ensemble",
+    help="Build another model or shard layout beside the served one, and switch to it. Each command accepts `--json`.",
+)
+
+
+def format_ensembles(ensembles: Sequence[EnsembleStatus]) -> str:
+    rows = [
+        (
+            item.name,
+            f"building ({int(100 * item.build_progress)}%)" if item.state == "building" else item.state,
+            item.specification.model.name,
+            f"{item.voting_shards:,} of {item.total_shards:,}",
+            f"{item.record_count:,}",
+            item.error or "",
+        )
+        for item in ensembles
+    ]
+    return format_table([("ENSEMBLE", "STATE", "MODEL", "VOTING SHARDS", "RECORDS", ""), *rows])
+
+
+def read_tables(path: Path) -> dict[str, Any]:
+    load_config(path)  # This names an invalid key.
+    tables = tomllib.loads(path.read_text("utf-8-sig"))
+    if other_names := sorted(tables.keys() - {"ensemble", "model"}):
+        raise InvalidInputError(f"{path}: [{other_names[0]}] belongs to the cluster; give only [ensemble] and [model]")
+    return tables
+
+
+def wait_for_build(client: Client, name: str) -> EnsembleStatus:
+    with create_progress() as progress:
+        task = progress.add_task("Building", total=100)
+        return client.wait_until_built(
+            name, report_progress=lambda status: progress.update(task, completed=int(100 * status.build_progress))
+        )
+
+
+@run_ensemble.command(name="create")
+def create_ensemble(
+    name: str,
+    /,
+    *,
+    config: Path | None = None,
+    wait: bool = False,
+    connection: ConnectionOptions = DEFAULT_CONNECTION,
+    json: bool = False,
+) -> None:
+    """Build an ensemble from the cluster's records, while the promoted one keeps serving.
+
+    Parameters
+    ----------
+    name
+        The new ensemble's name. Repeating the command with the same configuration changes nothing.
+    config
+        A TOML file with the tables `ensemble` and `model`. Omitted keys get the defaults of a new cluster.
+    wait
+        Return only when the ensemble answers predictions. The build continues if this command is interrupted.
+    json
+        Print the result as JSON.
+    """
+    tables = read_tables(config) if config else {}
+    with open_client(connection) as client:
+        status = client.create_ensemble(name, tables)
+        if wait:
+            status = wait_for_build(client, name)
+    hints = {
+        "ready": f"\nMeasure it with `expunge evaluate FILE --ensemble {name}`, and serve it with"
+        f" `expunge ensemble promote {name}`.",
+        "building": "\n`expunge ensemble list` shows the progress.",
+    }
+    print_result(status, format_ensembles([status]) + hints.get(status.state, ""), json)
+
+
+@run_ensemble.command(name="promote")
+def promote_ensemble(name: str, /, *, connection: ConnectionOptions = DEFAULT_CONNECTION, json: bool = False) -> None:
+    """Serve this ensemble from the next version on. To roll back, promote the previous one.
+
+    Parameters
+    ----------
+    name
+        An ensemble whose build has finished.
+    json
+        Print the result as JSON.
+    """
+    with open_client(connection) as client:
+        promotion = client.promote_ensemble(name)
+    print_result(promotion, f"Ensemble {name} answers every prediction that names no other.", json)
+
+
+@run_ensemble.command(name="list")
+def list_ensembles(*, connection: ConnectionOptions = DEFAULT_CONNECTION, json: bool = False) -> None:
+    """List the ensembles, with the progress of their builds.
+
+    Parameters
+    ----------
+    json
+        Print the body of GET /v1/ensembles.
+    """
+    with open_client(connection) as client:
+        ensembles = client.list_ensembles()
+    print_result(EnsembleList(ensembles), format_ensembles(ensembles), json)
+
+
+@run_ensemble.command(name="delete")
+def delete_ensemble(name: str, /, *, connection: ConnectionOptions = DEFAULT_CONNECTION, json: bool = False) -> None:
+    """Delete an unpromoted ensemble. The others keep all records, so it can be built again.
+
+    Parameters
+    ----------
+    name
+        Any ensemble but the promoted one.
+    json
+        Print the result as JSON.
+    """
+    with open_client(connection) as client:
+        client.delete_ensemble(name)
+    print_result(DeletedEnsemble(name), f"Deleted ensemble {name}.", json)
