@@ -197,6 +197,11 @@ class GetVersionBound(Request[int | None], frozen=True):
     """Return a version that is at least the committed one, or None while the leader's lease has expired (I7)."""
 
 
+class PageDelta(Message, frozen=True):
+    changed: VoterPage
+    dropped_indexes: frozenset[int]
+
+
 class VersionUpdate(Message, frozen=True):
     """A committed version, with the pages that changed after `known_version`. It grants no lease."""
 
@@ -207,6 +212,8 @@ class VersionUpdate(Message, frozen=True):
     nodes: list[NodeConfig]
     # With a new `prefetch_number`: every announced model that is not yet committed, by shard index.
     announced_voters: dict[int, Voter | None] = field(default_factory=dict)
+    # From protocol version 2 on, these replace `pages` if `known_version` is recent. See `control/deltas.py`.
+    page_deltas: dict[int, PageDelta] = field(default_factory=dict)
 
 
 # Stores
@@ -231,6 +238,13 @@ class UnreadData(Message, frozen=True):
     damaged_keys: frozenset[str]
 
 
+class SweepDelta(Message, frozen=True):
+    """The view lists only the shards in `changed_indexes`. The others are as in `base_round` of the same term."""
+
+    base_round: int
+    changed_indexes: frozenset[int]
+
+
 class SweepView(Message, frozen=True):
     """All references at one commit. An unreferenced object is garbage for ever unless its attempt is open."""
 
@@ -249,6 +263,7 @@ class SweepView(Message, frozen=True):
     is_draining: bool = False
     previous_directories: tuple[str, ...] = ()
     catalog: Catalog | None = None
+    delta: SweepDelta | None = None
 
 
 class PollSweep(Request[SweepView], frozen=True):
@@ -280,6 +295,9 @@ class PollSweep(Request[SweepView], frozen=True):
     has_unread_data: bool = False
     # The conformance check that the plug-in failed on this node.
     model_error: str = ""
+    # A view that the store holds, from which the reply may be a delta.
+    known_term: int = 0
+    known_round: int = 0
 
 
 # Gateways

@@ -8,6 +8,7 @@ from dataclasses import dataclass
 from typing import Any
 
 from expunge import formats, protocol
+from expunge.control.deltas import apply_page_deltas
 from expunge.control.lease import NO_VERSION, Lease
 from expunge.errors import ExpungeError
 from tests.simulation.controller import LeaderCaller
@@ -31,7 +32,7 @@ class Predictor(LeaderCaller):
         self._max_load_seconds = self.random.choice([0.02, 0.2, 0.6])
         self._should_release_missing_id = self.random.random() < 0.5
         self._known_version = NO_VERSION
-        self._pages = {}
+        self._pages = self._polled_pages = {}
         self._loaded_keys = set()
         self._prefetch_number = 0
         self._requests = []
@@ -134,6 +135,7 @@ class Predictor(LeaderCaller):
         self.start_task(self._poll_versions, self._create_poll(registration_id))
 
     def _create_poll(self, registration_id):
+        self._polled_pages = self._pages
         self._current_poll = protocol.PollVersion(
             registration_id, self._known_version, self.lease.applied_version, *[self._prefetch_number] * 2
         )
@@ -146,7 +148,7 @@ class Predictor(LeaderCaller):
                 continue
             self._prefetch_number = update.prefetch_number
             if update.header.version > self._known_version:
-                pages = self._pages | update.pages
+                pages = self._polled_pages | apply_page_deltas(self._polled_pages, update)
                 self.checker.check_pushed_version(update.header.version, pages)
                 self._load_version(update.header.version, pages)
             poll = self._create_poll(poll.registration_id)

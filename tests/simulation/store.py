@@ -6,6 +6,7 @@ from collections import Counter, defaultdict
 from msgspec import msgpack
 
 from expunge import formats, protocol
+from expunge.control.deltas import apply_view_delta
 from expunge.data.shard_manifest import CheckpointEntry, ShardManifest
 from expunge.errors import AttemptClosedError, ExpungeError, ObjectUnavailableError, UnavailableError
 from expunge.format_versions import MANIFEST_FORMAT
@@ -64,7 +65,11 @@ class Store(LeaderCaller):
     async def _maintain_objects(self):
         swept_position = (0, 0)
         while True:
-            view = await self.call_leader(protocol.PollSweep(self._node, self._disk.id, *swept_position))
+            known = self._references.view
+            poll = protocol.PollSweep(
+                self._node, self._disk.id, *swept_position, known_term=known.leader_term, known_round=known.round
+            )
+            view = apply_view_delta(known, await self.call_leader(poll))
             live_objects = self.checker.record_view(view)
             if not self._references.apply_view(view):
                 continue

@@ -74,7 +74,8 @@ def _answer_predictor(
         return None
     machine.predictors.record_reply(request, now)
     prefetch = machine.publisher.list_announced_models(request.known_prefetch_number)
-    pages = machine.versions.get_changed_pages(request.known_version)
+    deltas = machine.versions.find_page_deltas(request.known_version)
+    pages = machine.versions.get_changed_pages(request.known_version) if deltas is None else {}
     nodes = machine.membership.list_storage_nodes()
     voters = machine.publisher.get_announced_voters() if prefetch_number != request.known_prefetch_number else {}
-    return protocol.VersionUpdate(header, pages, prefetch_number, prefetch, nodes, voters)
+    return protocol.VersionUpdate(header, pages, prefetch_number, prefetch, nodes, voters, deltas or {})

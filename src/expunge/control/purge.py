@@ -12,6 +12,7 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from expunge.control.archive_progress import ArchiveProgress
+from expunge.control.deltas import DeltaLog, create_view_delta
 from expunge.control.erasures import MAX_ERASURES_PER_ITERATION, ErasureTracker
 from expunge.control.membership import Member, Membership
 from expunge.control.state import Erasure
@@ -53,6 +54,7 @@ class PurgeTracker:
         self._leader_term = leader_term
         self._round_time = -math.inf
         self._staged_view: _StagedView | None = None
+        self._recent_views = DeltaLog(create_view_delta)
         self.round = 0
         self.view: SweepView | None = None
         self.sweeping: deque[PendingPurge] = deque()
@@ -135,6 +137,7 @@ class PurgeTracker:
         """Stores sweep only by a commit that the ledger knows, so a rollback to before a sweep is always detected."""
         if self._staged_view is not None and self._staged_view.commit_number <= marked_commit_number:
             self.view, self._staged_view = self._staged_view.view, None
+            self._recent_views.append_value(self.view.round, self.view)
 
     def answer_poll(self, request: PollSweep, is_expired: bool) -> SweepView | None:
         member = self._membership.find_sender(request)
@@ -143,9 +146,11 @@ class PurgeTracker:
                 raise UnavailableError("the leader has no sweep view yet")
             return None
         member.sent_round = self.view.round
+        known_round = request.known_round if request.known_term == self._leader_term else 0
+        view = self._recent_views.find_delta(known_round) or self.view
         previous_directories = self._membership.list_local_previous_directories(request.node)
         is_draining = request.disk_id in self._membership.draining_stores
         if not previous_directories and not is_draining:
-            return self.view
+            return view
         paths = tuple(record.directory for record in previous_directories)
-        return replace(self.view, is_draining=is_draining, previous_directories=paths)
+        return replace(view, is_draining=is_draining, previous_directories=paths)

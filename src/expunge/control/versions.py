@@ -7,6 +7,7 @@ import msgspec
 from msgspec.structs import replace
 
 from expunge.catalog import get_ensemble_id, get_local_index
+from expunge.control.deltas import DeltaLog, create_page_deltas
 from expunge.control.journal import Journal, load_values
 from expunge.control.shard_table import ShardTable
 from expunge.control.state import Shard
@@ -21,6 +22,7 @@ from expunge.formats import (
     VoterRecord,
     get_voter_page_key,
 )
+from expunge.protocol import PageDelta
 
 # A version writes only the pages that it changes, and all of them must fit into one etcd transaction. The ensembles
 # therefore share the pages.
@@ -51,6 +53,7 @@ class VersionTracker:
         self._replaced: dict[int, VoterRecord | None] = {}
         self._changed_pages: set[int] = set()
         self._pages: dict[int, VoterPage] = {}
+        self._recent_pages = DeltaLog(create_page_deltas)
         if VERSION_RECORD_KEY in stored:
             self.header = msgspec.msgpack.decode(stored[VERSION_RECORD_KEY], type=VersionHeader)
             self._pages = {index: self._create_page(index) for index in range(len(self.header.page_versions))}
@@ -116,6 +119,7 @@ class VersionTracker:
             version if index in changed_pages else self.header.page_versions[index] for index in self._pages
         ]
         self._changed_pages = set()
+        self._recent_pages.append_value(version, dict(self._pages))
         catalog = self._shards.stored_catalog
         self._save_header(VersionHeader(version, page_versions, self._threshold, self._countdown, catalog=catalog))
 
@@ -126,6 +130,10 @@ class VersionTracker:
 
     def get_changed_pages(self, known_version: int) -> dict[int, VoterPage]:
         return {index: page for index, page in self._pages.items() if self.header.page_versions[index] > known_version}
+
+    def find_page_deltas(self, known_version: int) -> dict[int, PageDelta] | None:
+        """Return None if `known_version` is not recent, or a predictor of release 0.1.0 may be running."""
+        return self._recent_pages.find_delta(known_version) if self.header.protocol_version >= 2 else None
 
     def has_history_to_archive(self) -> bool:
         return len(self._steps) >= HISTORY_PART_SIZE

@@ -10,6 +10,7 @@ import secrets
 from collections.abc import Callable, Sequence
 
 from expunge.config import NodeConfig
+from expunge.control.deltas import apply_page_deltas
 from expunge.control.lease import Lease
 from expunge.errors import ExpungeError
 from expunge.protocol import PollVersion, RegisterPredictor, ReleasePredictor
@@ -54,6 +55,8 @@ class Registration:
         self.predictions_per_second = 0.0
         # The poll whose reply is awaited. A task whose poll is no longer this one ends.
         self._current_poll: PollVersion | None = None
+        # The pages of its `known_version`.
+        self._polled_pages = loader.get_known_pages()
         loader.progress_listeners.append(self._report_progress)
         synchronizer.finish_listeners.append(self._check_registration_key)
 
@@ -142,6 +145,7 @@ class Registration:
 
     def _create_poll(self, registration_id: str) -> PollVersion:
         loader = self._loader
+        self._polled_pages = loader.get_known_pages()
         self._current_poll = PollVersion(
             registration_id,
             loader.get_known_version(),
@@ -166,7 +170,7 @@ class Registration:
             # This task reports the progress that the update causes, so `_report_progress` need not start another.
             self._current_poll = None
             self._set_nodes(update.nodes)
-            is_complete = self._loader.add_version(update.header, update.pages)
+            is_complete = self._loader.add_version(update.header, apply_page_deltas(self._polled_pages, update))
             self._loader.prefetch_models(update)
             poll = self._create_poll(poll.registration_id)
             if not is_complete:

@@ -60,6 +60,9 @@ class VersionLoader:
     def list_loaded_ensemble_ids(self) -> tuple[int, ...]:
         return tuple(self._loaded)
 
+    def get_known_pages(self) -> Mapping[int, VoterPage]:
+        return self._latest.pages
+
     def get_known_version(self) -> int:
         return self._latest.version
 

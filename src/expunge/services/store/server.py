@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import Any
 
 from expunge.config import ProcessSettings
+from expunge.control.deltas import apply_view_delta
 from expunge.errors import ForbiddenError, NotFoundError, UnavailableError
 from expunge.format_versions import PROTOCOL
 from expunge.protocol import PollSweep, Request, SweepView
@@ -176,10 +177,13 @@ class Store:
 
     async def _send_heartbeat(self) -> SweepView | None:
         config, roles = self._settings.config, self._settings.node_roles
+        known_view = self._references.view
         request = PollSweep(
             self._settings.node,
             self._disk_id,
             *self._swept_position,
+            known_term=known_view.leader_term,
+            known_round=known_view.round,
             missing_copy_count=self._repairer.get_missing_copy_count(),
             lost_keys=self._repairer.list_lost_keys(),
             free_bytes=self._directory.get_free_bytes(),
@@ -194,7 +198,7 @@ class Store:
             has_unread_data=self._sweeper.has_unread_data or bool(self._bucket and self._bucket[1].has_unread_data),
         )
         try:
-            return await self._poll_leader(request)
+            return apply_view_delta(known_view, await self._poll_leader(request))
         except UnavailableError as error:
             logger.warning("cannot reach the leader: %s", error)
             return None

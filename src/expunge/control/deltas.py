@@ -1,0 +1,81 @@
+"""The differences by which the leader sends sweep views and voter pages to a process that has earlier ones.
+
+At 1,024 shards a whole view is 170 KB and all pages are 90 KB. Sent to each of 100 nodes several times a second, they
+would fill the leader's link.
+"""
+
+from collections.abc import Callable, Mapping
+from typing import Generic, TypeVar
+
+from msgspec.structs import replace
+
+from expunge.errors import InvariantError
+from expunge.formats import VoterPage
+from expunge.protocol import PageDelta, SweepDelta, SweepView, VersionUpdate
+
+Value = TypeVar("Value")
+Delta = TypeVar("Delta")
+Pages = Mapping[int, VoterPage]
+
+MAX_BASE_COUNT = 32
+_EMPTY_PAGE = VoterPage({})
+
+
+class DeltaLog(Generic[Value, Delta]):
+    """The latest numbered values. Each delta is computed once, however many processes ask for it."""
+
+    def __init__(self, create_delta: Callable[[Value, Value], Delta]) -> None:
+        self._create_delta = create_delta
+        self._values: dict[int, Value] = {}
+        self._deltas: dict[int, Delta] = {}
+
+    def append_value(self, number: int, value: Value) -> None:
+        self._values[number], self._deltas = value, {}
+        if len(self._values) > MAX_BASE_COUNT:
+            del self._values[next(iter(self._values))]
+
+    def find_delta(self, base_number: int) -> Delta | None:
+        """Return the delta from value `base_number` to the latest, or None if that value is not known."""
+        if base_number not in self._deltas and base_number in self._values:
+            latest = next(reversed(self._values.values()))
+            self._deltas[base_number] = self._create_delta(self._values[base_number], latest)
+        return self._deltas.get(base_number)
+
+
+def create_view_delta(base: SweepView, view: SweepView) -> SweepView:
+    changed_indexes = frozenset(shard.shard_index for shard in set(base.shards) ^ set(view.shards))
+    shards = [shard for shard in view.shards if shard.shard_index in changed_indexes]
+    return replace(view, shards=shards, delta=SweepDelta(base.round, changed_indexes))
+
+
+def apply_view_delta(base: SweepView, view: SweepView) -> SweepView:
+    """Return `view` with all its shards. A store deletes whatever the result lacks, so a wrong `base` is fatal."""
+    if view.delta is None:
+        return view
+    if (base.leader_term, base.round) != (view.leader_term, view.delta.base_round):
+        raise InvariantError(f"{base.leader_term=}, {base.round=}, but {view.leader_term=}, {view.delta.base_round=}")
+    unchanged = [shard for shard in base.shards if shard.shard_index not in view.delta.changed_indexes]
+    return replace(view, shards=unchanged + view.shards, delta=None)
+
+
+def create_page_deltas(base: Pages, pages: Pages) -> dict[int, PageDelta]:
+    deltas = {}
+    for page_index, page in pages.items():
+        if page is not (old_page := base.get(page_index, _EMPTY_PAGE)):
+            voters = {index: model for index, model in page.voters.items() if model != old_page.voters.get(index)}
+            checksums = {index: page.checksums[index] for index in voters if index in page.checksums}
+            deltas[page_index] = PageDelta(
+                VoterPage(voters, checksums), frozenset(old_page.voters.keys() - page.voters)
+            )
+    return deltas
+
+
+def apply_page_deltas(base: Pages, update: VersionUpdate) -> dict[int, VoterPage]:
+    """Return the changed pages of `update` in full. `base` holds the pages of its poll's `known_version`."""
+    pages = dict(update.pages)
+    for page_index, delta in update.page_deltas.items():
+        old_page, stale_indexes = base.get(page_index, _EMPTY_PAGE), delta.dropped_indexes | delta.changed.voters.keys()
+        voters = {index: model for index, model in old_page.voters.items() if index not in stale_indexes}
+        checksums = {index: checksum for index, checksum in old_page.checksums.items() if index not in stale_indexes}
+        pages[page_index] = VoterPage(voters | delta.changed.voters, checksums | delta.changed.checksums)
+    return pages
