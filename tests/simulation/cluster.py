@@ -9,7 +9,7 @@ from tests.simulation.ledger import LedgerProcess, LedgerState
 from tests.simulation.predictor import Predictor
 from tests.simulation.storage import MetadataServer, ObjectCatalog
 from tests.simulation.store import Disk, Store
-from tests.simulation.trainer import Trainer
+from tests.simulation.trainer import Trainer, Worker
 
 DEADLINE_SECONDS = 10
 PROCESS_TYPES = {
@@ -17,6 +17,7 @@ PROCESS_TYPES = {
     "controller": Controller,
     "store": Store,
     "trainer": Trainer,
+    "worker": Worker,
     "gateway": Gateway,
     "predictor": Predictor,
 }
@@ -29,6 +30,10 @@ class Cluster:
         counts = {"controller": 2, "store": 3, "trainer": random.randint(1, 3), "gateway": 2, "predictor": 2}
         # Three ledger nodes double the cost of a seed.
         counts["ledger"] = 3 if random.random() < 0.25 else 1
+        if random.random() < 0.25:
+            counts["worker"] = random.randint(1, 2)
+        # These processes are never started again.
+        self.vanished_names = set()
         self.names = {role: [f"{role}-{index}" for index in range(count)] for role, count in counts.items()}
         self.config = Config(
             EnsembleConfig(shard_count=random.randint(2, 6)),

@@ -95,7 +95,7 @@ class FaultInjector:
         return self._world.schedule_event(seconds, self._process, self._restart_process, process.name)
 
     def _restart_process(self, name):
-        if not self._world.processes[name].is_alive:
+        if not self._world.processes[name].is_alive and name not in self._cluster.vanished_names:
             self._cluster.start_process(name)
 
     def _pause_process(self, seconds, process=None):

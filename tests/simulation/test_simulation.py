@@ -36,7 +36,9 @@ EXPECTED_PATHS = {
     "rollback",
     "stale predictor",
     "takeover",
+    "vanished worker",
     "version check",
+    "worker job",
 }
 
 

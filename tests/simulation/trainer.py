@@ -17,9 +17,12 @@ class Trainer(LeaderCaller):
         self._started_attempt_ids = set()
         self.start_task(self._poll_assignments)
 
+    def get_node_name(self):
+        return self.name
+
     async def _poll_assignments(self):
         while True:
-            assignment = await self.call_leader(protocol.PollJobs(self._id, self.name, self._attempt_ids))
+            assignment = await self.call_leader(protocol.PollJobs(self._id, self.get_node_name(), self._attempt_ids))
             self._attempt_ids = [key for key in self._attempt_ids if key in assignment.attempt_ids]
             for job in assignment.new_jobs:
                 if job.attempt_id not in self._attempt_ids:
@@ -116,3 +119,27 @@ class Trainer(LeaderCaller):
     async def _write_objects(self, references):
         if not await write_objects(self, references):
             raise JobError("too few stores confirmed the write")
+
+
+class Worker(Trainer):
+    """Joins late, and may vanish for good in the middle of a job."""
+
+    def get_node_name(self):
+        return protocol.WORKER_NAME_PREFIX + self.name
+
+    async def _poll_assignments(self):
+        await self.sleep(self.random.uniform(0, 3))
+        await super()._poll_assignments()
+
+    async def _run_job(self, job):
+        assert job.kind != "audit", "a worker lacks the key for an audit"
+        report = await super()._run_job(job)
+        self.checker.counters["worker job"] += 1
+        return report
+
+    async def _announce_end(self, job):
+        if self.random.random() < 0.1:
+            self.checker.counters["vanished worker"] += 1
+            self.cluster.vanished_names.add(self.name)
+            self.is_alive = False
+        await super()._announce_end(job)
