@@ -9,6 +9,7 @@ import pytest
 
 import expunge.services
 from expunge.cluster.temporary import TemporaryCluster
+from tests.support.ensembles import SECOND_CONFIG
 from tests.support.system import create_config, create_records, send_request
 from tests.support.waiting import WAIT_SECONDS, wait_until
 
@@ -18,6 +19,7 @@ SERVICES_DIRECTORY = Path(expunge.services.__file__).parent
 INFERENCE_BODY = {"inputs": [{"name": "text", "shape": [1], "datatype": "BYTES", "data": ["word1"]}]}
 # By operation id. A route with a body fails the test until it has an example here.
 EXAMPLE_BODIES = {
+    "create_ensemble": SECOND_CONFIG,
     "create_erasure": {"user_ids": ["u0"]},
     "ingest_records": {"records": [{"user_id": "u0", "text": "suppressed", "label": 1}]},
     "create_receipt": {"user_id": "u0", "check_version": 1},
@@ -84,6 +86,8 @@ def test_every_operation_answers_as_documented(cluster, document):
         target = path.format(**values | ({"name": "node-2"} if method in ("PUT", "DELETE") else {}))
         if (method, path) == ("DELETE", "/v1/quorum/{name}"):
             target = path.format(name="node-3")  # It is no member, so the request is complete at once.
+        if path.startswith("/v1/ensembles/"):
+            target = path.format(name="second" if method in ("PUT", "DELETE") else "default")
         body = EXAMPLE_BODIES[item["operationId"]] if "requestBody" in item else None
         if body is not None:
             validate_body(document, item["requestBody"]["content"], body)

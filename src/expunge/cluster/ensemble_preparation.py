@@ -4,12 +4,13 @@ A gateway runs this module. Standard input has the tables of a configuration fil
 output has the specification and the model's version.
 """
 
+import os
 import sys
 
 import msgspec
 
 from expunge.cluster.founding import SPECIFICATION_KEYS, fill_omitted_keys
-from expunge.cluster.preparation import prepare_model
+from expunge.cluster.preparation import prepare_model_in_process
 from expunge.config import Config
 from expunge.errors import ExpungeError
 
@@ -20,10 +21,14 @@ def _run_preparation() -> None:
     omitted_keys = [key for key in SPECIFICATION_KEYS if key not in given_keys]
     try:
         config = fill_omitted_keys(msgspec.convert(tables, Config), omitted_keys, None)
-        model_version = prepare_model(config.get_specification())
+        model = prepare_model_in_process(config.get_specification())
     except ExpungeError as error:
         sys.exit(str(error))
-    print(msgspec.json.encode([config.get_specification(), model_version]).decode())
+    if model.error and not config.serving.allow_nonconforming_model:
+        sys.exit(f"the model fails `expunge check-model`, so its erasures would not be exact: {model.error}")
+    # A plug-in may have printed without a newline, or started a thread that would delay a normal exit.
+    print(f"\n{msgspec.json.encode([config.get_specification(), model.version]).decode()}", flush=True)
+    os._exit(0)
 
 
 if __name__ == "__main__":

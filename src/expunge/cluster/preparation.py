@@ -31,16 +31,19 @@ def prepare_model(specification: TrainingSpecification) -> PreparedModel:
     return msgspec.json.decode(result.stdout.splitlines()[-1], type=PreparedModel)
 
 
-def _run_preparation() -> None:
+def prepare_model_in_process(specification: TrainingSpecification) -> PreparedModel:
     from expunge.models.conformance import find_plug_in_error
     from expunge.models.registry import load_model
     from expunge.training.compilation import compile_kernels
 
-    specification = msgspec.json.decode(sys.stdin.buffer.read(), type=TrainingSpecification)
+    version = load_model(specification).version
+    compile_kernels(specification)
+    return PreparedModel(version, find_plug_in_error(specification))
+
+
+def _run_preparation() -> None:
     try:
-        version = load_model(specification).version
-        compile_kernels(specification)
-        model = PreparedModel(version, find_plug_in_error(specification))
+        model = prepare_model_in_process(msgspec.json.decode(sys.stdin.buffer.read(), type=TrainingSpecification))
     except ExpungeError as error:
         sys.exit(str(error))
     print(f"\n{msgspec.json.encode(model).decode()}", flush=True)
