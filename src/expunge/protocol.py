@@ -42,7 +42,7 @@ def is_worker_name(node_name: str) -> bool:
 
 JobKind = Literal["train", "rewrite", "audit", "copy"]
 # The leader ignores AnnounceJobEnd from a trainer that has this many announced jobs.
-MAX_ENDING_JOBS = 3
+MAX_ENDING_JOBS = 7
 
 
 class ShardSnapshot(Message, frozen=True):

@@ -1,5 +1,7 @@
 """A trainer takes its next job while the previous ones finish their writes."""
 
+import pytest
+
 from expunge import protocol
 from expunge.control.polls import answer_poll
 from expunge.control.trainers import TRAINER_TIMEOUT_SECONDS
@@ -17,8 +19,8 @@ def announce_job(driver):
 
 
 def test_announced_jobs_stay_assigned_and_their_number_is_bounded():
-    driver = ControlDriver(trainer_count=1)
-    driver.erase(*range(8))
+    driver = ControlDriver(shard_count=12, trainer_count=1)
+    driver.erase(*range(12))
     jobs = [announce_job(driver) for _ in range(protocol.MAX_ENDING_JOBS + 1)]
     assert list_assigned_ids(driver) == [job.attempt_id for job in jobs]
     driver.run_turn(driver.create_result(jobs[0]))
@@ -45,3 +47,14 @@ def test_announced_audit_has_no_slot_for_an_erasure_to_take():
     driver.erase(0, 1)
     assert audit_job.attempt_id in list_assigned_ids(driver)
     assert len(driver.list_jobs()) == 1
+
+
+@pytest.mark.parametrize(
+    ("record_count", "training_seconds", "expected_count"), [(300, 0.001, 8), (300, 1, 1), (10**5, 0.02, 1)]
+)
+def test_wave_gives_a_trainer_several_jobs_at_once_only_if_they_are_tiny(
+    record_count, training_seconds, expected_count
+):
+    driver = ControlDriver(trainer_count=1, record_count=record_count, training_seconds=training_seconds)
+    driver.erase(*list(range(8)) * 8)
+    assert len(list_assigned_ids(driver)) == expected_count

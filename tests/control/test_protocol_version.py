@@ -36,3 +36,16 @@ def test_version_rises_only_after_the_last_node_and_survives_a_failover():
 def test_controller_cannot_lead_a_cluster_of_a_later_release():
     with pytest.raises(InvariantError, match="the control state"):
         create_driver(PROTOCOL.version + 1)
+
+
+def test_each_shard_is_rewritten_once_after_the_upgrade():
+    driver, rewritten_indexes = create_driver(1), []
+    for node in NODES:
+        assert not driver.list_jobs()
+        report_version(driver, node, PROTOCOL.version)
+    for _ in range(20):
+        driver.advance_time(0.1)
+        while jobs := driver.list_jobs():
+            rewritten_indexes += [job.snapshot.shard_index for job in jobs if job.kind == "rewrite"]
+            driver.run_turn(*map(driver.create_result, jobs))
+    assert sorted(rewritten_indexes) == list(range(8))

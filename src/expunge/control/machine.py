@@ -255,6 +255,8 @@ class ControlMachine:
             if common_version > self.header.protocol_version:
                 self.header.protocol_version = common_version
                 self._save_header()
+                for shard in self.shards:  # A rewrite job migrates the shard's objects to the current layout.
+                    self.transitions.request_rewrite(shard, self.now)
 
     # The end of a turn
 

@@ -32,6 +32,9 @@ RESTART_DELAY_SHARE = 1 / 128
 # A job without progress for this many retrains from nothing is assumed to hang.
 JOB_TIMEOUT_RETRAIN_COUNT = 2
 MIN_JOB_TIMEOUT_SECONDS = 300
+# A trainer gets several jobs at once for shards within both limits. The measured time includes waits for a core.
+MAX_PIPELINED_RECORDS = 5000
+MAX_PIPELINED_TRAINING_SECONDS = 0.03
 # A job up to this long may be repeated: on another node if it is late, or for an individual erasure.
 MAX_SHORT_JOB_SECONDS = 5
 # A job is late after this multiple of its expected duration.
@@ -261,6 +264,12 @@ def is_bound_by_reads(shard: Shard) -> bool:
     """Return whether reading the shard from another node takes longer than waiting for a slot on its own."""
     read_seconds = shard.record.record_count * REMOTE_READ_SECONDS_PER_RECORD
     return read_seconds > max(MIN_REMOTE_READ_SECONDS, shard.full_training_seconds)
+
+
+def is_shorter_than_dispatch(shard: Shard) -> bool:
+    """Return whether retraining the shard takes less time than the commits that assign its trainer the next job."""
+    is_small = 0 < shard.record.record_count <= MAX_PIPELINED_RECORDS
+    return is_small and 0 < shard.full_training_seconds <= MAX_PIPELINED_TRAINING_SECONDS
 
 
 def is_backup_due(shard: Shard, attempt: Attempt, expected_seconds: float, now: float) -> bool:

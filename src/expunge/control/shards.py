@@ -20,6 +20,7 @@ from expunge.control.scheduler import (
     get_restart_delay_seconds,
     get_train_attempt,
     is_restart_allowed,
+    is_shorter_than_dispatch,
 )
 from expunge.control.shard_table import CATALOG_KEY, ShardTable
 from expunge.control.state import SHARD_PREFIX, Attempt, HeaderRecord, Shard, ShardRecord, get_shard_key
@@ -106,6 +107,13 @@ class ShardTransitions:
         trainer = self._trainers.select_trainer(shard, job, now)
         self._trainers.assign_job(shard, job, trainer)
         shard.attempt = Attempt(job, trainer.id, now)
+        if job.kind == "train" and shard.is_in_wave and is_shorter_than_dispatch(shard):
+            self._trainers.release_slot_early(shard, shard.attempt)
+
+    def request_rewrite(self, shard: Shard, now: float) -> None:
+        """Schedule a rewrite job like that after a wave. An earlier train job or failover cancels the request."""
+        if shard.record.manifest is not None and shard.unclean_time is None:
+            shard.unclean_time = now
 
     def open_backup_attempt(self, shard: Shard, job: Job, trainer: Trainer, now: float) -> None:
         self._trainers.assign_job(shard, job, trainer, is_backup=True)
