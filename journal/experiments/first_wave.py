@@ -1,9 +1,11 @@
 """Import, run the waves at once, and print the recovery time and the cores of each role. It checks no promise.
 
 It takes the flags of `benchmarks/wave_recovery.py`, and uses the harness of the current directory, so that it also
-times an older checkout. It does not wait for the purge of the last wave.
+times an older checkout. It does not wait for the purge of the last wave. With JOB_TRACE_FILE set to a new path,
+it also prints when the jobs ran, and the mean duration of their phases.
 """
 
+import json
 import os
 import subprocess
 import sys
@@ -11,6 +13,7 @@ import threading
 import time
 from collections import Counter
 
+import numpy as np
 import psutil
 import uvloop
 
@@ -23,12 +26,13 @@ from benchmarks.harness.profiles import create_parser, create_profile
 from benchmarks.harness.report import summarize_requests
 from benchmarks.harness.wave import WaveRun
 
-ROLES = ("trainer", "store", "controller", "gateway", "predictor")
+ROLES = ("trainer", "store", "controller", "gateway", "predictor", "reducer")
+PHASES = ("received", "start", "update", "train", "model", "write", "report")
 
 
 def find_roles() -> dict[psutil.Process, str]:
     processes = psutil.Process().children(recursive=True)
-    return {process: role for process in processes for role in ROLES if role in process.cmdline()[-3:]}
+    return {process: role for process in processes for role in ROLES if f"/{role}" in " ".join(process.cmdline()[3:4])}
 
 
 def sample_cpu_times() -> None:
@@ -38,6 +42,23 @@ def sample_cpu_times() -> None:
         for process, role in roles.items():
             sample[role] += sum(process.cpu_times()[:2])
         samples[time.monotonic_ns()] = sample
+
+
+def print_jobs(start: float, end: float) -> None:
+    with open(os.environ["JOB_TRACE_FILE"]) as file:
+        started = [trace for trace in map(json.loads, file) if start <= trace["received"] <= end]
+    traces = [trace for trace in started if trace.keys() >= set(PHASES) and trace["write"] <= end]
+    times = 1000 * (np.array([[trace[phase] for phase in PHASES] for trace in traces]) - start)
+    print(
+        f"  {len(traces)} of {len(started)} jobs, CPU {1000 * np.mean([trace['cpu'] for trace in traces]):.0f}",
+        end="; ",
+    )
+    print(*(f"{phase} {mean:.0f}" for phase, mean in zip(PHASES[1:], np.diff(times).mean(0), strict=True)), end="; ")
+    print(
+        "quartiles: received {}, written {} ms".format(
+            *np.percentile(times[:, [0, -2]], range(0, 101, 25), 0).T.round()
+        )
+    )
 
 
 async def run_wave(shape: str) -> None:
@@ -53,10 +74,14 @@ async def run_wave(shape: str) -> None:
     p99_ms = summarize_requests(history.predictions[(scheduled_at >= start) & (scheduled_at <= end)]).get("p99_ms")
     print(f"{shape}: recovery {(end - start) / 1e9:.2f} s, {final_state} {(final - start) / 1e9:.1f} s", end=", ")
     print(f"p99 {p99_ms} ms; CPU s: {cpu_seconds}", flush=True)
+    if "JOB_TRACE_FILE" in os.environ:
+        print_jobs(start / 1e9, end / 1e9)
 
 
 profile = create_profile(create_parser(__doc__).parse_args())
 dataset = Dataset(profile)
+if "JOB_TRACE_FILE" in os.environ:
+    os.environ["PYTHONPATH"] = os.path.join(os.path.dirname(os.path.abspath(__file__)), "job_trace")
 with open_loaded_cluster(profile, dataset.iterate_initial_records()) as (endpoints, imported):
     megabytes = subprocess.getoutput("du -smc ${TMPDIR:-/tmp}/expunge-benchmark-*/node-*/objects 2>/dev/null").split()[
         -2

@@ -24,6 +24,7 @@ from expunge.formats import ObjectReference
 from expunge.models.registry import load_model
 from expunge.services import object_access
 from expunge.storage.local_objects import LocalObjects
+from expunge.storage.mapped_files import MappedFiles
 from expunge.storage.objects import compute_digest
 from expunge.training.jobs import run_job
 from expunge.training.objects import create_completed_future
@@ -75,6 +76,7 @@ def measure_cases(_: int) -> list[float]:
         for key, data in shard.objects.data.items():
             (access.directory / key).parent.mkdir(parents=True, exist_ok=True)
             (access.directory / key).write_bytes(data)
+            os.utime(access.directory / key, (0, 0))
         for case in arguments.cases * arguments.repeats:
             kind, _, variant = case.partition(":")
             with contextlib.ExitStack() as patches:
@@ -82,6 +84,7 @@ def measure_cases(_: int) -> list[float]:
                     patches.enter_context(mock.patch(f"expunge.{target}", value))
                 if kind != "kernel":
                     job = type(jobs[kind])(10**6, jobs[kind].kind, jobs[kind].snapshot, 2)
+                    access._mapped_files = MappedFiles() if job.kind == "train" else None
                     context = shard.create_context(job, model=model)
                     object.__setattr__(context, "objects", access)
                 barrier.wait()

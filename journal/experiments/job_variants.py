@@ -1,23 +1,12 @@
 """Variants of a job's data path, as replacements for attributes of `expunge`. `job_cost.py wave:NAME` times one."""
 
-import mmap
 import os
 
 from expunge.storage import object_files
 from expunge.storage.local_objects import LocalObjects
-from expunge.storage.objects import compute_digest
 from expunge.training import objects, slice_training
 from expunge.training.checkpoints import CheckpointChain
 from expunge.training.state_delta import DeltaEncoder
-
-
-def map_range(directory, object_range):
-    if object_range.size < 256 * 1024 or object_range.offset:
-        return object_files.read_file_range(directory, object_range)
-    descriptor = os.open(object_files.get_object_path(directory, object_range.key), os.O_RDONLY)
-    data = memoryview(mmap.mmap(descriptor, object_range.size, mmap.MAP_SHARED | mmap.MAP_POPULATE, mmap.PROT_READ))
-    os.close(descriptor)
-    return data if compute_digest(data) == object_range.digest else None
 
 
 def append_preallocated(local_objects: LocalObjects, key, *parts):
@@ -50,7 +39,7 @@ VARIANTS = {
     "unaligned": {"services.object_access._PACK_ALIGNMENT_BYTES": 1},
     "large_blocks": {"training.checkpoint_packs.MIN_BLOCK_BYTES": 4 * 1024**2},
     "preallocate": {"storage.local_objects.LocalObjects.append_reserved": append_preallocated},
-    "map": {"storage.local_objects.read_file_range": map_range},
+    "pread": {"storage.mapped_files.MIN_MAPPED_BYTES": 2**40},
     "read_singly": {
         "training.shard_records.read_objects": lambda access, references: (
             read.result() for read in objects.read_ahead(map(access.start_get, references))

@@ -15,6 +15,7 @@ from expunge.config import ProcessSettings
 from expunge.errors import AttemptClosedError, ExpungeError, InvariantError, UnavailableError
 from expunge.formats import ObjectReference
 from expunge.models.base import Model
+from expunge.models.incremental import is_incremental
 from expunge.protocol import (
     MAX_ENDING_JOBS,
     AnnounceJobEnd,
@@ -31,6 +32,7 @@ from expunge.services.object_access import BlockingObjectAccess, LocalObjectAcce
 from expunge.services.tombstone_follower import TombstoneFollower, TombstoneSource
 from expunge.storage.ledger import Ledger
 from expunge.storage.local_objects import LocalObjects
+from expunge.storage.mapped_files import MappedFiles
 from expunge.storage.object_backends import open_object_store
 from expunge.storage.objects import ObjectStore
 from expunge.storage.quorum_view import open_quorum_view
@@ -137,15 +139,25 @@ class Trainer:
 
     async def _run_job(self, job: Job) -> Request[None]:
         loop = asyncio.get_running_loop()
+        ensemble = job.ensemble or self._founding_ensemble
+        model = self._models.get(ensemble.id) or await asyncio.to_thread(self._load_model, ensemble)
         # A second job means a backlog, during which the other trainers occupy the cores too.
         is_inline = len(self._attempts) > 1
-        objects = (
-            LocalObjectAccess(self._object_store, loop, self._local_objects, self._file_executor, is_inline)
-            if self._local_objects
-            else BlockingObjectAccess(self._object_store, loop)
-        )
+        objects, mapped_files = BlockingObjectAccess(self._object_store, loop), MappedFiles()
+        if self._local_objects:
+            # Only such a job uses its records without copying them, and is short enough to notice the cost of a read.
+            should_map = job.kind == "train" and is_incremental(model)
+            objects = LocalObjectAccess(
+                self._object_store,
+                loop,
+                self._local_objects,
+                self._file_executor,
+                is_inline,
+                mapped_files if should_map else None,
+            )
 
         def commit_checkpoints(manifest: ObjectReference) -> None:
+            mapped_files.check_files()
             request = CommitCheckpoints(job.attempt_id, manifest)
             objects.start_operation(self._leader.call(request, _COMMIT_TIMEOUT_SECONDS)).result()
 
@@ -154,11 +166,10 @@ class Trainer:
             # If this call fails, the report frees the slot.
             objects.start_operation(self._leader.call(AnnounceJobEnd(job.attempt_id), _COMMIT_TIMEOUT_SECONDS))
 
-        ensemble = job.ensemble or self._founding_ensemble
         context = JobContext(
             job=job,
             specification=ensemble.specification,
-            model=self._models.get(ensemble.id) or await asyncio.to_thread(self._load_model, ensemble),
+            model=model,
             objects=objects,
             tombstones=await self._follower.load_index(job.snapshot.ledger_head),
             commit_checkpoints=commit_checkpoints,
@@ -168,9 +179,15 @@ class Trainer:
             cancellation=threading.Event(),
             min_slice_seconds=self._settings.config.training.min_slice_seconds,
         )
+
+        def run_checked_job() -> Request[None]:
+            report = run_job(context)
+            mapped_files.check_files()
+            return report
+
         executor = self._rewrite_executor if job.kind == "rewrite" else self._training_executor
         try:
-            return await loop.run_in_executor(executor, run_job, context)
+            return await loop.run_in_executor(executor, run_checked_job)
         finally:
             context.cancellation.set()
             objects.cancel_operations()
