@@ -251,7 +251,7 @@ class Cluster:
         """Return the members by the newest record on any disk."""
         contents = (read_quorum_file(node.disk_directory / QUORUM_FILE_NAME) for node in self.nodes)
         quorum = max((item.quorum for item in contents if item), key=lambda quorum: quorum.generation, default=None)
-        members = quorum.members if quorum else self.config.cluster.get_quorum_nodes()
+        members = quorum.members if quorum else self.config.cluster.list_founding_members()
         return [node for node in self.nodes if node.config in members]
 
     def list_processes(self, role: str | None = None) -> list[psutil.Process]:

@@ -73,7 +73,7 @@ def _run_sdk_client(urls: list[str], token: str, seconds: float, texts: list[str
 
 async def _watch_leaders(config: Config, secrets: Secrets, seconds: float) -> list[tuple[float, str, str]]:
     """Return samples of the Unix time, the controllers' leader and etcd's leader."""
-    nodes, samples, end_time = config.cluster.get_quorum_nodes(), [], time.time() + seconds
+    nodes, samples, end_time = config.cluster.list_founding_members(), [], time.time() + seconds
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     context.check_hostname = False
     authority, certificate, key = issue_managed_credentials(nodes[0], secrets)

@@ -206,7 +206,7 @@ class ClusterConfig(Section, frozen=True):
     # Applies only when the cluster is founded. By default it is 5 from five nodes on.
     quorum_size: Literal[3, 5] | None = None
 
-    def get_quorum_nodes(self) -> tuple[NodeConfig, ...]:
+    def list_founding_members(self) -> tuple[NodeConfig, ...]:
         """Return the members with which a new cluster is founded. `QuorumView` has those of a running one."""
         default_size = MAX_QUORUM_SIZE if len(self.nodes) >= MAX_QUORUM_SIZE else MIN_QUORUM_SIZE
         return self.nodes[: self.quorum_size or default_size]
@@ -301,7 +301,7 @@ class ProcessSettings(Struct, frozen=True, kw_only=True):
     quorum: Quorum | None = None
 
     def get_initial_quorum(self) -> Quorum:
-        return self.quorum or Quorum(FIRST_QUORUM_GENERATION, self.config.cluster.get_quorum_nodes())
+        return self.quorum or Quorum(FIRST_QUORUM_GENERATION, self.config.cluster.list_founding_members())
 
     def get_public_role(self) -> Role:
         """Return the role under which `--roles` selects this process and `cluster.json` lists it."""

@@ -112,7 +112,7 @@ class Deployment:
         else:
             # One machine of several cannot tell a new cluster from a lost disk, so it must ask its peers.
             is_only_machine = self.node_name is None or len(cluster.nodes) == 1
-            return Quorum(FIRST_QUORUM_GENERATION if is_only_machine else 0, cluster.get_quorum_nodes())
+            return Quorum(FIRST_QUORUM_GENERATION if is_only_machine else 0, cluster.list_founding_members())
         if stored is None or cluster.has_managed_etcd():
             return quorum
         # Only managed etcd ties a member to its address. Otherwise an edit of the configuration moves the member.
