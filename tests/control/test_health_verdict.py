@@ -3,6 +3,7 @@
 import pytest
 
 from expunge import protocol
+from expunge.api import QuorumStatus
 from expunge.control.health import CONTACT_TIMEOUT_SECONDS, format_index_ranges
 from expunge.control.status import DEADLINE_MISS_NOTICE_SECONDS, DEADLINE_MISS_PROBLEM_SECONDS, create_status
 from tests.support.control import NODES, ControlDriver
@@ -47,6 +48,14 @@ def test_verdict_follows_the_reports(reports, expected):
     assert get_verdict(driver) == expected
     send_reports(driver)
     assert get_verdict(driver) == ("healthy", [])
+
+
+def test_quorum_of_two_is_degraded_until_its_third_member_counts():
+    driver = ControlDriver()
+    send_reports(driver)
+    for names, expected_codes in (("ab", ["quorum_too_small", "quorum_changing"]), ("abc", ["quorum_changing"])):
+        status = create_status(driver.machine, "node-0", 0, quorum=QuorumStatus(list(names), "add c"))
+        assert [problem.code for problem in status.problems] == expected_codes
 
 
 def test_cluster_without_trainers_is_degraded_even_when_settled():

@@ -1,4 +1,4 @@
-"""Quorums of five, and changes of the quorum, with one supervisor for each machine."""
+"""Quorums of five, and changes of the quorum, on real processes."""
 
 import json
 import os
@@ -7,10 +7,17 @@ from contextlib import ExitStack
 
 import pytest
 
+from expunge.cluster.temporary import TemporaryCluster
 from tests.support.commands import get_json_output, run_expunge
 from tests.support.machines import MachineCluster
 from tests.support.restores import start_etcd
-from tests.support.system import compute_expected_digests, create_records, get_settled_digests, remove_users
+from tests.support.system import (
+    compute_expected_digests,
+    create_config,
+    create_records,
+    get_settled_digests,
+    remove_users,
+)
 from tests.support.traffic import run_checked_traffic
 from tests.support.waiting import WAIT_SECONDS, wait_until
 
@@ -130,3 +137,20 @@ def test_wiped_member_with_an_incompatible_etcd_is_refused(tmp_path, monkeypatch
         cluster.launch_nodes("c")
         assert cluster.supervisors["c"].wait(WAIT_SECONDS) == 1
         assert "etcd 3.99 cannot join members that run etcd 3." in cluster.get_journal_path("c").read_text()
+
+
+def test_restore_uses_the_current_members_after_the_metadata_store_is_lost(tmp_path):
+    with TemporaryCluster(tmp_path, create_config(), node_count=4, metadata="etcd") as cluster:
+        with cluster.create_client() as client:
+            client.ingest(create_records())
+            client.add_quorum_member("node-3")
+            members = client.remove_quorum_member("node-0").members
+            client.erase(["u0"])
+        cluster.stop()
+        for directory in [*tmp_path.glob("node-*/etcd"), tmp_path / "node-0" / "ledger"]:
+            shutil.rmtree(directory)
+        get_json_output("restore", "--from-disks", "--data-directory", tmp_path)
+        cluster.start()
+        with cluster.create_client() as client:
+            assert get_settled_digests(client) == compute_expected_digests(remove_users(create_records(), ["u0"]))
+            assert client.add_quorum_member("node-0").members == [*members, "node-0"]

@@ -10,6 +10,7 @@ from collections.abc import Iterable, Iterator, Sequence
 from msgspec.structs import replace
 
 from expunge.api import ClusterStatus, Health, Problem, Severity, StatusErrorBody
+from expunge.control.quorum import MIN_MEMBER_COUNT
 from expunge.errors import ExpungeError
 
 # "down": predictions or erasures fail. "degraded": a guarantee or the redundancy is at risk. "notice": no fault.
@@ -25,6 +26,7 @@ PROBLEM_SEVERITIES: dict[str, Severity] = {
     "new_leader": "degraded",
     "no_trainers": "degraded",
     "quorum_member_down": "degraded",
+    "quorum_too_small": "degraded",
     "store_down": "degraded",
     "trainers_down": "degraded",
     "predictors_down": "degraded",
@@ -101,7 +103,9 @@ def _list_process_problems(status: ClusterStatus) -> Iterator[Problem]:
         yield create_problem("store_down", f"No answer from the store on {', '.join(names)}. Purges wait for it.")
     if status.unreachable_services:
         yield create_problem("quorum_member_down", f"No answer from: {', '.join(status.unreachable_services)}.")
-    if (quorum := status.quorum) and quorum.change:
+    if (quorum := status.quorum) and len(quorum.members) < MIN_MEMBER_COUNT <= len(nodes):
+        yield create_problem("quorum_too_small", "The quorum tolerates no failure. Run `expunge quorum add NAME`.")
+    if quorum and quorum.change:
         reason = f", and waits: {quorum.wait_reason}" if quorum.wait_reason else ""
         yield create_problem("quorum_changing", f"`quorum {quorum.change}` is in progress{reason}.")
     if status.leader_uptime_seconds is not None and status.leader_uptime_seconds < CONTACT_TIMEOUT_SECONDS:
