@@ -63,18 +63,26 @@ async def stop_cluster(target: Target, restore: Restore | None, purges_again: bo
     cluster, workload, started_at = target.cluster, target.workload, time.monotonic()
     old_epoch = (await workload.clients.sdk.get_status()).version >> EPOCH_SHIFT
     await asyncio.gather(*(node.kill() for node in cluster.nodes))
+
+    def record_restore(event: Restore) -> None:
+        """The event precedes the start, so that the checker has it even if the start fails."""
+        event.restored_at, event.version = time.monotonic(), (old_epoch + 1) << EPOCH_SHIFT
+        target.history.add_event(event)
+
     is_rollback = restore is not None and restore.disks_rolled_back_to is not None
     with ExitStack() as suspended_searches:
         suspended_searches.enter_context(cluster.suspend_searches(cluster.nodes * is_rollback))
         yield
         if restore:
-            # The event precedes the start, so that the checker has it even if the start fails.
-            restore.restored_at, restore.version = time.monotonic(), (old_epoch + 1) << EPOCH_SHIFT
-            target.history.add_event(restore)
+            record_restore(restore)
         if purges_again:
             suspended_searches.close()
         try:
-            await start_cluster(target, None)
+            # The archive lacks an entry that was committed just before the crash. Its erasure was only queued.
+            if await start_cluster(target, None, *["ledger_rolled_back"] * (restore is None)):
+                await run_restore(target, "--from-disks", "--allow-lost-ledger", expects_lost_erasures=True)
+                record_restore(Restore(has_lost_ledger=True))
+                await start_cluster(target, None)
         finally:
             target.history.add_event(Outage(started_at=started_at, ended_at=time.monotonic()))
         if is_rollback:
@@ -82,15 +90,16 @@ async def stop_cluster(target: Target, restore: Restore | None, purges_again: bo
     await workload.record_listing()
 
 
-async def start_cluster(target: Target, expected_error_code: str | None) -> None:
-    """Start every node as usual. Return once there is a leader, or once the cluster refuses with the expected code."""
+async def start_cluster(target: Target, *expected_codes: str | None) -> str | None:
+    """Start every node as usual. Return None once there is a leader, or else the error code of the refusal."""
     target.cluster.start_nodes(target.cluster.nodes)
     error = await target.workload.wait_for_leader()
-    if (error and error.code) != expected_error_code:
-        raise RecoveryError(f"the cluster started with {error=}, and the documentation gives {expected_error_code}")
+    if (code := error and error.code) not in expected_codes:
+        raise RecoveryError(f"the cluster started with {error=}, and the documentation gives {expected_codes}")
+    return code
 
 
-async def run_restore(target: Target, *flags: object) -> str:
+async def run_restore(target: Target, *flags: object, expects_lost_erasures: bool = False) -> str:
     """Follow "On several machines" up to the last start, and return a description."""
     cluster = target.cluster
     await asyncio.gather(*(node.stop() for node in cluster.nodes))
@@ -101,6 +110,8 @@ async def run_restore(target: Target, *flags: object) -> str:
     if is_interrupted := target.generator.random() < _INTERRUPTION_PROBABILITY:
         await interrupt_command(arguments, {}, target.generator.uniform(2, 7))
     result = await run_command(arguments, {})
+    if expects_lost_erasures and not result["lost_erasure_ids"]:
+        raise RecoveryError("the cluster refused to repair its ledger, although the archive had every entry")
     if warnings := {name: value for name, value in result.items() if isinstance(value, list) and value}:
         logger.info("the restore warns of %s", warnings)
     await asyncio.gather(*(node.stop() for node in cluster.nodes))

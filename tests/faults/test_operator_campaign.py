@@ -65,6 +65,7 @@ def fail_prediction_after_the_outage(history: History, facts: Facts) -> None:
 def acknowledge_long_after_the_outage(history: History, facts: Facts) -> None:
     (outage,), calls = facts.outages, facts.erasure_calls[0]
     history.events = [event for event in history.events if not isinstance(event, ReceiptCall)]
+    facts.restores[0].has_lost_ledger = False
     for call in calls:
         call.sent_at = call.replied_at = outage.ended_at + facts.config.erasure.deadline_seconds / 4 + 1
     queued_call = history.add_event(copy.copy(calls[0]))
