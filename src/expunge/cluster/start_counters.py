@@ -83,6 +83,10 @@ class StartCounters:
         """Store `counter`, creating the file if necessary."""
         async with self._file_lock:
             content = self.read_file()
+            if has_rejoined and self._node not in self._keeper.quorum.members:
+                # A restore may have founded etcd anew since this node left. The peers' counters then started again,
+                # and the higher ones in this file would declare all their disks old.
+                content = CounterFile()
             content = replace(content, has_rejoined=content.has_rejoined or has_rejoined)
             await asyncio.to_thread(
                 write_private_file, self._path, self._encode_file(content, self._node.name, counter)
