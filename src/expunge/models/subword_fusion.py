@@ -22,6 +22,7 @@ MIN_SHARDS_FOR_SQUARED_IDF = 8
 # The offset is added to a feature's absolute log ratio. That ratio suppresses noisy weights but distorts exact ones, so
 # the offset grows with the ensemble's record count until the ratio no longer matters.
 MIN_RATIO_OFFSET = 0.25
+MAX_RATIO_OFFSET = 32
 RECORDS_PER_RATIO_OFFSET = 1e6
 _FEATURE_ARRAY_NAMES = ("weights", "negative_counts", "positive_counts")
 
@@ -60,7 +61,7 @@ class CountWeightedFusion:
             positive_counts,
             np.float32((positive_total + 1) / (negative_total + 1)),
             np.float32(record_count),
-            np.float32(MIN_RATIO_OFFSET + settled_record_count / RECORDS_PER_RATIO_OFFSET),
+            np.float32(min(MIN_RATIO_OFFSET + settled_record_count / RECORDS_PER_RATIO_OFFSET, MAX_RATIO_OFFSET)),
             self._shard_count >= MIN_SHARDS_FOR_SQUARED_IDF,
             np.float32(1 / voter_count),
             weights,
