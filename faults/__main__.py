@@ -21,6 +21,7 @@ from faults.backends import Backend
 from faults.campaign import ALL_KINDS, Campaign, CampaignOptions
 from faults.checks import check_history
 from faults.disk_search import DiskSearcher
+from faults.ensemble_faults import ENSEMBLE_KINDS
 from faults.history import Fault, History, read_history
 from faults.namespaces import enter_private_namespaces
 from faults.scenarios import SCENARIOS
@@ -47,6 +48,7 @@ def run_campaign(
     extra_seconds: float = 0,
     node_count: int = 3,
     worker_count: int = 0,
+    ensembles: bool = False,
     predictor_count: int = 1,
     min_slice_seconds: float = 0.05,
     shard_count: int = 8,
@@ -77,6 +79,8 @@ def run_campaign(
         At least 3, on etcd. Or 1, on SQLite and without the faults that need other nodes.
     worker_count
         Workers, each with two slots and a predictor.
+    ensembles
+        Also replace the served ensemble with one of another layout, and send shadow traffic.
     predictor_count
         Predictor processes on each node.
     min_slice_seconds
@@ -106,6 +110,7 @@ def run_campaign(
     has_short_deadline = operator_fault_count and "outlast_deadline" in kinds
     kinds = tuple(kind for kind in kinds if node_count >= ALL_KINDS[kind].min_node_count)
     kinds = tuple(kind for kind in kinds if worker_count or kind not in WORKER_KINDS)
+    kinds = tuple(kind for kind in kinds if ensembles or kind not in ENSEMBLE_KINDS)
     if node_count == 1:
         kinds = tuple(kind for kind in kinds if not (ALL_KINDS[kind].needs_peers or ALL_KINDS[kind].is_disk_fault))
     if skipped_kinds := [kind for kind in kinds if ALL_KINDS[kind].needs_namespaces and not has_namespaces]:
@@ -129,6 +134,7 @@ def run_campaign(
         scenario=selected_scenario,
         planted_bug=planted_bug,
         worker_count=worker_count,
+        has_ensembles=ensembles or bool(selected_scenario and selected_scenario.has_ensembles),
     )
     run_directory = (output_directory or Path(tempfile.mkdtemp(prefix="expunge-faults-"))).resolve()
     logging.info("writing the history and the logs to %s", run_directory)

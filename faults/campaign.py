@@ -15,6 +15,7 @@ from expunge.storage.ledger_protocol import MAX_PAGE_ITEMS
 from faults.backends import Backend
 from faults.cluster import Cluster, Node, read_prefix_name
 from faults.disk_search import DiskSearcher
+from faults.ensemble_faults import ENSEMBLE_KINDS
 from faults.history import BUCKET_NAME, Fault, History
 from faults.injection import FAULT_KINDS, FaultMissedError, Target
 from faults.operator_actions import OPERATOR_KINDS
@@ -27,7 +28,7 @@ from faults.workload import RecoveryError, Workload
 
 logger = logging.getLogger(__name__)
 
-ORDINARY_KINDS = FAULT_KINDS | QUORUM_KINDS | WORKER_KINDS
+ORDINARY_KINDS = FAULT_KINDS | QUORUM_KINDS | WORKER_KINDS | ENSEMBLE_KINDS
 ALL_KINDS = ORDINARY_KINDS | OPERATOR_KINDS
 # A backup then reads the ledger in several pages, between which it changes.
 _EXTRA_ERASURE_COUNT = MAX_PAGE_ITEMS
@@ -73,6 +74,7 @@ class CampaignOptions:
     scenario: Scenario | None
     planted_bug: str | None
     worker_count: int = 0
+    has_ensembles: bool = False
 
 
 class Campaign:
@@ -99,7 +101,9 @@ class Campaign:
             options.worker_count,
         )
         self._cluster.start_nodes(self._cluster.nodes)
-        self._workload = Workload(self._cluster.config, self._cluster.secrets.token, options.seed, history)
+        self._workload = Workload(
+            self._cluster.config, self._cluster.secrets.token, options.seed, history, options.has_ensembles
+        )
         self._workload.clients.predictor_urls += [
             self._cluster.config.cluster.get_url(worker.config, "predictor") for worker in self._cluster.workers
         ]
@@ -217,7 +221,7 @@ class Campaign:
                 self._operator_count += kind in OPERATOR_KINDS
                 detail = (
                     detail
-                    if "crash_point" in kind or kind in OPERATOR_KINDS | WORKER_KINDS
+                    if "crash_point" in kind or kind in OPERATOR_KINDS | WORKER_KINDS | ENSEMBLE_KINDS
                     else f"{label} {detail}".strip()
                 )
                 number = self._ordinary_count + self._operator_count

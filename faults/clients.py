@@ -49,18 +49,26 @@ class RecordingClients:
         await self.sdk.close()
         await self._session.close()
 
-    async def predict_records(self, url: str | None, indexes: list[int], min_version: int | None = None) -> PredictCall:
+    async def predict_records(
+        self, url: str | None, indexes: list[int], min_version: int | None = None, ensemble: str | None = None
+    ) -> PredictCall:
         texts = [self._records[index].text for index in indexes]
         if url is None:
-            fields, reply = await _call_sdk(lambda: self.sdk.predict(texts))
+            fields, reply = await _call_sdk(lambda: self.sdk.predict(texts, ensemble=ensemble))
         else:
             headers = {} if min_version is None else {"Expunge-Min-Version": str(min_version)}
             fields, reply = await self._call_http(
-                url, "/v1/predict", api.Prediction, {"texts": texts}, headers, PREDICT_TIMEOUT_SECONDS
+                url,
+                "/v1/predict",
+                api.Prediction,
+                {"texts": texts} | ({"ensemble": ensemble} if ensemble else {}),
+                headers,
+                PREDICT_TIMEOUT_SECONDS,
             )
         call = PredictCall(**fields, min_version=min_version, record_indexes=np.array(indexes, np.uint32).tobytes())
+        call.is_shadow = ensemble is not None
         if reply is not None:
-            call.version, call.voting_shards = reply.version, reply.voting_shards
+            call.version, call.voting_shards, call.ensemble = reply.version, reply.voting_shards, reply.ensemble
             call.scores, call.labels = np.array(reply.scores, np.float64).tobytes(), bytes(reply.labels)
             if reply.version > self.highest_version:
                 self.versions.append(reply.version)
@@ -108,6 +116,7 @@ class RecordingClients:
         call = self._history.add_event(StatusCall(**fields))
         if reply is not None:
             call.version, call.is_settled, self.leader_node = reply.version, reply.is_settled, reply.leader_node
+            call.ensemble = reply.ensemble
             call.model_digests = [shard.model_digest if shard.state == "voting" else None for shard in reply.shards]
         return reply
 
@@ -155,11 +164,11 @@ class RecordingClients:
         return _create_fields("http", sent_at, status, error) | {"url": url}, reply
 
 
-async def export_rows(client: AsyncClient, shard_count: int) -> list[tuple[str, str, str, int]]:
+async def export_rows(client: AsyncClient) -> list[tuple[str, str, str, int]]:
     """Return the user id, record id, text and label of every record."""
-    rows = []
-    for shard_index in range(shard_count):
-        await client.export_shard(shard_index, output := io.BytesIO())
+    rows, status = [], await client.get_status()
+    for shard_index in range(status.total_shards):
+        await client.export_shard(shard_index, output := io.BytesIO(), ensemble=status.ensemble)
         table = pa.ipc.open_stream(output.getvalue()).read_all().select(["user_id", "record_id", "text", "label"])
         rows += zip(*table.to_pydict().values(), strict=True)
     return rows

@@ -13,6 +13,7 @@ import numpy as np
 from msgspec import Struct
 
 from expunge.api import ErasureInfo
+from expunge.catalog import FOUNDING_ENSEMBLE_NAME
 from expunge.config import Config
 from expunge.privacy.bodies import ReceiptRequest
 
@@ -33,6 +34,7 @@ class Setup(Event):
     config: Config
     # Unix time less the harness's time.
     unix_time_offset: float
+    has_ensembles: bool = False
 
 
 class PublicKey(Event):
@@ -82,6 +84,9 @@ class PredictCall(Call, kw_only=True):
     labels: bytes = b""
     version: int = 0
     voting_shards: int = 0
+    # The request named its ensemble.
+    is_shadow: bool = False
+    ensemble: str = FOUNDING_ENSEMBLE_NAME
 
     def get_record_indexes(self) -> np.ndarray:
         return np.frombuffer(self.record_indexes, np.uint32)
@@ -114,6 +119,7 @@ class StatusCall(Call, kw_only=True):
     is_settled: bool = False
     # By shard index; None for a shard that does not vote.
     model_digests: list[str | None] = []
+    ensemble: str = FOUNDING_ENSEMBLE_NAME
 
 
 class Export(Event):

@@ -6,6 +6,8 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from expunge.catalog import get_local_index
+
 Function = Callable[..., Any]
 
 
@@ -49,6 +51,18 @@ def _keep_checkpoints(delete: Function) -> Function:
     return lambda directory, group, keys: delete(directory, group, [key for key in keys if "checkpoint" not in key])
 
 
+def _select_by_ledger_indexes(find_erased_partitions: Function) -> Function:
+    """Apply new tombstones only if the ledger lists the shard's index, although that is another layout's."""
+
+    def find_partitions(reader: Any, after_sequence: int) -> Any:
+        snapshot = reader._snapshot
+        index = get_local_index(snapshot.shard_index)
+        if reader._tombstones.is_shard_named(index, after_sequence, snapshot.erasure_sequence):
+            yield from find_erased_partitions(reader, after_sequence)
+
+    return find_partitions
+
+
 def _skip_write(write: Function) -> Function:
     return lambda *arguments: asyncio.sleep(0)
 
@@ -60,6 +74,9 @@ PLANTED_BUGS = {
     ),
     "early_acknowledgment": PlantedBug(
         "P2", "control.acknowledgment:PredictorRegistry.is_version_enforced", _return_true, "isolated_predictor"
+    ),
+    "tombstones_by_another_layout": PlantedBug(
+        "P2", "training.shard_records:ShardReader.find_erased_partitions", _select_by_ledger_indexes, "second_layout"
     ),
     "no_lease_check": PlantedBug("P2", "control.lease:Lease.is_held", _return_true, "isolated_predictor"),
     "no_sync_without_token": PlantedBug(

@@ -12,7 +12,7 @@ from datetime import UTC, datetime, timedelta
 import numpy as np
 import pyarrow as pa
 
-from expunge.config import TrainingSpecification
+from expunge.config import EnsembleConfig, TrainingSpecification
 from expunge.data.placement import compute_shard_indexes
 from expunge.models.base import pack_texts
 from expunge.models.registry import load_model
@@ -41,7 +41,7 @@ class RecordFactory:
         self._state = self._model.create_state()
         self._used_weight_indexes: set[int] = set()
 
-    def create_initial_records(self) -> list[Record]:
+    def create_initial_records(self, layouts: list[EnsembleConfig]) -> list[Record]:
         """Create the baseline. Return the records that stay: ordinary messages, and a canary for each shard."""
         texts = [
             " ".join(f"word{self._random.randrange(_BACKGROUND_WORD_COUNT)}" for _ in range(4))
@@ -52,12 +52,12 @@ class RecordFactory:
         self.create_canary(self.create_user_id(), "baseline")
         for index, (text, weight_indexes) in enumerate(zip(texts, text_weight_indexes, strict=True)):
             self._add_record("background", f"user-{index // 3}", text, weight_indexes)
-        missing_shards = set(range(self._specification.ensemble.shard_count))
+        missing_shards = {(layout, index) for layout in layouts for index in range(layout.shard_count)}
         while missing_shards:
             user_id = self.create_user_id()
             user_ids = pa.array([user_id], pa.large_string())
-            if (shard_index := int(compute_shard_indexes(user_ids, self._specification.ensemble)[0])) in missing_shards:
-                missing_shards.remove(shard_index)
+            if shards := missing_shards & {(item, int(compute_shard_indexes(user_ids, item)[0])) for item in layouts}:
+                missing_shards -= shards
                 self.create_canary(user_id, "retained")
         return self.records[1:]
 

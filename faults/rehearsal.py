@@ -43,7 +43,7 @@ async def rehearse_restore(target: Target) -> AsyncIterator[str]:
             await run_command(arguments, variables)
         async with _run_copy(cluster, data_directory, variables) as client:
             await client.wait_until_settled()
-            texts = [text for _, _, text, _ in await export_rows(client, cluster.config.ensemble.shard_count)]
+            texts = [text for _, _, text, _ in await export_rows(client)]
             times = {"ingested_before": backup.started_at, "erased_before": erased_before, "ended_at": time.monotonic()}
             target.history.add_event(RecordListing(source="a rehearsal", texts=texts, **times))
             retained_user_ids = [record.user_id for record in target.workload.records if record.kind == "retained"]

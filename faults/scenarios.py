@@ -7,6 +7,7 @@ from typing import NamedTuple
 from faults.cluster import Cluster
 from faults.history import PredictCall
 from faults.injection import freeze_processes, isolate_from_peers
+from faults.layouts import SECOND_LAYOUT_PREFIX, create_ensemble_config
 from faults.scripted_erasure import ScriptedErasure
 
 DEFAULT_LEASE_SECONDS = 2
@@ -48,14 +49,27 @@ async def predict_on_isolated_node(cluster: Cluster, erasure: ScriptedErasure) -
         await erasure.predict_until(_has_reply, -1, 0)
 
 
+async def predict_from_second_layout(cluster: Cluster, erasure: ScriptedErasure) -> None:
+    """The erasure is retrained in a promoted ensemble whose shard indexes are not those of the ledger."""
+    name = SECOND_LAYOUT_PREFIX
+    await erasure.sdk.create_ensemble(name, create_ensemble_config(cluster.config, name))
+    await erasure.sdk.wait_until_built(name)
+    await erasure.sdk.promote_ensemble(name)
+    await erasure.submit_request()
+    await erasure.wait_for_state("retrained")
+    await erasure.predict_until(_has_scores, 0)
+
+
 class Scenario(NamedTuple):
     run: Callable[[Cluster, ScriptedErasure], Awaitable[None]]
     min_node_count: int = 1
     lease_seconds: float = DEFAULT_LEASE_SECONDS
     needs_namespaces: bool = False
+    has_ensembles: bool = False
 
 
 SCENARIOS = {
+    "second_layout": Scenario(predict_from_second_layout, has_ensembles=True),
     "frozen_trainers": Scenario(predict_before_retraining),
     "archived_erasure": Scenario(query_archived_erasure),
     # A fourth node holds no leader and no ledger, and its lease outlasts every step but the acknowledgment.

@@ -12,6 +12,7 @@ class ScriptedErasure:
 
     def __init__(self, clients: RecordingClients, erasure: Erasure, record_indexes: list[int]) -> None:
         self.id = ""
+        self.sdk = clients.sdk
         self._clients = clients
         self._erasure = erasure
         self._record_indexes = record_indexes

@@ -29,6 +29,7 @@ from faults.history import (
     RecoveryFailure,
     Setup,
 )
+from faults.layouts import LAYOUT_PREFIXES, get_specification
 from faults.records import RecordFactory
 from faults.scripted_erasure import ScriptedErasure
 
@@ -52,15 +53,19 @@ class RecoveryError(Exception):
 
 
 class Workload:
-    def __init__(self, config: Config, token: str, seed: int, history: History) -> None:
-        history.add_event(Setup(seed=seed, config=config, unix_time_offset=time.time() - time.monotonic()))
-        self._config = config
+    def __init__(self, config: Config, token: str, seed: int, history: History, has_ensembles: bool = False) -> None:
+        history.add_event(
+            Setup(
+                seed=seed, config=config, unix_time_offset=time.time() - time.monotonic(), has_ensembles=has_ensembles
+            )
+        )
         self._history = history
         self._random = random.Random(f"workload-{seed}")
         self._factory = RecordFactory(config.get_specification(), seed, history)
         self.records = self._factory.records
         self.clients = RecordingClients(config, token, self.records, history)
-        self._initial_records = self._factory.create_initial_records()
+        layouts = [get_specification(config, prefix).ensemble for prefix in LAYOUT_PREFIXES[: 1 + has_ensembles]]
+        self._initial_records = self._factory.create_initial_records(layouts)
         self._retained_indexes = [record.index for record in self._initial_records if record.kind == "retained"]
         self._user_records: dict[str, list[Record]] = defaultdict(list)
         self._upcoming_user_ids: deque[str] = deque()
@@ -147,7 +152,7 @@ class Workload:
     async def record_listing(self) -> None:
         """Export every shard now, because later erasures would hide the loss of a record."""
         started_at = time.monotonic()
-        texts = [text for _, _, text, _ in await export_rows(self.clients.sdk, self._config.ensemble.shard_count)]
+        texts = [text for _, _, text, _ in await export_rows(self.clients.sdk)]
         times = {"ingested_before": started_at, "erased_before": started_at, "ended_at": time.monotonic()}
         self._history.add_event(RecordListing(source="the recovered cluster", texts=texts, **times))
         # The latest purges are those that a recovery is most likely to forget.
@@ -212,6 +217,10 @@ class Workload:
         min_version = self._random.choice([None, 0, 0, self.clients.highest_version]) if url else None
         if len(self._pending_tasks["predictions"]) < _MAX_PENDING_PREDICTIONS:
             self._start_task("predictions", self.clients.predict_records(url, [BASELINE_INDEX, *indexes], min_version))
+            for ensemble in self._last_status.ensembles if url and self._last_status else ():
+                if ensemble.state in ("loading", "ready"):
+                    call = self.clients.predict_records(url, [BASELINE_INDEX, *indexes], min_version, ensemble.name)
+                    self._start_task("predictions", call)
 
     def _send_probe(self, url: str | None) -> None:
         random_indexes = [self._random.randrange(len(self.records)) for _ in range(4)]
@@ -384,7 +393,7 @@ class Workload:
     async def _record_settled_state(self) -> bool:
         """Score every record and export every shard. Return whether the version stayed the same meanwhile."""
         version = (await self._wait_until_settled()).version
-        rows = await export_rows(self.clients.sdk, self._config.ensemble.shard_count)
+        rows = await export_rows(self.clients.sdk)
         for start in range(0, len(self.records), MAX_PREDICT_INPUTS - 1):
             indexes = [record.index for record in self.records[start : start + MAX_PREDICT_INPUTS - 1]]
             if (await self.clients.predict_records(None, [BASELINE_INDEX, *indexes])).version != version:

@@ -5,7 +5,7 @@ from collections.abc import Iterator
 import numpy as np
 
 from faults.checks.facts import Facts, Violation
-from faults.history import Call, ErasureCall, IngestCall, ReceiptCall, RecordListing, RecoveryFailure
+from faults.history import Call, ErasureCall, IngestCall, PredictCall, ReceiptCall, RecordListing, RecoveryFailure
 
 _VALID_STATUSES = (0, 200, 202, 429, 503)
 
@@ -14,7 +14,9 @@ def check_replies(facts: Facts) -> Iterator[Violation]:
     for call in facts.history.select_events(Call):
         # erasures.py and receipts.py decide whether a 404 is true.
         is_unknown_erasure = call.status == 404 and isinstance(call, ErasureCall | ReceiptCall)
-        if call.status not in _VALID_STATUSES and not is_unknown_erasure:
+        # Shadow traffic follows an earlier status, so its ensemble may be deleted, or too new for a stale predictor.
+        is_unknown_ensemble = call.status == 404 and isinstance(call, PredictCall) and call.is_shadow
+        if call.status not in _VALID_STATUSES and not is_unknown_erasure and not is_unknown_ensemble:
             yield Violation(
                 "API", f"{type(call).__name__} to {call.url} at {call.sent_at:.3f}: {call.status} {call.error}"
             )

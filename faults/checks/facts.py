@@ -1,6 +1,7 @@
 """For each record, when the clients sent it, erased it, and were told so. A time of infinity means never."""
 
 import bisect
+import functools
 from collections import Counter, defaultdict
 from datetime import datetime
 from typing import NamedTuple
@@ -24,6 +25,7 @@ from faults.history import (
     Restore,
     Setup,
 )
+from faults.layouts import get_specification
 
 # The most by which a time that the cluster states may differ from the harness's clock.
 CLOCK_TOLERANCE_SECONDS = 0.1
@@ -62,7 +64,11 @@ class Facts:
             for call in history.select_events(ReceiptCall)
             if call.status == 200
         ]
-        self.shard_indexes = self.compute_shard_indexes([record.user_id for record in self.records])
+        self.has_ensembles = setup.has_ensembles
+        # The shard index of each record, by the name of an ensemble.
+        self.get_shard_indexes = functools.cache(
+            functools.partial(self.compute_shard_indexes, [record.user_id for record in self.records])
+        )
         kinds = np.array([record.kind for record in self.records])
         self.is_background, self.is_retained = kinds == "background", kinds == "retained"
         self.is_canary = self.is_retained | (kinds == "canary")
@@ -102,8 +108,10 @@ class Facts:
         # A run that is cut short cancels calls, which are then not recorded.
         return min((call.sent_at for call in self.erasure_calls[number]), default=-np.inf)
 
-    def compute_shard_indexes(self, user_ids: list[str]) -> np.ndarray:
-        return compute_shard_indexes(pa.array(user_ids, pa.large_string()), self.config.ensemble)
+    def compute_shard_indexes(self, user_ids: list[str], ensemble_name: str) -> np.ndarray:
+        return compute_shard_indexes(
+            pa.array(user_ids, pa.large_string()), get_specification(self.config, ensemble_name).ensemble
+        )
 
     def convert_time(self, stated_time: datetime) -> float:
         return stated_time.timestamp() - self._unix_time_offset

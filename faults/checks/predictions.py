@@ -9,6 +9,7 @@ import numpy as np
 from faults.checks.erasures import get_failover_seconds
 from faults.checks.facts import CLOCK_TOLERANCE_SECONDS, Facts, Violation
 from faults.history import OUTAGE_KINDS, Fault, PredictCall
+from faults.layouts import get_specification
 
 _EMPTY_VOTE_EXPRESSION = re.compile(r"no shard votes in version (\d+)")
 
@@ -61,28 +62,41 @@ def check_version_order(facts: Facts) -> Iterator[Violation]:
 
 def check_availability(facts: Facts) -> Iterator[Violation]:
     """The SDK is always answered, unless every node was down or a deadline passed, and the vote keeps its floor."""
-    min_voter_count = math.ceil(facts.config.erasure.min_voting_share * facts.config.ensemble.shard_count)
-    exempt_ranges = _find_versions_without_floor(facts, min_voter_count)
+    exempt_ranges = _find_versions_without_floor(facts)
 
     def is_exempt(version: int) -> bool:
         return any(start <= version < end for start, end in exempt_ranges)
 
     outages = [fault for fault in facts.history.select_events(Fault) if fault.kind in OUTAGE_KINDS]
     outages += [outage for outage in facts.outages if outage.stops_predictions]
-    for call in facts.history.select_events(PredictCall):
+    for call in _list_promoted_calls(facts):
         if (match := _EMPTY_VOTE_EXPRESSION.search(call.error)) and is_exempt(int(match[1])):
             continue
         is_excused = any(call.sent_at < fault.ended_at and fault.started_at < call.replied_at for fault in outages)
         if "no_clean_model" in call.error or (call.client == "sdk" and call.status != 200 and not is_excused):
             yield Violation("P4", f"a prediction at {call.sent_at:.3f} failed: {call.error}")
-    for call in {call.version: call for call in facts.predictions if call.voting_shards < min_voter_count}.values():
+    for call in {
+        call.version: call for call in facts.predictions if not call.is_shadow and _is_below_floor(facts, call)
+    }.values():
         if not is_exempt(call.version):
             yield Violation("P4", f"only {call.voting_shards} shards vote in {describe_prediction(call)}")
 
 
-def _find_versions_without_floor(facts: Facts, min_voter_count: int) -> set[tuple[int, float]]:
+def _list_promoted_calls(facts: Facts) -> list[PredictCall]:
+    """An unpromoted ensemble is fenced at once, so it has no floor."""
+    return [call for call in facts.history.select_events(PredictCall) if not call.is_shadow]
+
+
+def _is_below_floor(facts: Facts, call: PredictCall) -> bool:
+    shard_count = get_specification(facts.config, call.ensemble).ensemble.shard_count
+    return call.voting_shards < math.ceil(facts.config.erasure.min_voting_share * shard_count)
+
+
+def _find_versions_without_floor(facts: Facts) -> set[tuple[int, float]]:
     """A restore and a near deadline drop shards regardless of the floor. It holds again once it has been reached."""
-    full_versions = np.unique([call.version for call in facts.predictions if call.voting_shards >= min_voter_count])
+    full_versions = np.unique(
+        [call.version for call in facts.predictions if not call.is_shadow and not _is_below_floor(facts, call)]
+    )
     first_versions = {restore.version for restore in facts.restores}
     fence_seconds = facts.config.erasure.deadline_seconds - get_failover_seconds(facts)
     for reports in facts.erasure_reports.values():
@@ -91,10 +105,10 @@ def _find_versions_without_floor(facts: Facts, min_voter_count: int) -> set[tupl
                 first_versions.add(info.first_clean_version)
     # If the cluster stops between such a fence and its acknowledgment, the erasure reports a later version.
     fence_times = facts.erasure_received_at - CLOCK_TOLERANCE_SECONDS + fence_seconds
-    for call in facts.history.select_events(PredictCall):
+    for call in _list_promoted_calls(facts):
         match = _EMPTY_VOTE_EXPRESSION.search(call.error)
         version = int(match[1]) if match else call.version
-        is_below_floor = version and call.voting_shards < min_voter_count
+        is_below_floor = version and _is_below_floor(facts, call)
         if is_below_floor and ((fence_times < call.replied_at) & (facts.first_clean_versions > version)).any():
             first_versions.add(version)
     end_versions = [*full_versions.tolist(), math.inf]

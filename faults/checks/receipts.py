@@ -13,6 +13,7 @@ import numpy as np
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat, load_pem_public_key
 
+from expunge.catalog import FOUNDING_ENSEMBLE_NAME
 from expunge.privacy.bodies import ErasureReceipt, Receipt
 from faults.checks.erasures import MatchBounds, can_lack_counts
 from faults.checks.facts import CLOCK_TOLERANCE_SECONDS, Facts, Violation
@@ -55,7 +56,9 @@ class ReceiptChecker:
         self._voter_digests = {
             call.version: call.model_digests for call in facts.history.select_events(StatusCall) if call.status == 200
         }
-        self._retained_indexes = {facts.shard_indexes[index]: index for index in np.flatnonzero(facts.is_retained)}
+        self._retained_indexes = {
+            facts.get_shard_indexes(FOUNDING_ENSEMBLE_NAME)[index]: index for index in np.flatnonzero(facts.is_retained)
+        }
         self._public_keys = [load_pem_public_key(key.pem.encode()) for key in facts.history.select_events(PublicKey)]
 
     def list_required_ids(self, call: ReceiptCall) -> set[str]:
@@ -107,8 +110,9 @@ class ReceiptChecker:
         targets += [(facts.records[index].user_id, [index]) for index in erasure.record_indexes]
         targets = [target for target in targets if selected_user_id in (None, target[0])]
         scope = "request" if selected_user_id is None else "user" if selected_user_id in erasure.user_ids else "records"
-        shard_indexes = sorted(set(facts.compute_shard_indexes([user_id for user_id, _ in targets]).tolist()))
-        if (part.scope, part.id_count, [shard.index for shard in part.shards]) != (scope, len(targets), shard_indexes):
+        names = {shard.ensemble for shard in part.shards}
+        has_true_shards = self._are_shards_true(part, [user_id for user_id, _ in targets])
+        if (part.scope, part.id_count) != (scope, len(targets)) or not has_true_shards:
             yield "scope, id_count or shards"
             return
         has_lost_counts = part.matched_records is None and can_lack_counts(facts, erasure.number, call.replied_at)
@@ -117,13 +121,15 @@ class ReceiptChecker:
             max_count, min_count = (target_bounds == 0).sum(axis=0)
             if not min_count <= part.unmatched_count <= max_count:
                 yield "unmatched_count"
-        if part.matched_records not in (None, sum(shard.matched_records or 0 for shard in part.shards)):
+        totals = [sum(shard.matched_records or 0 for shard in part.shards if shard.ensemble == name) for name in names]
+        if part.matched_records not in (None, max(totals, default=0)):
             yield "matched_records"
         for shard in part.shards:
-            indexes = [
-                index for _, indexes in targets for index in indexes if facts.shard_indexes[index] == shard.index
-            ]
+            shard_indexes = facts.get_shard_indexes(shard.ensemble or FOUNDING_ENSEMBLE_NAME)
+            indexes = [index for _, indexes in targets for index in indexes if shard_indexes[index] == shard.index]
             min_count, max_count = self._bounds.compute_bounds(indexes, call.replied_at)
+            if len(names) > 1:
+                min_count = 0  # An ensemble that was being built may have had only some of the records.
             if shard.matched_records is not None and not min_count <= shard.matched_records <= max_count:
                 yield f"matched_records of shard {shard.index}"
             if shard.model_digest is None:
@@ -133,8 +139,19 @@ class ReceiptChecker:
                 facts.counts["receipt digests of models that no census saw"] += 1
             else:
                 facts.counts["receipt digests"] += 1
-                if facts.shard_indexes[trained_indexes[0]] != shard.index or np.isin(indexes, trained_indexes).any():
+                if shard_indexes[trained_indexes[0]] != shard.index or np.isin(indexes, trained_indexes).any():
                     yield f"model_digest of shard {shard.index}"
+
+    def _are_shards_true(self, part: ErasureReceipt, user_ids: list[str]) -> bool:
+        """With one ensemble, all of the users' shards are listed. With several, one without a match may be omitted."""
+        facts = self._facts
+        if not facts.has_ensembles:
+            expected_indexes = np.unique(facts.compute_shard_indexes(user_ids, FOUNDING_ENSEMBLE_NAME)).tolist()
+            return [shard.index for shard in part.shards] == expected_indexes
+        return all(
+            shard.index in facts.compute_shard_indexes(user_ids, shard.ensemble or FOUNDING_ENSEMBLE_NAME)
+            for shard in part.shards
+        )
 
     def _is_version_check_true(self, call: ReceiptCall, receipt: Receipt) -> bool:
         facts, check, user_id = self._facts, receipt.version_check, call.request.user_id
@@ -148,10 +165,12 @@ class ReceiptChecker:
             return False
         if not check.could_include_user and any(map(is_trained.get, facts.user_record_indexes[user_id])):
             return False
-        (shard_index,) = facts.compute_shard_indexes([user_id])
+        (shard_index,) = facts.compute_shard_indexes([user_id], FOUNDING_ENSEMBLE_NAME)
         # None if neither a prediction nor a status shows it.
         is_voting = is_trained.get(self._retained_indexes[shard_index])
-        if check.version in self._voter_digests:
+        if facts.has_ensembles:
+            is_voting = None  # It would take a census of every ensemble at this version.
+        elif check.version in self._voter_digests:
             is_voting = self._voter_digests[check.version][shard_index] is not None
         user_parts = [part for part in receipt.erasures if part.scope == "user"]
         is_clean = any(part.first_clean_version and part.first_clean_version <= check.version for part in user_parts)

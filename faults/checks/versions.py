@@ -20,6 +20,7 @@ from expunge.models.weights import compute_weights_digest
 from expunge.training.audit import train_records
 from faults.checks.facts import Facts, Violation
 from faults.history import BASELINE_INDEX, Export, PredictCall, RecoveryFailure, StatusCall
+from faults.layouts import get_specification
 
 
 class VersionScores:
@@ -36,17 +37,19 @@ class VersionScores:
         self.is_consistent = bool((self.scores[indexes] == scores).all()) and len(self.voter_counts) == 1
         self.is_scored = ~np.isnan(self.scores)
         self.is_trained = facts.is_canary & self.is_scored & (self.scores != self.scores[BASELINE_INDEX])
-        self.voting_shards = facts.shard_indexes[self.is_trained & facts.is_retained].tolist()
-        self.is_in_voting_shard = np.isin(facts.shard_indexes, self.voting_shards)
+        self.shard_indexes = facts.get_shard_indexes(calls[0].ensemble)
+        self.shard_count = get_specification(facts.config, calls[0].ensemble).ensemble.shard_count
+        self.voting_shards = np.unique(self.shard_indexes[self.is_trained & facts.is_retained]).tolist()
+        self.is_in_voting_shard = np.isin(self.shard_indexes, self.voting_shards)
         is_erased = facts.acknowledged_at < max(call.sent_at for call in calls)
         is_possible = facts.is_canary & (facts.ingest_sent_at < self.first_reply_time) & ~is_erased
         self.is_complete = bool(self.is_scored[is_possible].all())
 
 
 class ReferenceModels:
-    def __init__(self, facts: Facts) -> None:
+    def __init__(self, facts: Facts, ensemble_name: str) -> None:
         self._facts = facts
-        self._specification = facts.config.get_specification()
+        self._specification = get_specification(facts.config, ensemble_name)
         rows = [record.get_fields() for record in facts.records]
         chunks = (rows[start : start + MAX_INGEST_RECORDS] for start in range(0, len(rows), MAX_INGEST_RECORDS))
         tables = [
@@ -59,9 +62,7 @@ class ReferenceModels:
         """Return the weights and their digest, by shard index."""
         is_selected = scores.is_trained | self._facts.is_background
         return {
-            shard_index: self._train_rows(
-                np.flatnonzero(is_selected & (self._facts.shard_indexes == shard_index)).tobytes()
-            )
+            shard_index: self._train_rows(np.flatnonzero(is_selected & (scores.shard_indexes == shard_index)).tobytes())
             for shard_index in scores.voting_shards
         }
 
@@ -79,13 +80,30 @@ class ReferenceModels:
 
 
 def check_versions(facts: Facts) -> Iterator[Violation]:
+    promoted_names: dict[int, str] = {}
+    for call in facts.predictions:
+        if not call.is_shadow and promoted_names.setdefault(call.version, call.ensemble) != call.ensemble:
+            yield Violation("P3", f"version {call.version} has two promoted ensembles")
+    exports = {export.version: export for export in facts.history.select_events(Export)}
+    for name in sorted({call.ensemble for call in facts.predictions}):
+        own_exports = {version: export for version, export in exports.items() if promoted_names.get(version) == name}
+        yield from _check_ensemble_versions(facts, name, own_exports)
+    has_ended = exports and exports.keys() <= promoted_names.keys()
+    if not has_ended and not any(facts.history.select_events(RecoveryFailure)):
+        yield Violation("control", "the history lacks the scores and the export of the final version")
+
+
+def _check_ensemble_versions(facts: Facts, name: str, exports: dict[int, Export]) -> Iterator[Violation]:
     calls_by_version, statuses_by_version = defaultdict(list), defaultdict(list)
     for call in facts.predictions:
-        calls_by_version[call.version].append(call)
+        if call.ensemble == name:
+            calls_by_version[call.version].append(call)
     # The version from which each record must be in its shard's model, for each epoch, and from which it must not.
     required_versions_by_epoch = np.full((len(facts.ingested_at), len(facts.records)), np.inf)
     excluded_versions = np.full(len(facts.records), np.inf)
     for status in facts.history.select_events(StatusCall):
+        if status.ensemble != name:
+            continue
         statuses_by_version[status.version].append(status)
         if status.is_settled:
             epoch = facts.get_epoch(status.version)
@@ -93,8 +111,7 @@ def check_versions(facts: Facts) -> Iterator[Violation]:
             np.minimum(required_versions, status.version, out=required_versions, where=ingested_at < status.sent_at)
             is_erased = facts.erasure_durable_at < status.sent_at
             np.minimum(excluded_versions, status.version, out=excluded_versions, where=is_erased)
-    models = ReferenceModels(facts)
-    exports = {export.version: export for export in facts.history.select_events(Export)}
+    models = ReferenceModels(facts, name)
     for version, calls in sorted(calls_by_version.items()):
         scores = VersionScores(facts, calls)
         facts.counts["versions"] += 1
@@ -117,10 +134,7 @@ def check_versions(facts: Facts) -> Iterator[Violation]:
         if scores.is_complete:
             yield from _recompute_version(facts, models, scores, statuses_by_version[version])
         if version in exports:
-            yield from _check_final_version(facts, scores, exports.pop(version))
-    has_ended = any(facts.history.select_events(Export)) and not exports
-    if not has_ended and not any(facts.history.select_events(RecoveryFailure)):
-        yield Violation("control", "the history lacks the scores and the export of the final version")
+            yield from _check_final_version(facts, scores, exports[version])
 
 
 def _recompute_version(
@@ -137,7 +151,7 @@ def _recompute_version(
     facts.counts["recomputed scores"] += len(indexes)
     if mismatch_count := np.count_nonzero(models.compute_scores(voters, indexes) != scores.scores[indexes]):
         yield Violation("P5", f"{mismatch_count} scores of version {scores.version} differ from a fresh training run")
-    digests = [voters[index][1] if index in voters else None for index in range(facts.config.ensemble.shard_count)]
+    digests = [voters[index][1] if index in voters else None for index in range(scores.shard_count)]
     for status in statuses:
         facts.counts["recomputed digests"] += len(voters)
         if status.model_digests != digests:
@@ -147,7 +161,7 @@ def _recompute_version(
 def _check_final_version(facts: Facts, scores: VersionScores, export: Export) -> Iterator[Violation]:
     if not scores.is_complete:
         yield Violation("control", f"the final version {scores.version} was not scored on every record")
-    if len(scores.voting_shards) != facts.config.ensemble.shard_count:
+    if len(scores.voting_shards) != scores.shard_count:
         yield Violation("P7", f"only the shards {scores.voting_shards} vote in the final version {scores.version}")
     remaining_records = (facts.records[index] for index in np.flatnonzero(scores.is_trained | facts.is_background))
     expected_rows = sorted(

@@ -7,9 +7,12 @@ from typing import NamedTuple
 from msgspec.msgpack import Decoder
 
 from expunge import formats
+from expunge.catalog import Catalog, get_ensemble_id, resolve_catalog
 from expunge.control import invariants, leader_lease, purge
+from expunge.control.shard_table import CATALOG_KEY
 from expunge.control.state import HEADER_KEY, BatchRecord, ErasureRecord, HeaderRecord, ShardRecord
 from expunge.errors import InvariantError
+from tests.simulation.ensembles import get_shard_index
 from tests.simulation.kernel import CLOCK_RATES, MAX_UNIX_OFFSET_SECONDS, UNIX_START_SECONDS
 from tests.simulation.storage import LiveObjects, decode_tombstones
 
@@ -62,6 +65,7 @@ class Checker:
         # The committed state.
         self.state, self.shards, self.batches, self.statuses, self.versions = {}, {}, {}, {}, {}
         self.version_headers = {}
+        self.ensembles = resolve_catalog(None, cluster.config)
         self.version = self.leader_term = self.commit_number = 0
         self.ledger_head = formats.LedgerHead()
         self.is_rolled_back = False
@@ -187,6 +191,10 @@ class Checker:
             has_new_references |= kind in ("shard", "batch")
             if key == HEADER_KEY:
                 self._record_ledger_head(decode_header(value).ledger_head)
+            elif key == CATALOG_KEY:
+                self._record_ensembles(Decoder(Catalog).decode(value))
+            elif kind == "shard" and value is None:
+                self.shards.pop(int(name), None)
             elif kind == "shard":
                 self._record_shard(decode_shard(value))
             elif kind == "batch":
@@ -205,6 +213,20 @@ class Checker:
         self._record_enforcements(commit_number)
         for status in statuses:
             self._record_status(status)
+
+    def _record_ensembles(self, ensembles):
+        old, self.ensembles = self.ensembles, ensembles
+        changes = {
+            "creation": ensembles.last_id > old.last_id,
+            "promotion": ensembles.promoted_id != old.promoted_id,
+            "deletion": not all(ensembles.find_ensemble(ensemble.id) for ensemble in old.ensembles),
+        }
+        for name in filter(changes.get, changes):
+            self.counters[f"{name} during an erasure"] += any(not status.purged_at for status in self.statuses.values())
+            self.counters[f"{name} during an ingest"] += any(self.batches.values())
+
+    def _is_ready(self, shard_index):
+        return self.ensembles.find_ensemble(get_ensemble_id(shard_index)).is_ready
 
     def _record_ledger_head(self, head):
         if head == self.ledger_head:
@@ -242,10 +264,18 @@ class Checker:
             if value := serving.get(formats.get_voter_page_key(index)):
                 pages[index] = decode_page(value)
         voters = {index: reference for page in pages.values() for index, reference in page.voters.items()}
-        expected_voters = {index: shard.model.reference for index, shard in self.shards.items() if shard.model}
+        expected_voters = {
+            index: shard.model.reference
+            for index, shard in self.shards.items()
+            if shard.model and self._is_ready(index)
+        }
         is_unchanged = header.version == self.version and pages == self.versions[self.version].pages
         if not (is_unchanged or header.version == self.version + 1) or voters != expected_voters:
             raise ViolationError("P3", f"{header.version=} skips a version, or its pages differ from the shards")
+        if (header.catalog or self.ensembles) != self.ensembles or (
+            is_unchanged and self.ensembles.revision > self.version
+        ):
+            raise ViolationError("P3", f"{header.version=} lacks the committed catalog")
         self.version = header.version
         users = frozenset().union(*(self._catalog[reference.key].users for reference in voters.values()))
         self.versions[self.version] = Version(pages, users)
@@ -257,31 +287,38 @@ class Checker:
         fence_age_seconds = config.deadline_seconds * (1 - DEADLINE_MARGIN_SHARE) / max(CLOCK_RATES)
         due_at = UNIX_START_SECONDS + self._world.time - fence_age_seconds + 3 * MAX_UNIX_OFFSET_SECONDS
         entries = self._cluster.ledger.entries.values()
-        for index, shard in self.shards.items():
+        promoted = self.ensembles.get_ensemble(None)
+        shards, old_shards = (
+            {index: shard for index, shard in items.items() if index in promoted.shard_indexes}
+            for items in (self.shards, old_shards)
+        )
+        for index, shard in shards.items():
             old_shard = old_shards.get(index)
             if shard.model or not shard.record_count or not (old_shard and old_shard.model):
                 continue
             is_due = any(
                 erasure.received_at <= due_at
-                and index in self._list_shard_indexes(decode_tombstones(erasure.tombstones))
+                and index in self._list_shard_indexes(decode_tombstones(erasure.tombstones), math.inf)
                 for entry in entries
                 if old_shard.required_sequence < entry.sequence <= shard.required_sequence
                 for erasure in entry.erasures
             )
             self.counters["deadline fence" if is_due else "early fence"] += 1
-            voter_count = sum(shard.model is not None for shard in self.shards.values())
+            voter_count = sum(shard.model is not None for shard in shards.values())
             nonempty_count = sum(
                 bool(shard.record_count and self.shards[index].record_count) for index, shard in old_shards.items()
             )
             if not is_due and voter_count < max(1, config.min_voting_share * nonempty_count):
                 raise ViolationError("floor", f"fencing shard {index} left {voter_count=} of {nonempty_count=}")
 
-    def _list_shard_indexes(self, users):
-        return [self._cluster.get_shard_index(user) for user in users]
+    def _list_shard_indexes(self, users, sequence):
+        """Return the users' shards in the ensembles that were ready before the erasures of `sequence`."""
+        ensembles = [item for item in self.ensembles.ensembles if item.is_ready and item.ready_sequence < sequence]
+        return [get_shard_index(ensemble, user) for ensemble in ensembles for user in users]
 
     def _record_enforcements(self, commit_number):
         for erasure_id, sequence in list(self._unenforced_ids):
-            indexes = self._list_shard_indexes(self._erasure_users[erasure_id])
+            indexes = self._list_shard_indexes(self._erasure_users[erasure_id], sequence)
             if all(index in self.shards and self.shards[index].required_sequence >= sequence for index in indexes):
                 self._unenforced_ids.remove((erasure_id, sequence))
                 keys = frozenset(self._cluster.metadata.values)
@@ -305,7 +342,10 @@ class Checker:
             if state == "acknowledged":
                 self._record_acknowledgment(status, users)
             elif state == "retrained":
-                if any(self.shards[i].trained_sequence < status.sequence for i in self._list_shard_indexes(users)):
+                if any(
+                    self.shards[i].trained_sequence < status.sequence
+                    for i in self._list_shard_indexes(users, status.sequence)
+                ):
                     raise ViolationError("P7", f"erasure {status.id} is retrained before all its shards are")
             else:
                 self._purged_users |= users

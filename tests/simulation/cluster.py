@@ -87,10 +87,14 @@ class Cluster:
         if erasure_ids := [key for key, status in checker.statuses.items() if status.retrained_at is None]:
             return f"the erasures {erasure_ids} are not retrained"
         erased_users = self.ledger.get_erased_users(checker.ledger_head, checker.ledger_head.sequence)
-        models = [self.catalog[shard.model.reference.key] for shard in checker.shards.values() if shard.model]
-        missing_records = checker.accepted_records.difference(*(model.records for model in models))
-        if missing_records := sorted(record for record in missing_records if record[0] not in erased_users):
-            return f"the records {missing_records} have not reached the vote"
+        for ensemble in checker.ensembles.ensembles:
+            shards = [shard for index, shard in checker.shards.items() if index in ensemble.shard_indexes]
+            models = [self.catalog[shard.model.reference.key] for shard in shards if shard.model]
+            missing_records = checker.accepted_records.difference(*(model.records for model in models))
+            if missing_records := sorted(record for record in missing_records if record[0] not in erased_users):
+                return f"the records {missing_records} have not reached the vote of {ensemble.name}"
+            if not ensemble.is_ready:
+                return f"{ensemble.name} is not built"
         return None
 
     def find_unfinished_work(self):

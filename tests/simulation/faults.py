@@ -85,8 +85,12 @@ class FaultInjector:
         end_time = self._world.time + seconds + CONTROL_RECOVERY_SECONDS
         checker.control_recovery_time = max(checker.control_recovery_time, end_time)
 
-    def _crash_process(self, seconds):
-        process = self._choose_process()
+    def crash_leader(self):
+        for leader in self._cluster.list_leaders():
+            self._crash_process(0.5, leader)
+
+    def _crash_process(self, seconds, process=None):
+        process = process or self._choose_process()
         if process.name in CONTROL_NAMES:
             return self._pause_process(seconds, process)
         if process.name.startswith(CONTROL_NAMES):

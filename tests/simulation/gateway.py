@@ -4,9 +4,11 @@ import contextlib
 from array import array
 
 from expunge import formats, protocol
+from expunge.catalog import resolve_catalog
 from expunge.control.state import encode_shard_indexes
-from expunge.errors import ExpungeError, UnavailableError
+from expunge.errors import CatalogChangedError, ExpungeError, NotFoundError, UnavailableError
 from tests.simulation.controller import LeaderCaller
+from tests.simulation.ensembles import create_routes
 from tests.simulation.event_loop import SimulatedLoop
 from tests.simulation.ledger import CheckedLedger
 from tests.simulation.storage import encode_tombstones
@@ -21,6 +23,7 @@ class Gateway(LeaderCaller):
         self._loop = SimulatedLoop(self)
         self._ledger = CheckedLedger(cluster, self._loop)
         self._waiting_erasures = []
+        self._ensembles = resolve_catalog(None, cluster.config).ensembles
         self.open_operation_count = 0
         self.start_task(self._follow_changes)
 
@@ -39,11 +42,12 @@ class Gateway(LeaderCaller):
             reference = self.cluster.catalog.create_object(key, accepted_records)
             is_written = bool(accepted_records) and await write_objects(self, [reference])
             batch_object = formats.BatchObject(reference, 0, b"") if is_written else None
-            shard_indexes = self._encode_shard_indexes(user for user, _ in accepted_records)
+            ensembles = resolve_catalog(attempt.catalog, self.cluster.config).ensembles
+            shard_indexes, routes = create_routes(ensembles, [user for user, _ in accepted_records])
             is_bulk = self.random.random() < 0.1
             user_prefixes = None if is_bulk else array("I", [user for user, _ in accepted_records]).tobytes()
             reply = await self.call_leader(
-                protocol.CommitBatch(attempt.attempt_id, batch_object, shard_indexes, is_bulk, user_prefixes)
+                protocol.CommitBatch(attempt.attempt_id, batch_object, shard_indexes, is_bulk, user_prefixes, routes)
             )
             if not accepted_records or (is_written and not isinstance(reply, ExpungeError)):
                 self.checker.accepted_records.update(accepted_records)
@@ -58,13 +62,20 @@ class Gateway(LeaderCaller):
             now = self.read_clock()
             requests = [
                 protocol.ErasureRequest(
-                    str(users), now - arrival_time, encode_tombstones(users), self._encode_shard_indexes(users)
+                    str(users),
+                    now - arrival_time,
+                    encode_tombstones(users),
+                    self._encode_shard_indexes(users),
+                    routes=create_routes(self._ensembles, users)[1],
                 )
                 for users, arrival_time in self._waiting_erasures
             ]
             expected_statuses = self.checker.get_statuses(request.id for request in requests)
-            statuses = await self.call_leader(protocol.SubmitErasures(requests), 1)
-            if not isinstance(statuses, ExpungeError):
+            routed_ids = tuple(ensemble.id for ensemble in self._ensembles)
+            statuses = await self.call_leader(protocol.SubmitErasures(requests, routed_ensemble_ids=routed_ids), 1)
+            if isinstance(statuses, CatalogChangedError):
+                self._ensembles = (await self.call_leader(protocol.GetCatalog())).ensembles
+            elif not isinstance(statuses, ExpungeError):
                 self.checker.check_reported_statuses(statuses, expected_statuses)
                 del self._waiting_erasures[: len(requests)]
 
@@ -85,6 +96,8 @@ class Gateway(LeaderCaller):
     async def export_shard(self, shard_index, export_seconds):
         start_time, leader_term = self.world.time, self.checker.leader_term
         pin = await self.call_leader(protocol.PinShard(shard_index))
+        if isinstance(pin, NotFoundError):
+            return
         self.checker.record_pin(pin, start_time, leader_term)
         await self.sleep(export_seconds)
         self.checker.pins.pop(pin.id)
@@ -92,6 +105,8 @@ class Gateway(LeaderCaller):
 
     async def audit_shard(self, shard_index):
         ticket = await self.call_leader(protocol.RequestAudit(shard_index))
+        if isinstance(ticket, NotFoundError):
+            return
         while await self.call_leader(protocol.PollAudit(shard_index, ticket)) is None:
             pass
 

@@ -7,6 +7,7 @@ from unittest import mock
 
 from msgspec.structs import replace
 
+from expunge.catalog import get_local_index
 from expunge.control import acknowledgment, leader_lease, restore_plan, rollback, scheduler
 from expunge.control.acknowledgment import PredictorRegistry
 from expunge.control.archive_progress import ArchiveProgress
@@ -16,11 +17,14 @@ from expunge.control.leader import Leader
 from expunge.control.leader_lease import LeaderLease
 from expunge.control.lease import Lease
 from expunge.control.purge import PurgeTracker
+from expunge.control.shard_table import ShardTable
 from expunge.control.shards import ShardTransitions
 from expunge.services.ledger.node import LedgerNode
 from expunge.services.store.references import GroupReferences, References
 from expunge.services.store.sweeper import Sweeper
 from expunge.storage import ledger
+from tests.simulation.ensembles import FIRST_ENSEMBLE_SEED
+from tests.simulation.trainer import Trainer
 
 acknowledge_erasures = ErasureTracker.acknowledge_erasures
 classify_archive = rollback.classify_archive
@@ -33,6 +37,8 @@ finish_check = Lease.finish_check
 renew_lease = LeaderLease.renew_lease
 advance_filtered_sequence = IngestTracker._advance_filtered_sequence
 add_pin = PurgeTracker.add_pin
+select_erased_users = Trainer.select_erased_users
+select_shards = ShardTable.select_shards
 stage_view = PurgeTracker.stage_view
 initialize_registry = PredictorRegistry.__init__
 
@@ -43,9 +49,18 @@ class PlantedBug(NamedTuple):
     target: Any
     attribute_name: str
     replacement: Any
+    first_seed: int = 0
 
     def plant_bug(self):
         return mock.patch.object(self.target, self.attribute_name, self.replacement)
+
+
+def select_users_by_ledger_indexes(trainer, snapshot):
+    """Apply only the tombstones for which the ledger lists this shard's index, although that is another layout's."""
+    local_index = get_local_index(snapshot.shard_index)
+    return {
+        user for user in select_erased_users(trainer, snapshot) if trainer.cluster.get_shard_index(user) == local_index
+    }
 
 
 def join_running_sync(lease, arrival_sync_number):
@@ -198,6 +213,19 @@ PLANTED_BUGS = {
         Lease,
         "compute_countdown_end",
         lambda lease, sync, countdown: sync.started_at + countdown.remaining_seconds if countdown else math.inf,
+    ),
+    "tombstones_selected_by_another_layout": PlantedBug(
+        "P2 P8", Trainer, "select_erased_users", select_users_by_ledger_indexes, FIRST_ENSEMBLE_SEED
+    ),
+    "creation_keeps_open_ingests": PlantedBug(
+        "P7", IngestTracker, "close_all_attempts", lambda tracker: None, FIRST_ENSEMBLE_SEED
+    ),
+    "erasure_without_routes_names_no_shard": PlantedBug(
+        "P2 P8",
+        ShardTable,
+        "select_shards",
+        lambda table, indexes, routes, *_: select_shards(table, indexes, routes),
+        FIRST_ENSEMBLE_SEED,
     ),
     "no_vote_floor": PlantedBug("floor", scheduler, "compute_minimum_voter_counts", lambda *arguments: (0, 0)),
 }

@@ -137,7 +137,11 @@ class Predictor(LeaderCaller):
     def _create_poll(self, registration_id):
         self._polled_pages = self._pages
         self._current_poll = protocol.PollVersion(
-            registration_id, self._known_version, self.lease.applied_version, *[self._prefetch_number] * 2
+            registration_id,
+            self._known_version,
+            self.lease.applied_version,
+            *[self._prefetch_number] * 2,
+            loaded_ensemble_ids=tuple(ensemble.id for ensemble in self.checker.ensembles.ensembles),
         )
         return self._current_poll
 

@@ -4,11 +4,13 @@ from expunge.cluster.backup.ledger_history import LedgerSource
 from expunge.control import restore, restore_plan
 from expunge.control.invariants import check_invariants
 from expunge.control.machine import ControlMachine
+from expunge.control.restore_catalog import select_restored_catalog
 from expunge.control.shards import load_shards
 from expunge.control.state import decode_shard_indexes
 from expunge.errors import InvalidInputError
 from expunge.formats import ShardCopy
 from tests.simulation.checker import ViolationError
+from tests.simulation.storage import decode_tombstones
 
 
 def check_restore(cluster, backup_state):
@@ -16,9 +18,9 @@ def check_restore(cluster, backup_state):
     checker = cluster.checker
     plan = _plan_restore(cluster)
     shards = load_shards(backup_state, cluster.config, 0)
-    copies = [_copy_shard(shard.record, plan) for shard in shards]
+    copies = [_copy_shard(cluster, shard.record, plan) for shard in shards]
     state = restore.RestoredState(plan.epoch_start + 1, plan.ledger.head, 0)
-    state.add_shards(shards.catalog, copies, cluster.config.serving.threshold)
+    state.add_shards(select_restored_catalog([shards.catalog], ()), copies, cluster.config.serving.threshold)
     state.add_erasures(plan.ledger.chain.values(), plan.find_finished_ids(), plan.erasures, [], counted_ids=())
     machine = ControlMachine(cluster.config, state.take_changes().state, plan.epoch_start + 2, 0, 0)
 
@@ -55,10 +57,12 @@ def _plan_restore(cluster):
     return plan
 
 
-def _copy_shard(record, plan):
+def _copy_shard(cluster, record, plan):
     """A model of ShardCopier, which needs real objects."""
+    users = cluster.catalog[record.model.reference.key].users if record.model else set()
     is_named = any(
         record.index in decode_shard_indexes(erasure.shard_indexes)
+        or not users.isdisjoint(decode_tombstones(erasure.tombstones))
         for entry in plan.ledger.chain.values()
         if entry.sequence > record.trained_sequence
         for erasure in entry.erasures

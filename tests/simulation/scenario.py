@@ -6,12 +6,13 @@ import math
 from types import SimpleNamespace
 from unittest import mock
 
-from expunge.control import ingest, purge, scheduler, versions
+from expunge.control import background, ensembles, ingest, purge, scheduler, versions
 from expunge.services.ledger import node
 from expunge.services.store import sweeper
 from expunge.storage import commit_log
 from tests.simulation.checker import ViolationError
 from tests.simulation.cluster import Cluster
+from tests.simulation.ensembles import FIRST_ENSEMBLE_SEED, choose_change
 from tests.simulation.faults import FaultInjector
 from tests.simulation.gateway import Gateway
 from tests.simulation.kernel import Process, World
@@ -24,6 +25,10 @@ MAX_SETTLING_SECONDS = 60
 ROLLBACK_PROBABILITY = 0.1
 # Smaller limits make a short run reach expiry, several voter pages, compactions and commits in several parts.
 SCALED_CONSTANTS = [
+    (background, "WAVE_PAUSE_SECONDS", 2),
+    (background, "SLOT_RETURN_SECONDS", 1),
+    (background, "MAX_BUILD_PURGE_DELAY_SECONDS", 3),
+    (ensembles, "MAX_LAGGING_BATCHES", 20),
     (ingest, "ATTEMPT_TIMEOUT_SECONDS", 5),
     (purge, "PIN_TIMEOUT_SECONDS", 5),
     (scheduler, "MAX_REWRITE_DELAY_SECONDS", 4),
@@ -80,13 +85,21 @@ class Workload(Process):
         self._start_operation(Gateway.erase_users, users)
 
     def send_query(self):
-        shard_index = self.random.randrange(self._shard_count)
+        definitions = self._cluster.checker.ensembles.ensembles
+        shard_index = self.random.choice([index for ensemble in definitions for index in ensemble.shard_indexes])
         operations = [
             (Gateway.look_up_erasures,),
             (Gateway.export_shard, shard_index, self.random.random() * 6),
             (Gateway.audit_shard, shard_index),
         ]
         self._start_operation(*self.random.choice(operations))
+
+    def change_ensembles(self, inject_fault):
+        """An erasure, an ingest and a fault each race with half of the changes."""
+        self._start_operation(Gateway.call_leader, choose_change(self._cluster, self.random), delay_seconds=0.2)
+        for function in (self.erase_users, self.ingest_records, inject_fault):
+            if self.random.random() < 0.5:
+                self.world.schedule_event(self.random.random() * 0.4, self, function)
 
     def rehearse_restore(self):
         self._backups.append(dict(self._cluster.checker.state))
@@ -123,7 +136,7 @@ def run_seed(seed):
         for replacement in replacements:
             patches.enter_context(mock.patch.object(*replacement))
         try:
-            return _run_scenario(world)
+            return _run_scenario(world, has_ensembles=seed >= FIRST_ENSEMBLE_SEED)
         except Exception as error:
             error.add_note(
                 f"{seed=}, time={world.time:.3f}; replay: python -m tests.simulation.run --first-seed {seed}"
@@ -133,7 +146,7 @@ def run_seed(seed):
             world.close_tasks()
 
 
-def _run_scenario(world):
+def _run_scenario(world, has_ensembles):
     cluster, random = Cluster(world), world.random
     check_invariants = cluster.checker.check_invariants
     workload = Workload(cluster)
@@ -156,6 +169,10 @@ def _run_scenario(world):
         (inject_fault, random.choice([1, 2, 4])),
     ]:
         workload.start_task(workload.repeat_function, function, mean_interval_seconds)
+    if has_ensembles:
+        racing_fault = random.choice([injector.crash_leader, inject_fault, lambda: None])
+        workload.start_task(workload.repeat_function, lambda: workload.change_ensembles(racing_fault), 2)
+        world.run_until(world.time + FAULT_SECONDS, check_invariants)
     world.run_until(world.time + FAULT_SECONDS, check_invariants)
     if random.random() < ROLLBACK_PROBABILITY:
         injector.roll_back_metadata()

@@ -11,11 +11,13 @@ from pathlib import Path
 import pytest
 
 from tests.simulation.checker import ViolationError
+from tests.simulation.ensembles import FIRST_ENSEMBLE_SEED
 from tests.simulation.planted_bugs import PLANTED_BUGS
 from tests.simulation.scenario import run_seed
 
 SEED_COUNT = 2000
 SEEDS_PER_TEST = 200
+ENSEMBLE_SEED_COUNT = 30
 MAX_DETECTION_SEEDS = 2000
 EXPECTED_PATHS = {
     "acknowledged",
@@ -50,11 +52,20 @@ def test_promises_hold_under_faults(first_seed):
     assert counters.keys() >= EXPECTED_PATHS
 
 
+def test_promises_hold_while_ensembles_are_created_promoted_and_deleted():
+    counters = Counter()
+    for seed in range(FIRST_ENSEMBLE_SEED, FIRST_ENSEMBLE_SEED + ENSEMBLE_SEED_COUNT):
+        counters += run_seed(seed).checker.counters
+    changes, operations = ("creation", "promotion", "deletion"), ("an erasure", "an ingest")
+    assert counters.keys() >= {f"{change} during {operation}" for change in changes for operation in operations}
+
+
 @pytest.mark.parametrize("name", PLANTED_BUGS)
 def test_planted_bug_is_detected_and_its_seed_replays(name):
+    first_seed = PLANTED_BUGS[name].first_seed
     with PLANTED_BUGS[name].plant_bug():
         with pytest.raises(ViolationError) as detection:
-            for seed in range(MAX_DETECTION_SEEDS):
+            for seed in range(first_seed, first_seed + MAX_DETECTION_SEEDS):
                 run_seed(seed)
         with pytest.raises(ViolationError) as replay:
             run_seed(seed)

@@ -1,7 +1,9 @@
 """A trainer. A model is the set of records that it was trained on, so the checker can tell whose data it holds."""
 
 from expunge import formats, protocol
+from expunge.catalog import resolve_catalog
 from tests.simulation.controller import LeaderCaller
+from tests.simulation.ensembles import create_routes, get_shard_index
 from tests.simulation.store import write_objects
 
 
@@ -44,17 +46,20 @@ class Trainer(LeaderCaller):
         if self.name == self.cluster.failing_trainer_name or job.kind == self.cluster.failing_job_kind:
             raise JobError("a fault makes this job fail")
         snapshot = job.snapshot
-        erased_users = self.cluster.ledger.get_erased_users(snapshot.ledger_head, snapshot.erasure_sequence)
+        ensemble = job.ensemble or resolve_catalog(None, self.cluster.config).get_ensemble(None)
+        erased_users = self.select_erased_users(snapshot)
         old_keys = self._read_object(snapshot.manifest.key).listed_keys if snapshot.manifest else {}
         old_rows = self._read_object(old_keys["segment"]).records if "segment" in old_keys else {}
         rows = dict(old_rows)
         for batch in snapshot.batches:
             for record in self._read_object(batch.object.reference.key).records:
-                if self.cluster.get_shard_index(record[0]) == snapshot.shard_index and record[0] not in erased_users:
+                if get_shard_index(ensemble, record[0]) == snapshot.shard_index and record[0] not in erased_users:
                     rows.setdefault(record, batch.number)
         remaining_rows = {record: number for record, number in rows.items() if record[0] not in erased_users}
         if job.kind == "audit":
             return await self._audit_shard(job, remaining_rows)
+        if job.kind == "copy":
+            return await self._copy_records(job, remaining_rows)
         if job.kind == "rewrite":
             await self.sleep(self.random.random() * 0.3)
             rows = remaining_rows
@@ -79,6 +84,21 @@ class Trainer(LeaderCaller):
             has_erased_records=len(rows) > len(remaining_rows),
             model=model,
             full_training_seconds=training_seconds,
+        )
+
+    def select_erased_users(self, snapshot):
+        return self.cluster.ledger.get_erased_users(snapshot.ledger_head, snapshot.erasure_sequence)
+
+    async def _copy_records(self, job, records):
+        if not records:
+            return protocol.FinishCopy(job.attempt_id, [])
+        key = formats.create_object_key(formats.BATCH_GROUP, job.attempt_id, "copy")
+        reference = self.cluster.catalog.create_object(key, list(records))
+        await self._write_objects([reference])
+        await self.sleep(self.random.random() * 0.3)
+        routes = create_routes(job.copy_targets, [user for user, _ in records])
+        return protocol.FinishCopy(
+            job.attempt_id, [protocol.CopiedBatch(formats.BatchObject(reference, 0, b""), *routes)]
         )
 
     async def _train_slices(self, job, old_keys, records, training_seconds):

@@ -25,7 +25,7 @@ def _run_preparation() -> None:
     except ExpungeError as error:
         sys.exit(str(error))
     if model.error and not config.serving.allow_nonconforming_model:
-        sys.exit(f"the model fails `expunge check-model`, so its erasures would not be exact: {model.error}")
+        sys.exit(f"{model.error}. To try it anyway, set [serving] allow_nonconforming_model = true on the nodes")
     # A plug-in may have printed without a newline, or started a thread that would delay a normal exit.
     print(f"\n{msgspec.json.encode([config.get_specification(), model.version]).decode()}", flush=True)
     os._exit(0)

@@ -32,6 +32,8 @@ MIN_PREEMPTED_JOB_SECONDS = 0.5
 # After a preemption, the slot stays with the promoted ensemble for this long, so that long jobs do not thrash.
 SLOT_RETURN_SECONDS = 10
 REWRITE_SLOT_SHARE = 1 / 2
+# A purge waits this long for a build. Cleaning its shards for each erasure would rewrite their segments many times.
+MAX_BUILD_PURGE_DELAY_SECONDS = 120
 # Copy jobs wait from this many batches on, which leaves the rest of the capacity to ingest.
 MAX_COPY_BATCH_COUNT = MAX_UNFOLDED_BATCHES // 2
 
@@ -111,7 +113,8 @@ class BackgroundDispatcher:
         """Call this after the promoted ensemble has started its jobs."""
         max_rewrite_count = math.ceil(self._trainers.count_slots("rewrite") * REWRITE_SLOT_SHARE)
         rewrite_count = max_rewrite_count - len(self._trainers.rewritten_shards)
-        self._start_queued_jobs("rewrite", self._rewrite_jobs, self._is_rewrite_due, rewrite_count)
+        if self._wave_start_time is None or self._now >= self._wave_start_time + WAVE_PAUSE_SECONDS:
+            self._start_queued_jobs("rewrite", self._rewrite_jobs, self._is_rewrite_due, rewrite_count)
         if self._wave_start_time is None and self._trainers.count_free_slots("train"):
             returned_count = (self._now - self._preemption_time) / SLOT_RETURN_SECONDS
             max_count = int(min(self._remaining_job_count + returned_count, self._trainers.count_slots("train")))
@@ -180,14 +183,27 @@ class BackgroundDispatcher:
         )
 
     def _is_rewrite_due(self, shard: Shard) -> bool:
-        return scheduler.is_rewrite_due(shard, self._conditions, self._now)
+        conditions = self._conditions
+        if not shard.is_ready and shard.batches and self._is_purge_deferred(shard.batches[0].commit_time):
+            conditions = dataclasses.replace(conditions, purge_sequence=0)
+        return scheduler.is_rewrite_due(shard, conditions, self._now)
 
     def _is_erasure_job_due(self, shard: Shard) -> bool:
-        return bool(shard.untrained) and scheduler.is_ready(shard, self._now) and not self._is_rewrite_due(shard)
+        if not shard.untrained or (
+            self._awaits_copies(shard) and self._is_purge_deferred(shard.untrained[0].received_time)
+        ):
+            return False
+        return scheduler.is_ready(shard, self._now) and not self._is_rewrite_due(shard)
+
+    def _is_purge_deferred(self, start_time: float) -> bool:
+        return self._now < start_time + MAX_BUILD_PURGE_DELAY_SECONDS
+
+    def _awaits_copies(self, shard: Shard) -> bool:
+        """Each batch of a copy job invalidates most checkpoints, so a build trains once all have been committed."""
+        return not shard.is_ready and self._table.pending_copy_counts[get_ensemble_id(shard.record.index)] > 0
 
     def _is_ingest_job_due(self, shard: Shard) -> bool:
-        """Each batch of a copy job invalidates most checkpoints, so a build trains once all have been committed."""
-        if not shard.is_ready and self._table.pending_copy_counts[get_ensemble_id(shard.record.index)]:
+        if self._awaits_copies(shard):
             return False
         return not self._holds_excess_batches(shard) and scheduler.is_fresh_job_due(
             shard, self._unpromoted_count, self._conditions, self._ingest.bulk_end_time, self._now

@@ -1,0 +1,149 @@
+"""The leader's decisions about a second ensemble: creation, priority, fences, promotion and deletion."""
+
+from array import array
+
+import pytest
+
+from expunge import formats, protocol
+from expunge.catalog import MAX_ENSEMBLE_COUNT, MAX_SHARD_COUNT, get_ensemble_id
+from expunge.config import EnsembleConfig, TrainingSpecification
+from expunge.control import ensembles, ingest
+from expunge.errors import ConflictError, EnsembleBusyError, InvalidInputError
+from tests.support.control import TICK_SECONDS, ControlDriver, create_reference
+
+SHARD_COUNT = 4
+SPECIFICATION = TrainingSpecification(EnsembleConfig(shard_count=SHARD_COUNT, seed=1))
+ALL_LOCAL_INDEXES = array("H", range(SHARD_COUNT)).tobytes()
+
+
+def create_ensemble(driver, name="second", specification=SPECIFICATION):
+    driver.run_turn(protocol.CreateEnsemble(name, specification, "1"))
+
+
+def create_batch(attempt_id):
+    return formats.BatchObject(create_reference(f"batches/{attempt_id}-batch"), 1, b"")
+
+
+def finish_jobs(driver, ensemble_ids=(0, 1)):
+    for job in driver.list_jobs():
+        if job.kind == "copy":
+            routes = {target.id: ALL_LOCAL_INDEXES for target in job.copy_targets}
+            batch = protocol.CopiedBatch(create_batch(job.attempt_id), b"", routes)
+            driver.run_turn(protocol.FinishCopy(job.attempt_id, [batch]))
+        elif get_ensemble_id(job.snapshot.shard_index) in ensemble_ids:
+            driver.run_turn(driver.create_result(job))
+    driver.advance_time(TICK_SECONDS)
+
+
+@pytest.fixture
+def driver():
+    """Has the built, unpromoted ensemble `second`."""
+    driver = ControlDriver()
+    create_ensemble(driver)
+    for _ in range(100):
+        finish_jobs(driver)
+    assert driver.machine.shards.catalog.get_ensemble("second").is_ready
+    return driver
+
+
+def erase_user(driver, founding_index, local_index):
+    head = driver.machine.header.ledger_head
+    indexes = array("H", [founding_index]).tobytes()
+    erasure = formats.LedgerErasure(f"e{head.sequence}", driver.now, bytes(formats.TOMBSTONE_BYTES), indexes)
+    entry = formats.LedgerEntry(1, head.sequence + 1, head.digest, driver.commit_number, b"", [erasure])
+    routes = {erasure.id: {1: array("H", [local_index]).tobytes()}}
+    driver.machine.admit_entry(entry, formats.LedgerHead(entry.sequence, b"%d" % entry.sequence), None, routes)
+    driver.advance_time(0)
+    return erasure.id
+
+
+def test_creation_needs_protocol_version_2():
+    driver = ControlDriver()
+    driver.machine.header.protocol_version = 1
+    with pytest.raises(ConflictError, match="protocol_version=1"):
+        create_ensemble(driver)
+
+
+def test_creation_is_idempotent_and_refuses_conflicts(driver):
+    version = driver.machine.versions.header.version
+    create_ensemble(driver)
+    assert driver.machine.versions.header.version == version
+    with pytest.raises(ConflictError, match="another specification"):
+        create_ensemble(driver, specification=TrainingSpecification(EnsembleConfig(shard_count=5)))
+    with pytest.raises(InvalidInputError, match="feature_count belongs to the cluster"):
+        create_ensemble(driver, "vectors", TrainingSpecification(EnsembleConfig(feature_count=3)))
+    for index in range(2, MAX_ENSEMBLE_COUNT):
+        create_ensemble(driver, f"ensemble-{index}")
+    with pytest.raises(ConflictError, match="delete one first"):
+        create_ensemble(driver, "excess")
+
+
+def test_building_ensemble_cannot_be_promoted_and_the_promoted_one_cannot_be_deleted():
+    driver = ControlDriver()
+    create_ensemble(driver)
+    with pytest.raises(ConflictError, match="still being built"):
+        driver.run_turn(protocol.PromoteEnsemble("second"))
+    with pytest.raises(ConflictError, match="is promoted"):
+        driver.run_turn(protocol.DeleteEnsemble(0))
+
+
+def test_wave_takes_every_slot_from_a_build():
+    driver = ControlDriver()
+    create_ensemble(driver)
+    driver.advance_time(TICK_SECONDS)
+    assert [job.kind for job in driver.list_jobs()] == ["copy", "copy"]
+    driver.erase(*range(8))
+    assert [job.kind for job in driver.list_jobs()] == ["train", "train"]
+
+
+def test_promotion_and_rollback_are_one_version_each_and_survive_a_failover(driver):
+    for name in ("second", "default"):
+        version = driver.machine.versions.header.version
+        driver.run_turn(protocol.PromoteEnsemble(name))
+        driver.replace_leader()
+        header = driver.machine.versions.header
+        assert (header.version, header.catalog.get_ensemble(None).name) == (version + 1, name)
+
+
+def test_unpromoted_shard_is_fenced_at_once_and_delays_only_the_later_states(driver):
+    erasure_id = erase_user(driver, founding_index=5, local_index=2)
+    assert MAX_SHARD_COUNT + 2 in driver.list_dropped_shards()
+    for _ in range(5):
+        finish_jobs(driver, ensemble_ids=[0])
+    driver.sweep_nodes()
+    assert driver.list_dropped_shards() == [MAX_SHARD_COUNT + 2]
+    assert driver.get_state(erasure_id) == "acknowledged"
+    finish_jobs(driver)
+    assert driver.get_state(erasure_id) == "retrained"
+
+
+def test_ensemble_below_the_vote_floor_cannot_be_promoted(driver):
+    for local_index in range(SHARD_COUNT):
+        erase_user(driver, 0, local_index)
+    with pytest.raises(EnsembleBusyError, match="only 0 of the 4 shards"):
+        driver.run_turn(protocol.PromoteEnsemble("second"))
+
+
+def ingest_into_all_ensembles(driver):
+    attempt = driver.run_turn(protocol.OpenIngest())[0]
+    routes = {ensemble.id: ALL_LOCAL_INDEXES for ensemble in attempt.catalog.ensembles[1:]}
+    batch = create_batch(attempt.attempt_id)
+    driver.run_turn(protocol.CommitBatch(attempt.attempt_id, batch, bytes(2), is_bulk=False, routes=routes))
+
+
+def test_routes_are_stored_encrypted_and_survive_a_failover(driver):
+    ingest_into_all_ensembles(driver)
+    assert not any(ALL_LOCAL_INDEXES in value for value in driver.stored.values())
+    driver.replace_leader()
+    assert all(shard.batches for shard in driver.machine.shards.by_ensemble[1])
+
+
+def test_ensemble_whose_jobs_never_finish_is_rebuilt_and_never_blocks_ingest(driver, monkeypatch):
+    monkeypatch.setattr(ingest, "MAX_UNFOLDED_BATCHES", 40)
+    monkeypatch.setattr(ensembles, "MAX_LAGGING_BATCHES", 80)
+    for _ in range(85):
+        ingest_into_all_ensembles(driver)
+        driver.advance_time(2)
+        finish_jobs(driver, ensemble_ids=[0])
+    assert driver.machine.shards.catalog.get_ensemble("second").id == 2
+    assert len(driver.machine.ingest.batches) < 40
