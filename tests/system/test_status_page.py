@@ -8,6 +8,7 @@ from playwright.sync_api import expect, sync_playwright
 
 from tests.support.system import SHARD_COUNT, create_config, create_records, get_shard_index, send_request
 from tests.support.waiting import WAIT_SECONDS, wait_until
+from tests.support.workers import run_worker
 
 BROWSER_ARGUMENTS = ["--disable-quic", "--disable-background-networking", "--disable-component-update"]
 expect.set_options(timeout=1000 * WAIT_SECONDS)
@@ -31,7 +32,7 @@ def sign_in(page, token: str) -> None:
     page.get_by_role("button", name="Sign in").click()
 
 
-def test_page_needs_the_monitor_token_and_keeps_it_out_of_urls(start_cluster, page):
+def test_page_needs_the_monitor_token_and_keeps_it_out_of_urls(start_cluster, page, tmp_path):
     description = start_cluster(create_config()).read_description()
     url, requested_urls = description.gateway_urls[0], []
     shell = send_request(url, "GET", "/", None)
@@ -50,6 +51,10 @@ def test_page_needs_the_monitor_token_and_keeps_it_out_of_urls(start_cluster, pa
     expect(page.locator("#state")).to_have_text("Empty")
     page.reload()
     expect(page.locator("#nodes tr")).to_have_count(3)
+    with run_worker(
+        tmp_path / "worker", {"EXPUNGE_GATEWAY_URLS": url, "EXPUNGE_TOKEN": description.token}, "--slots=2"
+    ):
+        expect(page.locator("#nodes tr").nth(3)).to_contain_text("2 (0 busy)")
     page.get_by_role("button", name="Sign out").click()
     page.reload()
     expect(page.get_by_label("Token")).to_be_visible()

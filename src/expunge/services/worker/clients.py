@@ -50,22 +50,22 @@ class RelayClient:
         names = rank_nodes(group or self._default_group, self._nodes)
         names = sorted(names, key=lambda name: max(now, self._avoided_until.get(name, now)))[:MAX_RELAY_COUNT]
 
+        nodes = [self._nodes[name] for name in names]
+
         async def call_relay(node: NodeConfig) -> Reply | ExpungeError:
-            start_time, has_failed = time.monotonic(), False
             try:
-                return await self.pool.call(node.host, node.get_port("store"), request, timeout_seconds)
+                reply = await self.pool.call(node.host, node.get_port("store"), request, timeout_seconds)
             except (ObjectUnavailableError, DiskFullError) as error:
                 return error  # The relay has already tried the other nodes.
             except (UnavailableError, UnauthorizedError):
-                has_failed = True
+                self._avoid_relays([node.name])
                 raise
             except ExpungeError as error:
                 return error
-            finally:
-                if has_failed or time.monotonic() >= start_time + hedge_seconds:
-                    self._avoided_until[node.name] = time.monotonic() + AVOIDANCE_SECONDS
+            # These were called earlier, and have not answered.
+            self._avoid_relays(names[: names.index(node.name)])
+            return reply
 
-        nodes = [self._nodes[name] for name in names]
         try:
             result, *_ = await gather_quorum(
                 call_relay, nodes, required_count=1, initial_count=1, hedge_seconds=hedge_seconds
@@ -77,6 +77,9 @@ class RelayClient:
         if isinstance(result, ExpungeError):
             raise result
         return result
+
+    def _avoid_relays(self, node_names: list[str]) -> None:
+        self._avoided_until |= dict.fromkeys(node_names, time.monotonic() + AVOIDANCE_SECONDS)
 
 
 class RelayedLeader:

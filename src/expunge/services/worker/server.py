@@ -8,7 +8,7 @@ from expunge.data.keys import RestrictedKey
 from expunge.data.tombstone_runs import TombstoneRun
 from expunge.errors import UnavailableError
 from expunge.protocol import GetLedgerHead
-from expunge.services.authorization import DigestAuthorizer
+from expunge.services.authorization import DigestAuthorizer, TokenDigests
 from expunge.services.predictor.batcher import WaitLimits
 from expunge.services.predictor.connections import HttpLimits
 from expunge.services.predictor.ensemble_loader import compile_scoring_kernels
@@ -47,7 +47,7 @@ class WorkerServices:
         limits = HttpLimits(reserve_file_descriptors(settings.config.ensemble.shard_count))
         compile_scoring_kernels(settings.config.get_specification())
         relay = self._create_relay_client(settings)
-        authorizer = DigestAuthorizer(await relay.call(GetTokenDigests()))
+        authorizer = DigestAuthorizer(await _fetch_token_digests(relay))
         leader, metadata, objects = RelayedLeader(relay), RelayedMetadata(relay), RelayedObjectStore(relay)
         predictor = Predictor(settings, leader, metadata, objects, relay.pool, limits, WaitLimits(), authorizer)
         async with asyncio.TaskGroup() as tasks:
@@ -63,5 +63,11 @@ class WorkerServices:
 async def _follow_token_rotations(relay: RelayClient, authorizer: DigestAuthorizer) -> None:
     while True:
         await asyncio.sleep(TOKEN_REFRESH_SECONDS)
+        authorizer.token_digests = await _fetch_token_digests(relay)
+
+
+async def _fetch_token_digests(relay: RelayClient) -> TokenDigests:
+    while True:
         with contextlib.suppress(UnavailableError):
-            authorizer.token_digests = await relay.call(GetTokenDigests())
+            return await relay.call(GetTokenDigests())
+        await asyncio.sleep(TOKEN_REFRESH_SECONDS)

@@ -1,0 +1,48 @@
+"""A worker's choice of relay."""
+
+import asyncio
+
+import pytest
+
+from expunge.config import NodeConfig
+from expunge.errors import AttemptClosedError, UnauthorizedError, UnavailableError
+from expunge.protocol import GetVersionBound
+from expunge.services.worker.clients import RelayClient
+
+NODES = [NodeConfig(name, name) for name in "abc"]
+
+
+class ScriptedPool:
+    """Each call takes the next outcome: a reply, an error, or None for a frozen relay."""
+
+    def __init__(self, *outcomes):
+        self._outcomes = iter(outcomes)
+        self.hosts = []
+
+    async def call(self, host, port, request, timeout_seconds):
+        self.hosts.append(host)
+        if isinstance(outcome := next(self._outcomes), Exception):
+            raise outcome
+        return outcome or await asyncio.Future()
+
+
+@pytest.mark.parametrize("failure", [None, UnavailableError("down"), UnauthorizedError("older secrets")])
+async def test_failed_relay_is_replaced_and_then_avoided(failure):
+    pool = ScriptedPool(failure, 7, 8)
+    client = RelayClient(pool, NODES)
+    assert await client.call(GetVersionBound(), hedge_seconds=0.2) == 7
+    assert await client.call(GetVersionBound()) == 8
+    assert pool.hosts[0] not in pool.hosts[1:]
+
+
+@pytest.mark.parametrize(
+    ("errors", "expected_type"),
+    [
+        ([AttemptClosedError()], AttemptClosedError),
+        ([UnauthorizedError()] * 3, UnauthorizedError),
+        ([UnauthorizedError(), UnavailableError(), UnauthorizedError()], UnavailableError),
+    ],
+)
+async def test_only_a_final_error_is_not_reported_as_unavailability(errors, expected_type):
+    with pytest.raises(expected_type):
+        await RelayClient(ScriptedPool(*errors), NODES).call(GetVersionBound())
