@@ -358,7 +358,10 @@ def _check_deployment(deployment: Deployment, stored: StoredCluster | None) -> D
         if value != stored_values[name]
     ]
     if changes:
-        raise InvalidInputError(f"the cluster in {directory} cannot change {', or '.join(changes)}")
+        message = f"the cluster in {directory} cannot change {', or '.join(changes)}"
+        if stored.config.get_specification() != deployment.config.get_specification():
+            message += ". For another model or shard layout, keep the old values and run `expunge ensemble create`"
+        raise InvalidInputError(message)
     _check_node_changes(deployment, stored.config.cluster.nodes)
     return deployment
 
