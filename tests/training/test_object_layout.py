@@ -33,6 +33,10 @@ def test_released_layout_keeps_its_checkpoints_while_a_rewrite_migrates_it(recor
     assert list_object_kinds(shard) == ["CHECKPOINT"] * 6 + ["MANIFEST", "MODEL"] + ["SEGMENT"] * 6
     assert shard.read_manifest().format_version == 1
     shard.protocol_version = 2
+    # The node with the checkpoints is still restarting during the first rewrite.
+    unavailable = {key: shard.objects.data.pop(key) for key in list(shard.objects.data) if "checkpoint" in key}
+    shard.rewrite()
+    shard.objects.data |= unavailable
     shard.rewrite()
     assert list_object_kinds(shard) == ["CHECKPOINT", "MANIFEST", "MODEL", "SEGMENT"]
     shard.erase(erasure=["s5-u9"])

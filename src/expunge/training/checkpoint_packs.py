@@ -125,13 +125,16 @@ class CheckpointWriter:
     def copy_stale_entries(self, entries: list[CheckpointEntry], max_bytes: float = math.inf) -> list[CheckpointEntry]:
         """Write those of `entries` again that lie in stale packs, unless they exceed `max_bytes`. Return the others."""
         stale_entries = find_stale_entries(entries)
-        if self.is_packed:  # This migrates the checkpoints of format 1.
-            stale_entries += [entry for entry in entries if entry.pack_range is None and not entry.is_durable]
         if sum(entry.size for entry in stale_entries) > max_bytes:
             return entries
         self.copy_checkpoints(stale_entries)
         stale_keys = {entry.reference.key for entry in stale_entries}
         return [entry for entry in entries if entry.reference.key not in stale_keys]
+
+    def migrate_entries(self, entries: list[CheckpointEntry]) -> None:
+        """Write the checkpoints of format 1 among `entries` to a pack. The originals remain valid."""
+        if self.is_packed:
+            self.copy_checkpoints([entry for entry in entries if entry.pack_range is None and not entry.is_durable])
 
     def close_pack(self) -> None:
         """Later checkpoints go to another pack."""

@@ -53,8 +53,10 @@ def _rewrite_shard(context: JobContext, manifest: ShardManifest) -> FinishShardJ
     writes, checkpoint_writer = DurableWrites(context), CheckpointWriter(context, manifest.is_packed)
     update = ShardUpdate(context, manifest, writes)
     # Checkpoints outside the current chain stay: an interrupted train job may have committed them.
-    checkpoints = checkpoint_writer.copy_stale_entries(manifest.checkpoints) + checkpoint_writer.wait_for_entries()
-    return _write_manifest(context, writes, replace(update.manifest, checkpoints=checkpoints))
+    kept_entries = checkpoint_writer.copy_stale_entries(manifest.checkpoints)
+    checkpoint_writer.migrate_entries(kept_entries)
+    entries = {entry.chain_key: entry for entry in (*kept_entries, *checkpoint_writer.wait_for_entries())}
+    return _write_manifest(context, writes, replace(update.manifest, checkpoints=list(entries.values())))
 
 
 def _train_shard(context: JobContext, manifest: ShardManifest) -> FinishShardJob:
