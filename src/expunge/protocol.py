@@ -77,6 +77,8 @@ class Job(Message, frozen=True):
     # The shard's ensemble. None while the catalog is the founding one.
     ensemble: EnsembleDefinition | None = None
     copy_targets: tuple[EnsembleDefinition, ...] = ()
+    # The job is expected to take a few milliseconds, so its trainer gets several at once, without AnnounceJobEnd.
+    is_pipelined: bool = False
 
 
 class PollJobs(Request["JobAssignment"], frozen=True):

@@ -5,6 +5,7 @@ import contextlib
 from collections.abc import AsyncIterator
 
 import pytest
+from msgspec.structs import replace
 
 from expunge.cluster.credentials import generate_secrets
 from expunge.config import Config, NodeConfig, ProcessSettings, TrainingConfig
@@ -143,3 +144,18 @@ async def test_failure_is_reported_without_the_message_of_a_foreign_exception(ca
         await cluster.assign_jobs(job)
         assert await cluster.reports.get() == FailJob(job.attempt_id, "ValueError in the train job")
     assert RECORDS[0]["text"] not in caplog.text
+
+
+async def test_pipelined_jobs_finish_while_one_of_them_waits_for_a_read() -> None:
+    async with run_trainer() as cluster:
+        jobs = [replace(cluster.shard.create_job("train"), is_pipelined=True) for _ in range(4)]
+        cluster.shard.ingest([create_record("new", 0)])
+        cluster.frozen_keys.add(cluster.shard.batches[-1].object.reference.key)
+        waiting_job = replace(cluster.shard.create_job("train"), is_pipelined=True)
+        await cluster.assign_jobs(waiting_job)
+        await cluster.has_frozen_read.wait()
+        await cluster.assign_jobs(waiting_job, *jobs[:3])
+        reports = [await cluster.reports.get() for _ in range(3)]
+        await cluster.assign_jobs(jobs[3])
+        reports.append(await cluster.reports.get())
+        assert {report.model.weights_digest for report in reports} == {compute_expected_digest(RECORDS)}

@@ -10,6 +10,8 @@ Invariants, which `invariants.py` checks:
 
 from collections.abc import Collection, Iterable, Mapping
 
+from msgspec.structs import replace
+
 from expunge.catalog import Catalog, resolve_catalog
 from expunge.config import Config
 from expunge.control.erasures import ErasureTracker
@@ -104,10 +106,12 @@ class ShardTransitions:
     # Attempts
 
     def open_attempt(self, shard: Shard, job: Job, now: float) -> None:
+        if job.kind == "train" and shard.is_in_wave and is_shorter_than_dispatch(shard):
+            job = replace(job, is_pipelined=True)
         trainer = self._trainers.select_trainer(shard, job, now)
         self._trainers.assign_job(shard, job, trainer)
         shard.attempt = Attempt(job, trainer.id, now)
-        if job.kind == "train" and shard.is_in_wave and is_shorter_than_dispatch(shard):
+        if job.is_pipelined:
             self._trainers.release_slot_early(shard, shard.attempt)
 
     def request_rewrite(self, shard: Shard, now: float) -> None:

@@ -1,8 +1,9 @@
 """Lets a worker thread use an object store that runs on the event loop."""
 
 import asyncio
+import contextlib
 import threading
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Coroutine, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any, TypeVar, cast
 
@@ -21,6 +22,16 @@ _MAX_CONCURRENT_RANGES = 64
 _PACK_ALIGNMENT_BYTES = 512 * 1024
 
 
+def _wait_without_lock(operation: Future[Result], lock: threading.Lock) -> Result:
+    if operation.done():
+        return operation.result()
+    lock.release()
+    try:
+        return operation.result()
+    finally:
+        lock.acquire()
+
+
 class BlockingObjectAccess(ObjectAccess):
     """Never wait for one of its futures on the thread that runs `loop`."""
 
@@ -30,6 +41,7 @@ class BlockingObjectAccess(ObjectAccess):
         self._lock = threading.Lock()
         self._operations: set[Future[Any]] = set()
         self._is_cancelled = False
+        self._compute_lock: threading.Lock | None = None
 
     def start_get(self, reference: ObjectReference) -> Future[Data]:
         return self.start_operation(self._object_store.get(reference))
@@ -61,7 +73,19 @@ class BlockingObjectAccess(ObjectAccess):
                 operation = asyncio.run_coroutine_threadsafe(coroutine, self._loop)
             self._operations.add(operation)
         operation.add_done_callback(self._remove_operation)
+        if (compute_lock := self._compute_lock) is not None:
+            return _DeferredCall(lambda: _wait_without_lock(operation, compute_lock))
         return operation
+
+    @contextlib.contextmanager
+    def hold_compute_lock(self, compute_lock: threading.Lock) -> Iterator[None]:
+        """Hold `compute_lock`, except while waiting for an operation. Only the calling thread may wait for one.
+
+        Threads that compute at once pass the GIL on at every short native call, which can cost more than their work.
+        """
+        self._compute_lock = compute_lock
+        with compute_lock:
+            yield
 
     def cancel_operations(self) -> None:
         """Cancel the running operations and all later ones. Their futures raise CancelledError."""

@@ -20,6 +20,7 @@ from expunge.storage.object_files import (
     get_object_path,
     get_objects_directory,
     map_file,
+    read_cached_range,
     read_file_range,
 )
 from expunge.storage.object_protocol import CacheObject, ObjectRange, ReportCorruptCopy, WriteObject, get_whole_range
@@ -140,6 +141,8 @@ class ObjectClient(ABC):
         """Return verified bytes of a durable object of which this node has no valid copy."""
 
     async def _read(self, object_range: ObjectRange, only_node_name: str) -> memoryview | bytes:
+        if (cached_data := read_cached_range(self._directory, object_range)) is not None:
+            return cached_data
         try:
             if self._has_file(object_range.key):
                 data = await self._run_in_thread(read_file_range, self._directory, object_range)

@@ -10,6 +10,8 @@ from expunge.storage.object_protocol import ObjectRange
 from expunge.storage.objects import compute_digest
 
 KEY_PATTERN = re.compile(r"[a-z][a-z0-9-]{0,62}/[0-9]{1,20}-[\w.=+-]{0,180}", re.ASCII)
+# Reading and verifying this much takes less time than a transfer to a thread.
+_MAX_CACHED_READ_BYTES = 128 * 1024
 
 
 class CorruptCopyError(Exception):
@@ -41,6 +43,22 @@ def read_file_range(objects_directory: str, object_range: ObjectRange) -> bytes 
     if compute_digest(data) != object_range.digest:
         raise CorruptCopyError(object_range.key)
     return data
+
+
+def read_cached_range(objects_directory: str, object_range: ObjectRange) -> memoryview | None:
+    """Return a small verified range if the page cache has it, or else None. An event loop may call this."""
+    if not hasattr(os, "RWF_NOWAIT") or object_range.size > _MAX_CACHED_READ_BYTES:
+        return None
+    data = memoryview(bytearray(object_range.size))
+    try:
+        descriptor = os.open(get_object_path(objects_directory, object_range.key), os.O_RDONLY)
+        try:
+            os.preadv(descriptor, [data], object_range.offset, os.RWF_NOWAIT)
+        finally:
+            os.close(descriptor)
+    except OSError:
+        return None
+    return data if compute_digest(data) == object_range.digest else None
 
 
 def map_file(objects_directory: str, reference: ObjectReference) -> memoryview | None:

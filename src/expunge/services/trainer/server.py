@@ -75,6 +75,7 @@ class Trainer:
         # Rewrites have their own thread, so that purging never waits for a long retrain.
         self._training_executor = ThreadPoolExecutor(1 + MAX_ENDING_JOBS, "training")
         self._training_lock = threading.Lock()
+        self._compute_lock = threading.Lock()
         self._rewrite_executor = ThreadPoolExecutor(1, "rewrite")
         self._file_executor = ThreadPoolExecutor(_FILE_THREAD_COUNT, "files")
         # An attempt stays here after it is reported, until the assignment lacks it.
@@ -142,7 +143,7 @@ class Trainer:
         ensemble = job.ensemble or self._founding_ensemble
         model = self._models.get(ensemble.id) or await asyncio.to_thread(self._load_model, ensemble)
         # A second job means a backlog, during which the other trainers occupy the cores too.
-        is_inline = len(self._attempts) > 1
+        is_inline = len(self._attempts) > 1 or job.is_pipelined
         objects, mapped_files = BlockingObjectAccess(self._object_store, loop), MappedFiles()
         if self._local_objects:
             # Only such a job uses its records without copying them, and is short enough to notice the cost of a read.
@@ -173,15 +174,17 @@ class Trainer:
             objects=objects,
             tombstones=await self._follower.load_index(job.snapshot.ledger_head),
             commit_checkpoints=commit_checkpoints,
-            announce_end=announce_end,
-            training_lock=self._training_lock,
+            announce_end=(lambda: None) if job.is_pipelined else announce_end,
+            # Pipelined jobs exclude each other by the compute lock, and a second shared lock could deadlock with it.
+            training_lock=threading.Lock() if job.is_pipelined else self._training_lock,
             batch_indexes=self._batch_indexes,
             cancellation=threading.Event(),
             min_slice_seconds=self._settings.config.training.min_slice_seconds,
         )
 
         def run_checked_job() -> Request[None]:
-            report = run_job(context)
+            with objects.hold_compute_lock(self._compute_lock) if job.is_pipelined else contextlib.nullcontext():
+                report = run_job(context)
             mapped_files.check_files()
             return report
 
