@@ -29,6 +29,8 @@ export after each recovery.
 | 4 | With lost metadata, erasures in progress matched 0 records, and their receipts signed that. | The records were swept, and only the metadata had the counts. | `has_partial_counts`; the receipt omits counts and digests. |
 | 5 | Every node was rolled back and the existing etcd was not. Seven acknowledged records that the disks held were gone after the restore. | An unreadable manifest protected its shard's objects, but not the batches that it had replaced. | A store keeps batches until it has read each manifest once. |
 | 6 | An erasure sent to a frozen leader got a later `received_at`. This was known before the runs. | Its age was fixed when the gateway sent it. | The gateway sends its clock, which the leader trusts only within its own stall. |
+| 7 | Five nodes never resumed after a power loss. Two members had left, a restore had founded etcd anew, and they had joined again. | A former member still had the old etcd's higher start counters, so its peers took their own disks for old copies. | A node that joins forgets its peers' counters. |
+| 8 | After a rollback, a wave went from 82 matched records to 0. | The snapshot fell between its retrain and its acknowledgment, so the leader summed its results while loading it, before it had read them. | The sum waits for the first iteration. |
 
 Bugs 1 to 4 all appeared in one run of four faults. A store that exited when its first sweep was late also stopped a five-node
 run; that was fixed separately.
@@ -55,6 +57,9 @@ confirms no round anyway, so keeping batches in that time delays nothing.
   by `first_clean_version`, which was then the restore's. It now also finds them by the erasure's age.
 - Two requests for one record waited for a leader, and the later one reached it first, so `received_at` was 6.2 s late for the
   earlier. The check now accepts the time of either. A gateway gives up after 20 s, which the default fence margin of 60 s covers.
+- `lose_ledger` met `ledger_rolled_back`, because the crash fell between an entry's commit and its archiving. That is documented.
+  The harness now follows the message, and fails unless the restore reports a lost erasure. Cutting a node off from its archive
+  just before the crash exercised that path.
 
 ## Limits that remain
 
@@ -65,6 +70,30 @@ confirms no round anyway, so keeping batches in that time delays nothing.
 - Without any ledger or archive, only a clock could order two restores of one backup, and 8,191 epochs cannot encode one.
 - A receipt's digest is checked to be a model of that shard without the records, but not to be the first such model. About 4%
   of the digests belong to models that no census saw.
+
+## Runs
+
+`python -m faults --seed S --fault-count O --operator-fault-count N`, up to five at once on 32 cores with a load average of 30 to 160.
+The code changed between runs. Runs that were interrupted for that are left out.
+
+| Seed | Other flags | N | O | Seconds | Result |
+|---|---|---|---|---|---|
+| 1 | `--kinds lose_metadata roll_back_cluster` | 4 | 0 | 223 | Bugs 1 to 4 |
+| 3 | `--backend existing_etcd --kinds rehearse_restore lose_ledger lose_most_disks` | 5 | 0 | 215 | Passed |
+| 4 | `--kinds lose_leader outlast_deadline restore_cluster` | 4 | 0 | 193 | Passed |
+| 101 | | 16 | 12 | 586 | Wrong checks |
+| 102 | `--backend existing_etcd` | 16 | 12 | 573 | Bug 4 |
+| 103 | `--node-count 1` | 15 | 12 | 394 | Passed |
+| 110 | `--backend existing_etcd --kinds roll_back_most_disks` | 4 | 0 | 511; 305 | Bug 5; passed |
+| 111 | | 16 | 12 | 719 | Passed |
+| 112 | `--backend existing_etcd` | 16 | 12 | 729 | Wrong check |
+| 113 | `--backend s3` | 16; 8 | 12; 8 | 339; 448 | Ended by a wrong check; passed |
+| 114 | `--node-count 5` | 16 | 12 | 453 | Bug 7 ended the first run, and the second found bug 8 |
+| 115 | `--backend existing_etcd` | 16 | 12 | 602 | Passed |
+| 117 | | 16 | 12 | 505 | Passed |
+| 118 | `--backend s3 --node-count 1 --kinds lose_ledger` | 14 | 0 | 319 | Passed |
+| 119 | `--kinds lose_metadata lose_most_disks roll_back_cluster rehearse_restore` | 7 | 0 | 204 | Passed |
+| 120 | `--backend existing_etcd` | 8 | 6 | 176 | Passed |
 
 ## Cost
 

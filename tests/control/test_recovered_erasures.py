@@ -82,3 +82,19 @@ def test_restore_keeps_the_later_of_two_purges(step):
     copies = [LedgerContents(erasures=[details]) for details in (first, second)][::step]
     plan = plan_restore(OLD, copies, DiskEvidence(1), accepts_lost_ledger=False)
     assert list(plan.erasures.values()) == [second]
+
+
+def test_rollback_to_between_the_retrain_and_the_acknowledgment_keeps_the_counts():
+    driver = ControlDriver()
+    driver.is_marking = False
+    driver.run_turn(entry=ENTRY)
+    for _ in range(10):
+        driver.finish_jobs()
+    assert driver.get_state(ERASURE.id) == "queued" and not driver.machine.erasures.untrained_shards
+    finished = ErasureDetails(ErasureStatus(ERASURE.id, 1, 1, 0, 5, 1, 2, 3, matched_records=3), [create_result(3)])
+    lost = rollback.LostHistory([], driver.machine.header.ledger_head, {ERASURE.id: finished})
+    state = rollback.create_recovery_commit(driver.stored, driver.config, lost, FIRST_NUMBER).state
+    driver.stored = state
+    driver.replace_leader()
+    status = driver.machine.erasures.get_details(ERASURE.id).status
+    assert (status.get_state(), status.matched_records) == ("retrained", 3)

@@ -64,6 +64,8 @@ class ErasureTracker:
         self._cipher = cipher
         self._admitted: list[Erasure] = []
         self._newly_enforced: list[Erasure] = []
+        # Loaded erasures that a recovery has acknowledged after their retrain. Their counts need the loaded results.
+        self._awaiting_results: list[Erasure] = []
         self._enforcements: deque[Enforcement] = deque()
         self._recent_id_count = 0.0
         self._last_admission_time = now
@@ -202,6 +204,8 @@ class ErasureTracker:
             self._newly_enforced.append(erasure)
         elif status.purged_at is not None:
             self.purged[status.id] = erasure
+        elif status.retrained_at is None and not erasure.untrained_count:
+            self._awaiting_results.append(erasure)
         else:
             self._advance_erasure(erasure, unix_time)
 
@@ -285,6 +289,8 @@ class ErasureTracker:
         now: float,
         unix_time: float,
     ) -> None:
+        while self._awaiting_results:
+            self._advance_erasure(self._awaiting_results.pop(), unix_time)
         remaining_count = MAX_ERASURES_PER_ITERATION
         while self._enforcements and remaining_count > 0:
             enforcement = self._enforcements[0]
