@@ -1,6 +1,6 @@
 """The JSON bodies and limits of the public HTTP interface, shared by the servers and the SDK."""
 
-from datetime import UTC, datetime
+from datetime import UTC, date, datetime
 from typing import Annotated, Any, Literal
 
 from msgspec import Meta, Struct
@@ -11,6 +11,8 @@ from expunge.formats import ErasureState, ErasureStatus
 
 MAX_TEXT_BYTES = 64 * 1024
 MAX_ID_BYTES = 1024
+# A revision shares one word of the record hash's input with two flags.
+MAX_REVISION = 2**62 - 1
 MAX_PREDICT_INPUTS = 1024
 MAX_INGEST_RECORDS = 10_000
 MAX_ERASURE_IDS = 100_000
@@ -51,13 +53,15 @@ class Prediction(Struct, frozen=True):
     ensemble: str = FOUNDING_ENSEMBLE_NAME
 
 
-class IngestResult(Struct, frozen=True):
+class IngestResult(Struct, frozen=True, omit_defaults=True):
     accepted: int
     suppressed: int
     # Accepted records without `created_at`. They join the earliest slices, so each costs a long retrain.
     undated: int
     # The records are in the vote once the status's `trained_batch_number` reaches this.
     batch_number: int
+    # Records that are dated before the retention cutoff. They do not count as accepted.
+    expired: int = 0
 
 
 class RecordKey(Struct, frozen=True, forbid_unknown_fields=True):
@@ -190,6 +194,20 @@ class DeletedEnsemble(Struct, frozen=True):
     deleted: str
 
 
+class RetentionConfirmation(Struct, frozen=True, forbid_unknown_fields=True):
+    max_age_days: Annotated[int, Meta(ge=1, le=36500)]
+
+
+class RetentionStatus(Struct, frozen=True):
+    max_age_days: int | None
+    # Records that are dated before this day (UTC) have expired.
+    cutoff: date | None
+    # The shards, of all ensembles, that have yet to be retrained without them.
+    pending_shards: int
+    # The cutoff that a confirmation would put into effect.
+    unconfirmed_cutoff: date | None
+
+
 class ClusterStatus(Struct, frozen=True):
     version: int
     is_settled: bool
@@ -231,6 +249,10 @@ class ClusterStatus(Struct, frozen=True):
     # The ensemble that `is_settled`, `trained_batch_number`, `shards` and the counts of shards and records describe.
     ensemble: str = FOUNDING_ENSEMBLE_NAME
     ensembles: list[EnsembleStatus] = []
+    # The records of `record_count` without `created_at`. They never expire.
+    undated_count: int = 0
+    # None if the cluster has neither the setting nor a cutoff.
+    retention: RetentionStatus | None = None
 
 
 class ActivitySample(Struct, frozen=True):

@@ -90,6 +90,10 @@ class ErasureConfig(Section, frozen=True):
     min_voting_share: Share = 0.75
 
 
+class RetentionConfig(Section, frozen=True):
+    max_age_days: Annotated[int, Meta(ge=1, le=36500)] | None = None
+
+
 class ServingConfig(Section, frozen=True):
     threshold: Share = 0.5
     lease_seconds: Annotated[float, Meta(ge=0.5, le=60)] = 5
@@ -229,6 +233,7 @@ class Config(Section, frozen=True):
     serving: ServingConfig = ServingConfig()
     training: TrainingConfig = TrainingConfig()
     cluster: ClusterConfig = ClusterConfig()
+    retention: RetentionConfig = RetentionConfig()
 
     def get_specification(self) -> TrainingSpecification:
         """Return the training specification with its defaults resolved."""

@@ -32,7 +32,7 @@ class Format:
 PROTOCOL = Format(2)
 
 # Objects, which any node may read.
-BATCH_FORMAT = Format(1)
+BATCH_FORMAT = Format(2)
 SEGMENT_FORMAT = Format(1)
 MANIFEST_FORMAT = Format(2)
 

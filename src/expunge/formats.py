@@ -4,6 +4,7 @@ Structs are encoded as MessagePack arrays, so a new field goes last and has a de
 No struct holds message text or a user id.
 """
 
+from collections.abc import Iterable
 from typing import Literal
 
 from msgspec import Struct, field
@@ -115,8 +116,8 @@ class LedgerErasure(Message, frozen=True):
     shard_indexes: bytes
 
 
-class LedgerEntry(Message, frozen=True):
-    """The erasures that share one `erasure_sequence`.
+class LedgerEntry(Message, frozen=True, omit_defaults=True):
+    """The erasures that share one `erasure_sequence`, a new retention cutoff, or both.
 
     An entry is written only after its parent is committed. If deposed leaders left several entries with one sequence,
     only the one with the highest `commit_number` can have been committed.
@@ -128,6 +129,12 @@ class LedgerEntry(Message, frozen=True):
     commit_number: int
     key_fingerprint: bytes
     erasures: list[LedgerErasure]
+    # Above 0, the records that are dated before this day since 1970 have expired.
+    cutoff_day: int = 0
+
+
+def find_cutoff_day(entries: Iterable[LedgerEntry]) -> int:
+    return max((entry.cutoff_day for entry in entries), default=0)
 
 
 class ShardResult(Message, frozen=True):
@@ -192,6 +199,8 @@ class ShardCopy(Message, frozen=True):
     record_count: int
     slice_count: int
     results: list[ShardResult]
+    undated_count: int = 0
+    has_markers: bool = False
 
 
 # The metadata store, and the history of versions

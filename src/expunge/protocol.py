@@ -58,6 +58,8 @@ class ShardSnapshot(Message, frozen=True):
     model: ModelReference | None
     # The shard failed an audit, so the job drops the checkpoints of `manifest` and trains from nothing.
     ignores_checkpoints: bool = False
+    # The records that are dated before this day since 1970 are left out too.
+    cutoff_day: int = 0
 
 
 class Job(Message, frozen=True):
@@ -126,6 +128,8 @@ class FinishShardJob(Request[None], frozen=True):
     trained_slice_count: int = 0
     # The estimated duration of a retrain from nothing; 0 if this job trained no slice.
     full_training_seconds: float = 0
+    # The records without a date. A rewrite job reports it too.
+    undated_count: int = 0
 
 
 class AuditOutcome(Message, frozen=True):
@@ -314,6 +318,7 @@ class IngestAttempt(Message, frozen=True):
     protocol_version: int = 1
     # The batch holds its records in the layout of each of these ensembles.
     catalog: Catalog | None = None
+    cutoff_day: int = 0
 
 
 class OpenIngest(Request[IngestAttempt], frozen=True):
@@ -440,6 +445,12 @@ class DeleteEnsemble(Request[Catalog], frozen=True):
     """It names the id, so that a late repeat cannot delete a new ensemble of the same name."""
 
     ensemble_id: int
+
+
+class ConfirmRetention(Request[bytes], frozen=True):
+    """Return the JSON of `api.RetentionStatus`."""
+
+    max_age_days: int
 
 
 class GetCatalog(Request[Catalog], frozen=True):

@@ -25,7 +25,10 @@ def create_segment_table(row_count: int, feature_count: int = 0) -> pa.Table:
     user_hashes = generator.integers(0, 20, (row_count, 2), np.uint64)
     record_hashes = generator.integers(0, 2**64, (row_count, 2), np.uint64)
     columns = [create_hash_column(user_hashes), create_hash_column(record_hashes), pa.array(range(row_count))]
-    return pa.table([*create_table(records, ensemble).columns, *columns], segments.get_segment_schema(ensemble))
+    return pa.table(
+        [*create_table(records, ensemble).columns, *columns, range(1, len(records) + 1)],
+        segments.get_segment_schema(ensemble),
+    )
 
 
 @pytest.mark.parametrize(("row_count", "feature_count"), [(1, 0), (700, 0), (25_000, 0), (1, 1), (700, 3)])

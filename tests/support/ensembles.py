@@ -1,15 +1,12 @@
 """Expected results for the ensembles of a real cluster."""
 
-import pyarrow as pa
-
 from expunge import Client
 from expunge.config import TrainingSpecification
-from expunge.data.records import get_record_schema
 from expunge.models.base import pack_texts
 from expunge.models.ensemble import create_ensemble
 from expunge.models.weights import compute_weights_digest
 from expunge.training.audit import train_records
-from tests.support.in_memory_shard import Record
+from tests.support.in_memory_shard import Record, create_table
 from tests.support.waiting import WAIT_SECONDS
 
 TEXTS = ["word1 word2 word3", "word4"]
@@ -26,7 +23,7 @@ def build_ensemble(client: Client, name: str, config=SECOND_CONFIG) -> None:
 
 
 def train_voters(records: list[Record], specification: TrainingSpecification):
-    return train_records(pa.Table.from_pylist(records, get_record_schema(specification.ensemble)), specification)
+    return train_records(create_table(records, specification.ensemble), specification)
 
 
 def check_ensembles(client: Client, records: list[Record], expected_names: list[str]) -> None:

@@ -13,7 +13,7 @@ from blake3 import blake3
 
 from expunge.config import EnsembleConfig, TrainingSpecification
 from expunge.data.batches import encode_batch
-from expunge.data.records import get_record_schema, validate_records
+from expunge.data.records import REVISION_FIELD, get_record_schema, validate_records
 from expunge.data.shard_manifest import ShardManifest
 from expunge.data.tombstones import TombstoneIndex, compute_key_fingerprint, compute_tombstones
 from expunge.errors import DiskFullError, ExpungeError, ObjectUnavailableError
@@ -56,7 +56,7 @@ def create_record(user_id: str, slice_offset: int | None, record_id: str | None 
 
 
 def create_table(records: Sequence[Record], ensemble: EnsembleConfig) -> pa.Table:
-    return validate_records(pa.Table.from_pylist(records, get_record_schema(ensemble)), ensemble)
+    return validate_records(pa.Table.from_pylist(records, get_record_schema(ensemble).append(REVISION_FIELD)), ensemble)
 
 
 def compute_expected_digest(
@@ -146,6 +146,7 @@ class InMemoryShard:
         self.batches: list[Batch] = []
         self.batch_number = 0
         self.trained_sequence = 0
+        self.cutoff_day = 0
         self.manifest: ObjectReference | None = None
         self.model: ModelReference | None = None
         self._attempt_ids = itertools.count(1)
@@ -169,7 +170,16 @@ class InMemoryShard:
         head = LedgerHead(self.tombstones.sequence)
         sequence = head.sequence if erasure_sequence is None else erasure_sequence
         batches = list(self.batches)
-        return ShardSnapshot(self.shard_index, self.manifest, batches, self.batch_number, sequence, head, self.model)
+        return ShardSnapshot(
+            self.shard_index,
+            self.manifest,
+            batches,
+            self.batch_number,
+            sequence,
+            head,
+            self.model,
+            cutoff_day=self.cutoff_day,
+        )
 
     def create_job(self, kind: JobKind, erasure_sequence: int | None = None) -> Job:
         return Job(next(self._attempt_ids), kind, self.create_snapshot(erasure_sequence), self.protocol_version)

@@ -24,6 +24,7 @@ EXAMPLE_BODIES = {
     "ingest_records": {"records": [{"user_id": "u0", "text": "suppressed", "label": 1}]},
     "create_receipt": {"user_id": "u0", "check_version": 1},
     "create_user_receipts": {"user_ids": ["u0", "u1"]},
+    "confirm_retention": {"max_age_days": 36500},
     "export_user": {"user_id": "u1"},
     "preview_erasure": {"user_ids": ["u1"]},
     "search_damaged_ids": {"user_ids": ["u1"]},
@@ -36,7 +37,8 @@ EXAMPLE_BODIES = {
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
-    with TemporaryCluster(tmp_path_factory.mktemp("openapi"), create_config(), node_count=4) as cluster:
+    config = create_config(extra="[retention]\nmax_age_days = 36500\n")
+    with TemporaryCluster(tmp_path_factory.mktemp("openapi"), config, node_count=4) as cluster:
         yield cluster
 
 

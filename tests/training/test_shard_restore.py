@@ -52,7 +52,9 @@ def restore_shard(shard, backup=None):
     batches = [
         read_stored_batch(disks, key, create_founding_catalog(ONE_SHARD)) for key in disks.list_keys(BATCH_GROUP)
     ]
-    restorer = ShardRestorer(ONE_SHARD, load_model(ONE_SHARD), shard.tombstones, head, 0, FIRST_NUMBER)
+    restorer = ShardRestorer(
+        ONE_SHARD, load_model(ONE_SHARD), shard.tombstones, head, 0, FIRST_NUMBER, shard.cutoff_day
+    )
     shard.objects = InMemoryObjects()
     restored = restorer.restore_shard(
         0, backup, DiskShard(disks, read_stored_manifests(disks, 0), batches), shard.objects

@@ -9,6 +9,7 @@ from expunge.api import IngestResult
 from expunge.client.sync_client import Client
 from expunge.data.arrow_records import encode_arrow_records
 from expunge.data.parallel import DEFAULT_THREAD_COUNT, map_in_threads
+from expunge.data.records import concatenate_records
 from expunge.errors import RequestTooLargeError
 
 # Each request becomes one batch object with a range for every shard, so larger requests mean fewer small reads.
@@ -22,7 +23,7 @@ def send_tables(
     request_bytes: int = REQUEST_BYTES,
     concurrency: int = CONCURRENT_REQUESTS,
 ) -> Iterator[IngestResult]:
-    """Yield the result of each request once its records are durable. `tables` must have one schema."""
+    """Yield the result of each request once its records are durable. `tables` are validated."""
 
     # A proxy does not announce its body limit, so each 413 lowers this for all later requests.
     max_bytes = request_bytes
@@ -47,12 +48,12 @@ def _group_tables(tables: Iterable[pa.Table], max_bytes: int) -> Iterator[pa.Tab
     for table in tables:
         for part in split_table(table, max_bytes):
             if group and group_bytes + part.nbytes > max_bytes:
-                yield pa.concat_tables(group)
+                yield concatenate_records(group)
                 group, group_bytes = [], 0
             group.append(part)
             group_bytes += part.nbytes
     if group:
-        yield pa.concat_tables(group)
+        yield concatenate_records(group)
 
 
 def split_table(table: pa.Table, max_bytes: int) -> Iterator[pa.Table]:

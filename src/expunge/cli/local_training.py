@@ -19,6 +19,8 @@ from expunge.data.placement import (
     compute_slice_indexes,
     order_distinct_records,
 )
+from expunge.data.records import concatenate_records
+from expunge.data.revisions import collect_markers, merge_markers, remove_superseded_records
 from expunge.errors import InvalidInputError
 from expunge.models.base import Weights
 from expunge.models.ensemble import Ensemble, create_ensemble
@@ -106,29 +108,34 @@ def train_unsharded_models(
 
 
 def _iterate_slice_parts(tables: Iterable[pa.Table], ensemble: EnsembleConfig) -> Iterator[pa.Table]:
-    """Yield the distinct records in training order: by slice, then by record hash."""
+    """Yield the distinct records that are not superseded, in training order: by slice, then by record hash."""
+    runs = []
 
     def compute_keys(table: pa.Table) -> np.ndarray:
+        runs.append(collect_markers([table]))
         hash_ranges = compute_record_hashes(table, ensemble)[:, 0] >> np.uint64(64 - _HASH_RANGE_BITS)
         slice_indexes = compute_slice_indexes(table, ensemble).astype(np.int64)
         keys: np.ndarray = slice_indexes << _HASH_RANGE_BITS | hash_ranges.astype(np.int64)
         return keys
 
     def sort_group(key: int) -> tuple[int, pa.Table]:
-        table = pa.table(partition.read_group(key)).combine_chunks()
+        table = remove_superseded_records(pa.table(partition.read_group(key)), markers).combine_chunks()
         return key >> _HASH_RANGE_BITS, table.take(order_distinct_records(compute_record_hashes(table, ensemble)))
 
     with tempfile.TemporaryFile() as spill_file:
         partition = RecordPartition(tables, spill_file, compute_keys)
         if not partition.list_keys():
             raise InvalidInputError("there are no records to train on")
-        for _, groups in groupby(map_in_threads(sort_group, partition.list_keys(), 2), lambda group: group[0]):
+        markers = merge_markers(runs)
+        sorted_groups = map_in_threads(sort_group, partition.list_keys(), 2)
+        nonempty_groups = ((index, table) for index, table in sorted_groups if table.num_rows)
+        for _, groups in groupby(nonempty_groups, lambda group: group[0]):
             part_tables: list[pa.Table] = []
             part_bytes = 0
             for _, table in groups:
                 if part_bytes >= MAX_SLICE_PART_BYTES:
-                    yield pa.concat_tables(part_tables).combine_chunks()
+                    yield concatenate_records(part_tables).combine_chunks()
                     part_tables, part_bytes = [], 0
                 part_tables.append(table)
                 part_bytes += table.nbytes
-            yield pa.concat_tables(part_tables).combine_chunks()
+            yield concatenate_records(part_tables).combine_chunks()

@@ -34,6 +34,7 @@ COMMANDS = (
     ("audit", "audit", "Retrain from nothing and compare with the served weights."),
     ("evaluate", "evaluate", "Measure the served ensemble on labelled records."),
     ("ensemble", "ensemble", "Build, promote, list or delete ensembles, to change the model or the shards."),
+    ("confirm-retention", "confirm_retention", "Let a new or shorter retention limit take effect."),
     ("check-model", "check_model", "Run the conformance suite on a model."),
     ("plan", "plan", "Recommend a configuration, and simulate waves of erasures on it."),
     ("backup", "backup", "Write the records, models and ledger to a directory."),

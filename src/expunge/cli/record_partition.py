@@ -11,6 +11,7 @@ import pyarrow as pa
 from expunge.data.arrow_records import encode_arrow_records
 from expunge.data.parallel import map_in_threads
 from expunge.data.placement import group_rows
+from expunge.data.records import concatenate_records
 
 MAX_BUFFER_BYTES = 128 * 1024**2
 
@@ -38,10 +39,10 @@ class RecordPartition:
             buffered_tables.append(table)
             buffered_bytes += table.nbytes
             if buffered_bytes >= MAX_BUFFER_BYTES:
-                self._write_groups(pa.concat_tables(buffered_tables).combine_chunks())
+                self._write_groups(concatenate_records(buffered_tables).combine_chunks())
                 buffered_tables, buffered_bytes = [], 0
         if buffered_tables:
-            self._write_groups(pa.concat_tables(buffered_tables).combine_chunks())
+            self._write_groups(concatenate_records(buffered_tables).combine_chunks())
         spill_file.flush()
 
     def list_keys(self) -> list[int]:
@@ -53,7 +54,7 @@ class RecordPartition:
             pa.ipc.open_stream(os.pread(self._spill_file.fileno(), size, offset)).read_all()
             for offset, size in self._ranges.get(key, ())
         ]
-        return pa.concat_tables(tables) if tables else None
+        return concatenate_records(tables) if tables else None
 
     def _write_groups(self, table: pa.Table) -> None:
         groups = {

@@ -21,6 +21,7 @@ from expunge.api import (
     Prediction,
     Promotion,
     QuorumStatus,
+    RetentionStatus,
     VersionInfo,
 )
 from expunge.catalog import check_ensemble_name
@@ -81,6 +82,7 @@ def sum_ingest_results(results: Sequence[IngestResult]) -> IngestResult:
         suppressed=sum(result.suppressed for result in results),
         undated=sum(result.undated for result in results),
         batch_number=max((result.batch_number for result in results), default=0),
+        expired=sum(result.expired for result in results),
     )
 
 
@@ -448,6 +450,12 @@ class AsyncClient:
     async def delete_ensemble(self, name: str) -> None:
         """Delete an unpromoted ensemble. The others keep all records."""
         await self._gateways.call_long_running(HttpRequest("DELETE", get_ensemble_path(name)))
+
+    async def confirm_retention(self, max_age_days: int) -> RetentionStatus:
+        """Let the configured `max_age_days` take effect, permanently. Any other value raises ConflictError."""
+        body = encode_json({"max_age_days": max_age_days}, "max_age_days")
+        reply = await self._gateways.call(HttpRequest("POST", "/v1/retention/confirmation", body))
+        return decode_reply(reply, RetentionStatus)
 
     async def remove_node(self, name: str) -> None:
         """Declare the disk of the node `name` destroyed."""

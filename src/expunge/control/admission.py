@@ -5,6 +5,8 @@ One group of submissions is in progress at a time, and passes these steps in ord
 2. Its new erasures are appended to the ledger as one entry (I4).
 3. An iteration admits the entry to the machine, and commits.
 4. The submissions are answered. Only now may the next entry name this one as its parent.
+
+A new retention cutoff joins the next entry. If no submission is waiting, it gets a group without any.
 """
 
 import itertools
@@ -169,6 +171,11 @@ class ErasureAdmission:
         self._commit_number = commit_number
         if self._group is not None and self._group.is_committing:
             self._answer_group(self._group)
+        elif self._group is None and self._find_unrecorded_cutoff():
+            self._start_group()
+
+    def _find_unrecorded_cutoff(self) -> int:
+        return self._machine.retention.find_unrecorded_cutoff(self._machine.unix_time)
 
     def _find_unfinished(self, erasures: Iterable[LedgerErasure]) -> dict[str, Erasure]:
         unfinished = self._machine.erasures.unfinished
@@ -199,7 +206,7 @@ class ErasureAdmission:
         A finished erasure reaches the ledger before it leaves the machine. So an id is new if the machine lacks it now,
         and the ledger lacked it at a time since which no erasure has left the machine, or lacks it later.
         """
-        if not (submissions := self._take_submissions()):
+        if not (submissions := self._take_submissions()) and not self._find_unrecorded_cutoff():
             return
         group = self._group = _Group(submissions, tracked_erasures={}, statuses={})
         outdated_erasures: list[LedgerErasure] = []
@@ -220,7 +227,7 @@ class ErasureAdmission:
             for erasure in submission.erasures:
                 if erasure.id not in group.tracked_erasures and erasure.id not in group.statuses:
                     new_erasures.setdefault(erasure.id, erasure)
-        if new_erasures:
+        if new_erasures or self._find_unrecorded_cutoff():
             group.entry = self._create_entry(list(new_erasures.values()))
             self._commands.append(AppendEntry(group.entry))
         elif group.tracked_erasures:
@@ -238,6 +245,7 @@ class ErasureAdmission:
             self._commit_number,
             self._key_fingerprint,
             erasures,
+            self._find_unrecorded_cutoff(),
         )
 
     def _answer_group(self, group: _Group) -> None:

@@ -194,7 +194,8 @@ class Dispatcher:
                 self._wave_rewrite_jobs.append_shard(shard, self._now)
         if shard.untrained:
             return
-        if (shard.untrained_time is not None or shard.needs_model) and self._is_fresh_job_due(shard):
+        needs_training = shard.untrained_time is not None or shard.needs_model or shard.is_expiring
+        if needs_training and self._is_fresh_job_due(shard):
             self._fresh_jobs.append_shard(shard, self._now)
         if self._is_audit_due(shard):
             self._audit_jobs.append_shard(shard, self._now)

@@ -43,6 +43,7 @@ PROBLEM_SEVERITIES: dict[str, Severity] = {
     "jobs_failing": "degraded",
     "model_nonconforming": "degraded",
     "ensemble_failing": "degraded",
+    "retention_unconfirmed": "notice",
     "earlier_deadline_miss": "notice",
     "node_draining": "notice",
     "quorum_changing": "notice",

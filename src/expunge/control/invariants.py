@@ -28,6 +28,8 @@ def _check_shard(machine: ControlMachine, shard: Shard, erasures: list[Erasure])
     record, head = shard.record, machine.header.ledger_head
     if not record.clean_sequence <= record.trained_sequence <= record.required_sequence <= head.sequence:
         raise InvariantError(f"the sequences are out of order: {record}, {head.sequence=}")
+    if not record.trained_cutoff_day <= record.cutoff_day <= machine.header.cutoff_day:
+        raise InvariantError(f"the cutoffs are out of order: {record}, {machine.header.cutoff_day=}")
     if record.model is not None and record.model.erasure_sequence < record.required_sequence:
         raise InvariantError(f"I3: a model votes below its required_sequence: {record}")
     for name, queue, sequence in (

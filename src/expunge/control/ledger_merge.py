@@ -1,7 +1,7 @@
 """I9: merges the entries of several copies of the ledger into one chain that holds every erasure of every copy.
 
 Copies can fork, because a cluster that lost the end of its ledger issues the same sequences again. One branch keeps
-its sequences, and the erasures of all other entries are appended to it in new entries.
+its sequences, and the erasures of all other entries are appended to it in new entries. So is a later cutoff.
 
 `entries` maps the head of each known entry to that entry. The caller computes each head from the stored bytes.
 """
@@ -14,7 +14,7 @@ from blake3 import blake3
 from msgspec.structs import replace
 
 from expunge.errors import InvariantError
-from expunge.formats import LedgerEntry, LedgerHead
+from expunge.formats import LedgerEntry, LedgerHead, find_cutoff_day
 
 
 @dataclass(frozen=True)
@@ -52,9 +52,11 @@ def merge_entries(
     head = max(_find_descendants(entries, base_head), key=get_write_order, default=base_head)
     chain = {ancestor: entries[ancestor] for ancestor in _list_ancestors(entries, head)}
     erasure_ids = _collect_erasure_ids(chain.values())
-    new_entries = []
+    new_entries, cutoff_day = [], find_cutoff_day(chain.values())
     for other_head in sorted(entries.keys() - chain.keys(), key=get_write_order):
-        if erasures := [erasure for erasure in entries[other_head].erasures if erasure.id not in erasure_ids]:
+        erasures = [erasure for erasure in entries[other_head].erasures if erasure.id not in erasure_ids]
+        if erasures or entries[other_head].cutoff_day > cutoff_day:
+            cutoff_day = max(cutoff_day, entries[other_head].cutoff_day)
             entry = replace(
                 entries[other_head],
                 sequence=head.sequence + 1,
@@ -79,9 +81,10 @@ def find_missing_sequence(
     """
     connected_heads = _find_descendants(entries, LedgerHead())
     connected_ids = _collect_erasure_ids(entries[head] for head in connected_heads)
+    cutoff_day = find_cutoff_day(entries[head] for head in connected_heads)
     named_heads: set[LedgerHead] = set()
     for head in entries.keys() - connected_heads:
-        if not _collect_erasure_ids([entries[head]]) <= connected_ids:
+        if not _collect_erasure_ids([entries[head]]) <= connected_ids or entries[head].cutoff_day > cutoff_day:
             while head in entries and head not in named_heads:
                 named_heads.add(head)
                 head = _get_parent(entries[head])

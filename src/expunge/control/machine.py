@@ -10,6 +10,8 @@ import math
 from collections.abc import Mapping
 from typing import Any, NamedTuple
 
+import msgspec
+
 from expunge import protocol
 from expunge.catalog import Routes, get_ensemble_id
 from expunge.config import Config
@@ -23,6 +25,7 @@ from expunge.control.loading import LoadedState, load_state
 from expunge.control.membership import Membership
 from expunge.control.publication import ModelPublisher
 from expunge.control.purge import PurgeTracker
+from expunge.control.retention import RetentionManager
 from expunge.control.shards import ShardTransitions, create_snapshot
 from expunge.control.state import HEADER_KEY, UNREAD_DATA_KEY, Shard
 from expunge.control.trainers import TrainerPool
@@ -83,6 +86,7 @@ class ControlMachine:
         self.ensembles = EnsembleManager(
             config, state, self.versions, self.ingest, self.predictors, self.transitions, self._handle_catalog_change
         )
+        self.retention = RetentionManager(config, state, self.trainers, self.transitions, now)
         # The leader writes a commit watermark to the ledger while the required number is above the written one.
         self.required_mark = CommitWatermark(0, self.header.ledger_head)
         self.marked_commit_number = 0
@@ -125,6 +129,7 @@ class ControlMachine:
         if LedgerHead(entry.sequence - 1, entry.parent_digest) != self.header.ledger_head:
             raise InvariantError(f"the entry does not extend the ledger: {entry.sequence=}, {self.header.ledger_head=}")
         self.header.ledger_head = head
+        self.header.cutoff_day = max(self.header.cutoff_day, entry.cutoff_day)
         self.archive.recent_entries.append(entry)
         self._save_header()
         self.ingest.admit_entry(entry)
@@ -170,7 +175,12 @@ class ControlMachine:
                 self.ingest.open_attempt(attempt_id, self.header.ledger_head.sequence, self.now)
                 nodes = self.membership.list_storage_nodes()
                 return protocol.IngestAttempt(
-                    attempt_id, self.header.ledger_head, nodes, self.header.protocol_version, self.shards.stored_catalog
+                    attempt_id,
+                    self.header.ledger_head,
+                    nodes,
+                    self.header.protocol_version,
+                    self.shards.stored_catalog,
+                    self.retention.compute_due_cutoff(self.unix_time),
                 )
             case protocol.CommitBatch():
                 return self._commit_batch(request, self.ingest.close_attempt(request.attempt_id))
@@ -186,6 +196,9 @@ class ControlMachine:
             case protocol.PollAudit():
                 # A new leader learns of the request from the poll.
                 self.transitions.request_audit(self.get_shard(request.shard_index), request.ticket)
+            case protocol.ConfirmRetention():
+                self.retention.confirm_setting(request.max_age_days, self.unix_time)
+                return msgspec.json.encode(self.retention.create_status(self.unix_time))
             case protocol.RemoveNode():
                 self.membership.remove_node(request.name, self.now)
                 self.purge.require_next_round()
@@ -231,7 +244,8 @@ class ControlMachine:
         self.transitions.finish_copy(shard, attempt)
 
     def _pin_shard(self, shard: Shard) -> protocol.Pin:
-        snapshot = create_snapshot(shard, "train", self.header)
+        # No export or backup holds an expired record, even if the shard has yet to apply the cutoff.
+        snapshot = create_snapshot(shard, "copy", self.header)
         # The pinned objects may hold records that were erased after the lowest of these, so their purge must wait.
         sequences = [batch.record.filtered_sequence for batch in shard.batches]
         sequences.append(shard.unclean[0].sequence - 1 if shard.unclean else snapshot.erasure_sequence)
@@ -300,6 +314,7 @@ class ControlMachine:
             self.predictors.suspend_unresponsive_predictors()
         self.ingest.close_expired_attempts(self.now)
         self.ensembles.review_ensembles(self.unix_time)
+        self.retention.review_retention(self.now, self.unix_time)
         self.membership.remove_timed_out_draining_stores(self.now)
         self.trainers.set_storage_nodes(self.membership.list_storage_nodes())
         self.purge.advance_erasures(

@@ -9,6 +9,7 @@ from expunge.catalog import FOUNDING_ENSEMBLE_ID, Catalog, get_ensemble_id
 from expunge.config import Config, NodeConfig
 from expunge.control.journal import Changes, Journal, load_values
 from expunge.control.membership import MemberRecord, load_members, load_previous_directories, save_restored_members
+from expunge.control.retention import RETENTION_KEY, AcceptedRetention
 from expunge.control.shard_table import CATALOG_KEY, ShardTable
 from expunge.control.shards import load_shards
 from expunge.control.state import (
@@ -67,6 +68,7 @@ class OldState:
     batch_keys: list[str] = field(default_factory=list)
     unread_data: UnreadData | None = None
     catalog: Catalog | None = None
+    retention: AcceptedRetention | None = None
 
 
 def load_erasures(stored: Mapping[str, bytes]) -> list[ErasureDetails]:
@@ -97,13 +99,15 @@ def load_old_state(stored: Mapping[str, bytes], commit_number: int, config: Conf
         batch_keys=[record.batch.object.reference.key for record in load_values(stored, "batch/", BatchRecord)],
         unread_data=next(load_values(stored, UNREAD_DATA_KEY, UnreadData), None),
         catalog=shards.catalog,
+        retention=next(load_values(stored, RETENTION_KEY, AcceptedRetention), None),
     )
 
 
 class RestoredState:
     """Builds the commit. Its number, its version and the attempt id of the restored objects are `first_number`."""
 
-    def __init__(self, first_number: int, ledger_head: LedgerHead, unix_time: float) -> None:
+    def __init__(self, first_number: int, ledger_head: LedgerHead, unix_time: float, cutoff_day: int = 0) -> None:
+        self._cutoff_day = cutoff_day
         self._first_number = first_number
         self._unix_time = unix_time
         self._journal = Journal()
@@ -114,6 +118,7 @@ class RestoredState:
                 reserved_attempt_id=first_number,
                 last_batch_number=first_number,
                 saved_at=unix_time,
+                cutoff_day=cutoff_day,
             ),
         )
 
@@ -174,6 +179,10 @@ class RestoredState:
         if unread_data:
             self._journal.save(UNREAD_DATA_KEY, unread_data)
 
+    def add_retention(self, retention: AcceptedRetention | None) -> None:
+        if retention:
+            self._journal.save(RETENTION_KEY, retention)
+
     def take_changes(self) -> Changes:
         return self._journal.take_changes()
 
@@ -197,5 +206,8 @@ class RestoredState:
             record_count=copy.record_count,
             slice_count=copy.slice_count,
             audited_at=self._unix_time,
-            copy_target_ids=other_ids if copy.record_count else (),
+            copy_target_ids=other_ids if copy.record_count or copy.has_markers else (),
+            cutoff_day=self._cutoff_day,
+            trained_cutoff_day=self._cutoff_day,
+            undated_count=copy.undated_count,
         )

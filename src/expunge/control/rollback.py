@@ -28,7 +28,7 @@ from expunge.control.state import (
     get_shard_key,
 )
 from expunge.control.versions import VersionTracker
-from expunge.formats import ErasureDetails, LedgerEntry, LedgerHead
+from expunge.formats import ErasureDetails, LedgerEntry, LedgerHead, find_cutoff_day
 
 
 class ArchiveRelation(enum.Enum):
@@ -51,6 +51,7 @@ def classify_archive(
     if not local_entries:
         return ArchiveRelation.AHEAD
     is_merged = _list_erasure_ids(archive_entries) <= _list_erasure_ids(local_entries)
+    is_merged &= find_cutoff_day(archive_entries) <= find_cutoff_day(local_entries)
     return ArchiveRelation.MERGED if is_merged else ArchiveRelation.FORKED
 
 
@@ -89,6 +90,7 @@ def create_recovery_commit(
     snapshot_sequence = header.ledger_head.sequence
     # The lost history used the attempt ids that follow the snapshot's, and object keys are never reused.
     header.ledger_head, header.reserved_attempt_id = lost.head, first_number
+    header.cutoff_day = max(header.cutoff_day, find_cutoff_day(lost.entries))
     journal.save(HEADER_KEY, header)
 
     # An erasure that is queued in the snapshot may have been acknowledged since, so it is fenced like the lost ones.

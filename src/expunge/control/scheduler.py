@@ -311,11 +311,11 @@ def get_fresh_job_time(shard: Shard, shard_count: int, conditions: ClusterCondit
 def is_fresh_job_due(
     shard: Shard, shard_count: int, conditions: ClusterConditions, bulk_end_time: float, now: float
 ) -> bool:
-    """Return whether `shard` should train on new records or replace a missing model."""
+    """Return whether `shard` should train on new records, replace a missing model or apply a cutoff."""
     if shard.untrained or not is_ready(shard, now):
         return False
     if shard.untrained_time is None:
-        return shard.needs_model
+        return shard.needs_model or shard.is_expiring
     if now < bulk_end_time + BULK_PAUSE_SECONDS:
         return now >= shard.untrained_time + MAX_BULK_DELAY_SECONDS
     return now >= get_fresh_job_time(shard, shard_count, conditions) or shard.untrained_time <= bulk_end_time

@@ -51,6 +51,7 @@ def load_shards(stored: Mapping[str, bytes], config: Config, now: float) -> Shar
 def create_snapshot(shard: Shard, kind: JobKind, header: HeaderRecord) -> ShardSnapshot:
     """A train or copy job applies every tombstone. The other kinds must keep the records of the voting model."""
     record = shard.record
+    cutoff_days = {"train": record.cutoff_day, "copy": header.cutoff_day}
     return ShardSnapshot(
         record.index,
         record.manifest,
@@ -60,6 +61,7 @@ def create_snapshot(shard: Shard, kind: JobKind, header: HeaderRecord) -> ShardS
         ledger_head=header.ledger_head,
         model=record.model,
         ignores_checkpoints=record.needs_full_retrain,
+        cutoff_day=cutoff_days.get(kind, record.trained_cutoff_day),
     )
 
 
@@ -183,6 +185,12 @@ class ShardTransitions:
         self._erasures.advance_shard(shard, unix_time)
         self._save_shard(shard)
 
+    def advance_cutoff(self, shard: Shard, cutoff_day: int) -> None:
+        """Make a train job due that removes the records before `cutoff_day`. The old model votes until then."""
+        if cutoff_day > shard.record.cutoff_day:
+            shard.record.cutoff_day = cutoff_day
+            self._save_shard(shard)
+
     def is_publishable(self, shard: Shard, erasure_sequence: int) -> bool:
         """I3. False if the shard was fenced after the job had read its tombstones."""
         return erasure_sequence >= shard.record.required_sequence
@@ -202,6 +210,7 @@ class ShardTransitions:
         is_fence_allowed = not shard.untrained or is_restart_allowed(shard, sequence, now)
         record.required_sequence = max(record.required_sequence, sequence)
         record.trained_sequence = sequence
+        record.trained_cutoff_day = attempt.job.snapshot.cutoff_day
         record.untrained_batch_number = None
         record.slice_count = result.slice_count
         record.full_training_seconds = result.full_training_seconds or record.full_training_seconds
@@ -233,6 +242,7 @@ class ShardTransitions:
         record = shard.record
         record.manifest = result.manifest
         record.record_count = result.record_count
+        record.undated_count = result.undated_count
         record.folded_batch_number = attempt.job.snapshot.batch_number
         if not result.has_erased_records:
             record.clean_sequence = record.trained_sequence

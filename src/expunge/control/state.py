@@ -40,6 +40,8 @@ class HeaderRecord(Struct, array_like=True):
     reserved_attempt_id: int = 0
     last_batch_number: int = 0
     saved_at: float = 0
+    # The highest `cutoff_day` in the ledger through `ledger_head`.
+    cutoff_day: int = 0
 
 
 class ShardRecord(Struct, array_like=True):
@@ -70,6 +72,10 @@ class ShardRecord(Struct, array_like=True):
     needs_repair_audit: bool = False
     # The ensembles to which a copy job has yet to copy this shard's records.
     copy_target_ids: tuple[int, ...] = ()
+    # The retention cutoff of the next train job, and that of the last committed one.
+    cutoff_day: int = 0
+    trained_cutoff_day: int = 0
+    undated_count: int = 0
 
 
 class ErasureRecord(Struct, array_like=True, gc=False):
@@ -201,6 +207,10 @@ class Shard:
     def needs_model(self) -> bool:
         record = self.record
         return self.is_model_lost or record.needs_full_retrain or (record.model is None and record.record_count > 0)
+
+    @property
+    def is_expiring(self) -> bool:
+        return self.record.trained_cutoff_day < self.record.cutoff_day
 
     def get_untrained_batch_number(self) -> int | None:
         if self.record.untrained_batch_number is not None:

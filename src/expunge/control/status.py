@@ -72,6 +72,7 @@ def create_status(
         desired_trainer_slots=compute_desired_slot_count(work, machine.config.erasure.deadline_seconds),
         busy_trainer_slots=machine.trainers.count_slots("train") - machine.trainers.count_free_slots("train"),
         ensembles=[create_ensemble_status(machine, item) for item in catalog.ensembles],
+        retention=machine.retention.create_status(machine.unix_time),
         **_get_ensemble_fields(machine, catalog.get_ensemble(None)),
     )
     status = add_verdict(status, _list_leader_problems(machine))
@@ -85,6 +86,7 @@ def _get_ensemble_fields(machine: ControlMachine, ensemble: EnsembleDefinition) 
     batch_numbers = [number for shard in shards if (number := shard.get_untrained_batch_number()) is not None]
     has_all_records = ensemble.is_ready and not machine.shards.pending_copy_counts[ensemble.id]
     has_pending_jobs = bool(batch_numbers) or any(shard.needs_model or shard.untrained for shard in shards)
+    has_pending_jobs |= machine.retention.count_pending_shards(shards, machine.unix_time) > 0
     trained_batch_number = min(batch_numbers, default=machine.header.last_batch_number + 1) - 1
     return {
         "ensemble": ensemble.name,
@@ -92,6 +94,7 @@ def _get_ensemble_fields(machine: ControlMachine, ensemble: EnsembleDefinition) 
         "voting_shards": sum(shard.is_voting for shard in shards) if ensemble.is_ready else 0,
         "total_shards": len(shards),
         "record_count": sum(shard.record.record_count for shard in shards),
+        "undated_count": sum(shard.record.undated_count for shard in shards),
         "trained_batch_number": trained_batch_number if ensemble.is_ready else 0,
         "shards": [_create_shard_status(shard, queue_positions.get(shard), machine.now) for shard in shards],
     }
@@ -100,6 +103,12 @@ def _get_ensemble_fields(machine: ControlMachine, ensemble: EnsembleDefinition) 
 def _list_leader_problems(machine: ControlMachine) -> Iterator[Problem]:
     """Yield the problems that no field of the status implies."""
     yield from list_ensemble_problems(machine)
+    if (retention := machine.retention.create_status(machine.unix_time)) and retention.unconfirmed_cutoff:
+        yield create_problem(
+            "retention_unconfirmed",
+            "Retention is paused, because max_age_days is new or lower, or the date has jumped. To remove every record"
+            f" dated before {retention.unconfirmed_cutoff}, run `expunge confirm-retention DAYS`.",
+        )
     reports = [member.report for member in machine.membership.members.values() if member.report]
     if lost_keys := sorted({key for report in reports for key in report.lost_keys}):
         yield create_problem("objects_lost", f"{len(lost_keys)} object(s) have no valid copy, such as {lost_keys[0]}.")

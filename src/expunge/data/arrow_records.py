@@ -14,6 +14,7 @@ from expunge.config import EnsembleConfig
 from expunge.data.column_types import BINARY_TYPES
 from expunge.data.records import (
     RecordChecks,
+    concatenate_records,
     create_unused_input_error,
     get_record_schema,
     get_unused_input_field,
@@ -52,7 +53,7 @@ def decode_arrow_records(body: bytes, ensemble: EnsembleConfig) -> pa.Table:
         metadata = pa.ipc.open_stream(body).schema.metadata or {}
         checks = RecordChecks(VERBATIM_METADATA.items() <= metadata.items(), refuses_future_dates=True)
         first_rows = range(0, max(table.num_rows, 1), _VALIDATION_ROW_COUNT)
-        return pa.concat_tables(
+        return concatenate_records(
             validate_records(table.slice(row, _VALIDATION_ROW_COUNT), ensemble, row, checks) for row in first_rows
         )
     except (pa.ArrowException, OSError, UnicodeDecodeError, struct.error) as error:
@@ -86,7 +87,7 @@ def _has_table(flatbuffer: bytes, field_indexes: tuple[int, ...]) -> bool:
 
 def _read_record_columns(body: bytes, ensemble: EnsembleConfig) -> pa.Table:
     """Return the columns that records have, without dictionaries."""
-    reader, names = pa.ipc.open_stream(body), get_record_schema(ensemble).names
+    reader, names = pa.ipc.open_stream(body), [*get_record_schema(ensemble).names, "revision"]
     indexes = [index for index, name in enumerate(reader.schema.names) if name in names]
     schema = pa.schema([_get_decoded_field(reader.schema.field(index)) for index in indexes])
     if len(set(schema.names)) < len(schema) or "user_id" not in schema.names:

@@ -3,12 +3,12 @@
 import re
 from itertools import accumulate, pairwise
 from operator import attrgetter
-from typing import Literal
+from typing import Annotated, Literal
 
 import msgspec
 import pyarrow as pa
 
-from expunge.api import MAX_INGEST_RECORDS
+from expunge.api import MAX_INGEST_RECORDS, MAX_REVISION
 from expunge.config import EnsembleConfig
 from expunge.data.ids import ROUNDED_INTEGER_REASON, find_rounded_integers
 from expunge.data.json_limits import check_value_count
@@ -31,6 +31,7 @@ class JsonRecord(msgspec.Struct, forbid_unknown_fields=True, gc=False):
     text: str | None = None
     features: list[float] | None = None
     created_at: str | None = None
+    revision: Annotated[int, msgspec.Meta(ge=0, le=MAX_REVISION)] | None = None
 
 
 class RecordsBody(msgspec.Struct, forbid_unknown_fields=True):
@@ -93,6 +94,8 @@ def _validate_request(request: RecordsBody, ensemble: EnsembleConfig) -> pa.Tabl
         "label": pa.array([record.label for record in records], pa.int8()),
         "created_at": pa.array([record.created_at for record in records], pa.large_string()),
     }
+    if any(revisions := [record.revision for record in records]):
+        columns["revision"] = pa.array(revisions, pa.int64())
     table = validate_records(pa.table(columns), ensemble, checks=checks)
     _check_json_values(records, ensemble, checks)
     return table

@@ -12,6 +12,7 @@ class ObjectKind(enum.Enum):
     BATCH = enum.auto()
     PARTIAL_COPY = enum.auto()
     SEGMENT = enum.auto()
+    MARKERS = enum.auto()
     MANIFEST = enum.auto()
     CHECKPOINT = enum.auto()
     MODEL = enum.auto()
@@ -19,7 +20,7 @@ class ObjectKind(enum.Enum):
     @property
     def holds_records(self) -> bool:
         """Objects of the other kinds can be recomputed."""
-        return self in (ObjectKind.BATCH, ObjectKind.SEGMENT)
+        return self in (ObjectKind.BATCH, ObjectKind.SEGMENT, ObjectKind.MARKERS)
 
 
 def get_object_kind(key: str) -> ObjectKind:
@@ -31,6 +32,8 @@ def get_object_kind(key: str) -> ObjectKind:
         return ObjectKind.PARTIAL_COPY
     if is_model_key(key):
         return ObjectKind.MODEL
+    if "-markers" in key:
+        return ObjectKind.MARKERS
     if "-checkpoint" in key:
         return ObjectKind.CHECKPOINT
     return ObjectKind.MANIFEST if "-manifest" in key else ObjectKind.SEGMENT

@@ -14,7 +14,7 @@ import pyarrow.compute as pc
 
 from expunge.config import EnsembleConfig
 from expunge.data.columns import get_contiguous_array, get_microseconds, get_validity
-from expunge.data.records import get_input_field
+from expunge.data.records import get_input_field, get_revisions
 from expunge.data.siphash import hash_column, hash_words
 
 # Undated slices take the lowest indexes, which precede every representable date.
@@ -62,6 +62,15 @@ def compute_slice_indexes(table: pa.Table, ensemble: EnsembleConfig) -> np.ndarr
     return indexes
 
 
+def create_expired_mask(table: pa.Table, cutoff_day: int) -> np.ndarray:
+    """Return whether each record is dated before `cutoff_day`, which counts from 1970. With 0, nothing expires."""
+    if cutoff_day == 0 or table.num_rows == 0:
+        return np.zeros(table.num_rows, np.bool_)
+    created_at = table["created_at"]
+    mask: np.ndarray = get_validity(created_at) & (get_microseconds(created_at) < cutoff_day * _MICROSECONDS_PER_DAY)
+    return mask
+
+
 def compute_record_hashes(table: pa.Table, ensemble: EnsembleConfig) -> np.ndarray:
     """Return a hash (uint64[n, 2]) of all fields of each record. It is the record's identity and its sort key."""
     has_record_id, has_date = get_validity(table["record_id"]), get_validity(table["created_at"])
@@ -72,6 +81,8 @@ def compute_record_hashes(table: pa.Table, ensemble: EnsembleConfig) -> np.ndarr
         prefixes[~has_record_id, 2:4] = 0
     prefixes[:, 4] = get_microseconds(table["created_at"]).view(np.uint64)
     prefixes[:, 5] = np.asarray(table["label"]).view(np.uint8) | has_date.view(np.uint8) << 1
+    if "revision" in table.schema.names:
+        prefixes[:, 5] |= get_revisions(table).view(np.uint64) << np.uint64(2)
     return hash_column(_get_key(ensemble, _Domain.RECORD), table[get_input_field(ensemble)], prefixes)
 
 

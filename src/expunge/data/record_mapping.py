@@ -21,6 +21,8 @@ class RecordMapping:
     """The column of labels."""
     created_at_column: str | None = None
     """The column of dates."""
+    revision_column: str | None = None
+    """The column of revisions. An empty value ignores a column that is named revision."""
     feature_columns: str | None = None
     """For a vector ensemble: one column of lists, or one column for each feature, separated by commas."""
     positive_labels: str | None = None

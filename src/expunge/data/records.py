@@ -1,5 +1,9 @@
-"""The record schema, and the validation that every path into the cluster shares."""
+"""The record schema, and the validation that every path into the cluster shares.
 
+A validated table has the record schema, followed by REVISION_FIELD if it may have a revision above 0.
+"""
+
+from collections.abc import Iterable
 from datetime import UTC, datetime, timedelta
 from typing import NamedTuple
 
@@ -7,7 +11,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from expunge.api import MAX_TEXT_BYTES
+from expunge.api import MAX_REVISION, MAX_TEXT_BYTES
 from expunge.config import EnsembleConfig, IdType
 from expunge.data.column_types import decode_column
 from expunge.data.columns import get_contiguous_array, get_microseconds, get_validity, is_string_column
@@ -15,6 +19,10 @@ from expunge.data.id_columns import normalize_id_column
 from expunge.errors import InvalidInputError
 
 TIMESTAMP_TYPE = pa.timestamp("us", "UTC")
+REVISION_FIELD = pa.field("revision", pa.int64())
+# pandas writes a column of integers with missing values as floats, which are exact only below this.
+_MAX_EXACT_FLOAT = 2**53
+_REVISION_PATTERN = r"^(\d{1,19}|\d{1,15}\.0+)$"
 _EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
 _MICROSECOND = timedelta(microseconds=1)
 _MIN_MICROSECONDS = (datetime.min.replace(tzinfo=UTC) - _EPOCH) // _MICROSECOND
@@ -73,6 +81,36 @@ def get_record_schema(ensemble: EnsembleConfig) -> pa.Schema:
     )
 
 
+def get_revisions(table: pa.Table | pa.RecordBatch) -> np.ndarray:
+    """Return the revision (int64) of each row. It is 0 where `table` has none."""
+    if "revision" not in table.schema.names:
+        return np.zeros(table.num_rows, np.int64)
+    column = table["revision"]
+    return np.asarray(column.fill_null(0) if column.null_count else column)
+
+
+def add_revision_column(table: pa.Table | pa.RecordBatch) -> pa.Table:
+    has_column = "revision" in table.schema.names
+    return table if has_column else table.append_column(REVISION_FIELD, pa.array(get_revisions(table)))
+
+
+def select_record_columns(table: pa.Table, ensemble: EnsembleConfig) -> pa.Table:
+    """Return stored rows as a validated table."""
+    schema = get_record_schema(ensemble)
+    return _append_revisions(table.select(schema.names).cast(schema), get_revisions(table))
+
+
+def _append_revisions(records: pa.Table, revisions: np.ndarray) -> pa.Table:
+    return records.append_column(REVISION_FIELD, pa.array(revisions)) if revisions.any() else records
+
+
+def concatenate_records(tables: Iterable[pa.Table]) -> pa.Table:
+    """Concatenate one or more validated tables, of which only some may have REVISION_FIELD."""
+    tables = list(tables)
+    has_revisions = any("revision" in table.schema.names for table in tables)
+    return pa.concat_tables(map(add_revision_column, tables) if has_revisions else tables)
+
+
 def _parse_timestamp(text: str) -> int:
     try:
         value = datetime.fromisoformat(text.upper())
@@ -103,7 +141,10 @@ class _Converter:
             self._convert_labels(),
             self._convert_timestamps(),
         ]
-        return pa.Table.from_arrays(columns, schema=schema)
+        records = pa.Table.from_arrays(columns, schema=schema)
+        if "revision" not in self._table.schema.names:
+            return records
+        return _append_revisions(records, self._convert_revisions(get_validity(records["record_id"])))
 
     def _reject_rows(self, is_invalid: pa.Array | np.ndarray, field: str, reason: str) -> None:
         rows = np.flatnonzero(is_invalid.fill_null(False) if isinstance(is_invalid, pa.Array) else is_invalid)
@@ -189,6 +230,23 @@ class _Converter:
         values = np.asarray(array.cast(pa.float64(), safe=False).fill_null(0))
         self._reject_rows((values != 0) & (values != 1), "label", "must be 0 or 1")
         return pa.array((values == 1).view(np.int8))
+
+    def _convert_revisions(self, has_record_id: np.ndarray) -> np.ndarray:
+        array = self._read_column("revision", pa.int64(), is_required=False)
+        if is_string_column(array):
+            texts = pc.replace_substring_regex(pc.utf8_trim_whitespace(array.fill_null("")), "^$", "0")
+            texts = pc.if_else(pc.match_substring_regex(texts, _REVISION_PATTERN), texts, str(MAX_REVISION + 1))
+            array = pc.replace_substring_regex(texts, r"\.0+$", "").cast(pa.uint64())
+        elif not (pa.types.is_integer(array.type) or array.type == pa.float64()):
+            raise self._create_type_error("revision", "an integer", array)
+        values = np.asarray(array.fill_null(0))
+        is_valid = (values >= 0) & (values <= MAX_REVISION)
+        if array.type == pa.float64():
+            is_valid &= (values < _MAX_EXACT_FLOAT) & (values == np.floor(values))
+        self._reject_rows(~is_valid, "revision", f"must be an integer from 0 to {MAX_REVISION}")
+        revisions = np.where(is_valid, values, 0).astype(np.int64)
+        self._reject_rows((revisions > 0) & ~has_record_id, "revision", "needs a record_id if it is above 0")
+        return revisions
 
     def _convert_timestamps(self) -> pa.Array:
         array = self._read_column("created_at", TIMESTAMP_TYPE, is_required=False)

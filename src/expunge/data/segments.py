@@ -22,6 +22,7 @@ from expunge.config import EnsembleConfig
 from expunge.data.batches import get_batch_schema
 from expunge.data.columns import create_hash_column, get_hashes, get_packed_values
 from expunge.data.packed_integers import pack_integers, unpack_integers, unpack_offsets, unpack_word_pairs
+from expunge.data.records import REVISION_FIELD, get_revisions
 from expunge.errors import InvariantError
 from expunge.format_versions import SEGMENT_FORMAT
 from expunge.formats import ByteRange, Message
@@ -46,11 +47,13 @@ class _Block(Message, frozen=True):
     width: int = 0
 
 
-class _Header(Message, frozen=True):
+class _Header(Message, frozen=True, omit_defaults=True):
     format_version: int
     row_count: int
     # By the name of a column, with a suffix for its further blocks. Other columns are decoded from Parquet.
     blocks: dict[str, _Block]
+    # The column `revision` is stored only if it has a value above 0.
+    has_revisions: bool = False
 
 
 _HEADER_DECODER = msgspec.msgpack.Decoder(_Header)
@@ -58,8 +61,8 @@ _HEADER_DECODER = msgspec.msgpack.Decoder(_Header)
 
 @functools.cache
 def get_segment_schema(ensemble: EnsembleConfig) -> pa.Schema:
-    """Return the batch schema, followed by the lowest number of a batch that delivered the record."""
-    return pa.schema([*get_batch_schema(ensemble), pa.field("batch_number", pa.int64())])
+    """Return the batch schema, the lowest number of a batch that delivered the record, and the revision."""
+    return pa.schema([*get_batch_schema(ensemble), pa.field("batch_number", pa.int64()), REVISION_FIELD])
 
 
 def get_filter_keys(user_hashes: np.ndarray) -> np.ndarray:
@@ -114,7 +117,9 @@ class _SegmentWriter:
     def __init__(self, table: pa.Table) -> None:
         self.blocks: dict[str, _Block] = {}
         self._table = table
-        self._parquet_table = table.drop_columns(["user_hash", "record_hash"])
+        self._has_revisions = bool(get_revisions(table).any())
+        unused_columns = [] if self._has_revisions else ["revision"]
+        self._parquet_table = table.drop_columns(["user_hash", "record_hash", *unused_columns])
         self._file, self._metadata = _write_parquet(self._parquet_table)
         self._footer_offset = self._size = _find_footer(self._file.data)
         self._parts = [self._file[: self._footer_offset]]
@@ -128,7 +133,9 @@ class _SegmentWriter:
         self._add_block("user_hash", *pack_integers(indexes))
         self._add_block("user_hash/0", user_hashes[:, 0])
         self._add_block("user_hash/1", user_hashes[:, 1])
-        header = msgspec.msgpack.encode(_Header(SEGMENT_FORMAT.version, table.num_rows, self.blocks))
+        header = msgspec.msgpack.encode(
+            _Header(SEGMENT_FORMAT.version, table.num_rows, self.blocks, self._has_revisions)
+        )
         suffix = np.frombuffer(header + len(header).to_bytes(_SIZE_BYTES, "little"), np.uint8)
         return np.concatenate([*self._parts, suffix, self._file[self._footer_offset :]]).data
 
@@ -174,6 +181,7 @@ class SegmentReader:
         ):
             raise InvariantError(f"the index of a segment points outside its {len(data)} bytes")
         self.row_count = header.row_count
+        self.has_revisions = header.has_revisions
         self._blocks = header.blocks
         self._data = data
         self._file = np.frombuffer(data, np.uint8)
@@ -208,6 +216,8 @@ class SegmentReader:
 
     def read_table(self, columns: Sequence[str]) -> pa.Table:
         arrays = {name: self._read_indexed_column(name) for name in columns if name in self._blocks}
+        if "revision" in columns and not self.has_revisions:
+            arrays["revision"] = pa.array(np.zeros(self.row_count, np.int64))
         if parquet_columns := [name for name in columns if name not in arrays]:
             file = pq.ParquetFile(pa.BufferReader(self._data), pre_buffer=False)
             table = file.read(parquet_columns, use_threads=False)

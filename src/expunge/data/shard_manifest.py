@@ -8,6 +8,12 @@ from expunge.formats import ByteRange, Message, ObjectReference
 
 # From this format version on, slices share segments and checkpoints share packs.
 PACKED_MANIFEST_VERSION = 2
+# Undated slices start at -2**31, and no date is even 2**20 days before 1970.
+_MIN_DATED_SLICE = -(2**20)
+
+
+def is_dated_slice(slice_index: int) -> bool:
+    return slice_index >= _MIN_DATED_SLICE
 
 
 class Segment(Message, frozen=True):
@@ -80,6 +86,12 @@ class ShardManifest(Message, frozen=True):
     slices: list[SliceEntry]
     checkpoints: list[CheckpointEntry]
     partitions: list[Partition]
+    # No segment holds a record that is dated before this day.
+    cutoff_day: int = 0
+    # See `revisions.py`. The largest run comes first.
+    marker_runs: tuple[ObjectReference, ...] = ()
+    # The first word (uint64) of the hash of each user whose segments may still hold a superseded record.
+    revised_users: bytes = b""
 
     @property
     def is_packed(self) -> bool:
@@ -88,7 +100,10 @@ class ShardManifest(Message, frozen=True):
     def list_segments(self) -> list[ObjectReference]:
         return [segment.reference for partition in self.partitions for segment in partition.list_segments()]
 
+    def list_irreplaceable_objects(self) -> list[ObjectReference]:
+        return [*self.list_segments(), *self.marker_runs]
+
     def list_references(self) -> list[ObjectReference]:
-        return self.list_segments() + list(
+        return self.list_irreplaceable_objects() + list(
             {entry.reference.key: entry.reference for entry in self.checkpoints}.values()
         )

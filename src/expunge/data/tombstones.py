@@ -24,9 +24,7 @@ def compute_user_hashes(user_ids: pa.Array | pa.ChunkedArray, key: bytes) -> np.
     return hash_column(derive_key(key, "user id"), user_ids)
 
 
-def _compute_record_id_hashes(
-    user_hashes: np.ndarray, record_ids: pa.Array | pa.ChunkedArray, key: bytes
-) -> np.ndarray:
+def compute_record_id_hashes(user_hashes: np.ndarray, record_ids: pa.Array | pa.ChunkedArray, key: bytes) -> np.ndarray:
     """Return the keyed hash of each pair of user and record id, or zeros where the record id is null."""
     hashes = hash_column(derive_key(key, "record id"), record_ids, user_hashes)
     hashes[~get_validity(record_ids)] = 0
@@ -44,7 +42,7 @@ def compute_tombstones(
         raise ValueError(f"the lengths differ: {len(user_ids)=}, {len(record_ids)=}")
     user_column = pa.array(user_ids, pa.large_string())
     user_hashes = compute_user_hashes(user_column, key)
-    record_id_hashes = _compute_record_id_hashes(user_hashes, pa.array(record_ids, pa.large_string()), key)
+    record_id_hashes = compute_record_id_hashes(user_hashes, pa.array(record_ids, pa.large_string()), key)
     return np.hstack([user_hashes, record_id_hashes]).view(np.uint8), compute_shard_indexes(user_column, ensemble)
 
 
@@ -155,7 +153,7 @@ class TombstoneIndex:
         user_positions = _find_first_positions(user_hashes, ranges)
         record_positions = np.full_like(user_positions, NOT_FOUND)
         if record_ids is not None and len(candidates := _find_record_owners(user_hashes, ranges)):
-            hashes = _compute_record_id_hashes(user_hashes[candidates], record_ids.take(candidates), self.key)
+            hashes = compute_record_id_hashes(user_hashes[candidates], record_ids.take(candidates), self.key)
             record_positions[candidates] = _find_first_positions(hashes, ranges)
         rows = np.flatnonzero(np.minimum(user_positions, record_positions) != NOT_FOUND)
         return Matches(rows, np.column_stack([user_positions[rows], record_positions[rows]]))

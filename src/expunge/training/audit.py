@@ -14,11 +14,15 @@ from expunge.data.placement import (
     compute_record_hashes,
     compute_shard_indexes,
     compute_slice_indexes,
+    create_expired_mask,
     group_rows,
     split_into_slices,
 )
 from expunge.data.record_order import RecordKeys
 from expunge.data.records import get_input_field, get_record_schema
+from expunge.data.revisions import LOCAL_KEY, collect_markers, create_superseded_mask, remove_superseded_records
+from expunge.data.segments import SegmentReader
+from expunge.data.shard_manifest import ShardManifest
 from expunge.data.tombstones import compute_user_hashes
 from expunge.formats import ModelReference
 from expunge.models.arrow_inputs import get_inputs
@@ -29,6 +33,7 @@ from expunge.models.weights import compute_weights_digest, decode_weights, read_
 from expunge.protocol import AuditOutcome
 from expunge.training.context import JobContext
 from expunge.training.manifests import read_manifest
+from expunge.training.objects import read_objects
 from expunge.training.shard_records import RecordRange, ShardReader
 from expunge.training.slice_training import SlicePart, get_labels, group_slices, split_slices, train_parts, train_table
 
@@ -39,6 +44,8 @@ def _get_training_columns(table: pa.Table, ensemble: EnsembleConfig) -> pa.Table
 
 def train_records(table: pa.Table, specification: TrainingSpecification) -> dict[int, Weights]:
     """Return the weights of each shard that has records in the validated `table`."""
+    if "revision" in table.schema.names:
+        table = remove_superseded_records(table, collect_markers([table]))
     model, ensemble, table = load_model(specification), specification.ensemble, table.combine_chunks()
     slice_indexes, record_hashes = compute_slice_indexes(table, ensemble), compute_record_hashes(table, ensemble)
     training_table = _get_training_columns(table, ensemble)
@@ -62,12 +69,13 @@ def audit_shard(context: JobContext) -> AuditOutcome:
     snapshot = replace(snapshot, batches=[batch for batch in snapshot.batches if batch.number <= served.batch_number])
     ensemble = context.specification.ensemble
     reader = ShardReader(snapshot, manifest, context.objects, context.tombstones, ensemble, context.batch_indexes)
+    markers = collect_markers(_iterate_revised_records(context, served, manifest))
 
     def iterate_parts() -> Iterator[SlicePart]:
         start_time = time.monotonic()
         for record_range in reader.iterate_ranges(reader.positions):
             context.check_cancellation()
-            yield from _select_training_records(context, served, record_range)
+            yield from _select_training_records(context, served, record_range, markers)
             read_count = record_range.position + 1
             context.report_progress((time.monotonic() - start_time) / read_count, len(reader.positions) - read_count)
 
@@ -92,14 +100,27 @@ def audit_shard(context: JobContext) -> AuditOutcome:
     )
 
 
-def _select_training_records(context: JobContext, served: ModelReference, record_range: RecordRange) -> list[SlicePart]:
+def _iterate_revised_records(
+    context: JobContext, served: ModelReference, manifest: ShardManifest
+) -> Iterator[pa.Table]:
+    """Yield the ids and revisions that had arrived when `served` was trained. A correction may lie in any segment."""
+    for data in read_objects(context.objects, manifest.list_segments() if manifest.marker_runs else []):
+        context.check_cancellation()
+        if (segment := SegmentReader(data)).has_revisions:
+            table = segment.read_table(["user_id", "record_id", "revision", "batch_number"])
+            yield table.filter(np.asarray(table["batch_number"]) <= served.batch_number)
+
+
+def _select_training_records(
+    context: JobContext, served: ModelReference, record_range: RecordRange, markers: np.ndarray
+) -> list[SlicePart]:
     """Return the records of `record_range` that `served` must have been trained on, in training order.
 
     A record that is stored in another shard, slice or range than its own is left out, so a model that learned it there
     fails.
     """
     ensemble, tombstones = context.specification.ensemble, context.tombstones
-    columns = [*get_record_schema(ensemble).names, "batch_number"]
+    columns = [*get_record_schema(ensemble).names, "batch_number", "revision"]
     tables = [segment.read_table(columns) for segment in record_range.segments]
     if record_range.batch_records is not None:
         tables.append(record_range.batch_records.select([*columns, "slice_index"]))
@@ -116,6 +137,8 @@ def _select_training_records(context: JobContext, served: ModelReference, record
     is_selected &= keys.slice_indexes == np.asarray(get_contiguous_array(table["slice_index"]))
     is_selected &= keys.create_range_mask(record_range.start, record_range.end)
     is_selected &= np.asarray(get_contiguous_array(table["batch_number"])) <= served.batch_number
+    is_selected &= ~create_superseded_mask(table, [markers], LOCAL_KEY)
+    is_selected &= ~create_expired_mask(table, context.job.snapshot.cutoff_day)
     table = _get_training_columns(table, ensemble)
     if keys.is_strictly_ascending():
         skipped_rows = np.flatnonzero(~is_selected)

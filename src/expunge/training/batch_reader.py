@@ -4,14 +4,23 @@ import math
 import threading
 from collections import OrderedDict
 from collections.abc import Iterator, Sequence
+from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
 
 from expunge.config import EnsembleConfig
-from expunge.data.batches import decode_shard_range, find_shard_range, get_batch_schema
+from expunge.data.batches import (
+    MARKER_RANGE_INDEX,
+    decode_shard_range,
+    find_shard_range,
+    get_batch_schema,
+    has_revision_format,
+)
+from expunge.data.records import add_revision_column, get_revisions
+from expunge.data.revisions import decode_markers
 from expunge.data.segments import get_segment_schema
-from expunge.formats import Batch, ByteRange, ObjectReference
+from expunge.formats import Batch, ByteRange
 from expunge.training.objects import ObjectAccess, read_ranges
 
 _MAX_CACHED_BYTES = 64 * 1024**2
@@ -47,6 +56,22 @@ class BatchIndexCache:
                 self._byte_count -= len(self._indexes.popitem(last=False)[1])
 
 
+class _BatchPart(NamedTuple):
+    batch: Batch
+    shard_range: ByteRange
+    has_revisions: bool
+
+
+def read_batch_markers(batches: Sequence[Batch], objects: ObjectAccess, cache: BatchIndexCache) -> list[np.ndarray]:
+    """Return the contents of the marker batches among `batches`."""
+    ranges = [
+        (batch.object.reference, marker_range)
+        for batch, index in zip(batches, cache.read_indexes(batches, objects), strict=True)
+        if has_revision_format(index) and (marker_range := find_shard_range(index, MARKER_RANGE_INDEX))
+    ]
+    return [decode_markers(data) for data in read_ranges(objects, ranges)]
+
+
 def read_batch_records(
     batches: Sequence[Batch], shard_index: int, objects: ObjectAccess, cache: BatchIndexCache, ensemble: EnsembleConfig
 ) -> pa.Table:
@@ -65,27 +90,28 @@ def iterate_batch_records(
 ) -> Iterator[pa.Table]:
     """Yield the same records as one or more tables. A table exceeds `max_bytes` by less than one batch."""
     batches = sorted(batches, key=lambda batch: batch.number)
-    batch_numbers: list[int] = []
-    ranges: list[tuple[ObjectReference, ByteRange]] = []
+    parts: list[_BatchPart] = []
     byte_count = 0
     for batch, index in zip(batches, cache.read_indexes(batches, objects), strict=True):
         if shard_range := find_shard_range(index, shard_index):
             if byte_count >= max_bytes:
-                yield _read_table(batch_numbers, ranges, objects, ensemble)
-                batch_numbers, ranges, byte_count = [], [], 0
-            batch_numbers.append(batch.number)
-            ranges.append((batch.object.reference, shard_range))
+                yield _read_table(parts, objects, ensemble)
+                parts, byte_count = [], 0
+            parts.append(_BatchPart(batch, shard_range, has_revision_format(index)))
             byte_count += shard_range.size
-    yield _read_table(batch_numbers, ranges, objects, ensemble)
+    yield _read_table(parts, objects, ensemble)
 
 
-def _read_table(
-    batch_numbers: list[int],
-    ranges: list[tuple[ObjectReference, ByteRange]],
-    objects: ObjectAccess,
-    ensemble: EnsembleConfig,
-) -> pa.Table:
-    parts = [decode_shard_range(data, ensemble) for data in read_ranges(objects, ranges)]
-    table = pa.Table.from_batches(parts, get_batch_schema(ensemble)).combine_chunks()
-    row_batch_numbers = np.repeat(np.array(batch_numbers, np.int64), [part.num_rows for part in parts])
-    return pa.Table.from_arrays([*table.columns, pa.array(row_batch_numbers)], schema=get_segment_schema(ensemble))
+def _read_table(parts: list[_BatchPart], objects: ObjectAccess, ensemble: EnsembleConfig) -> pa.Table:
+    reads = read_ranges(objects, [(part.batch.object.reference, part.shard_range) for part in parts])
+    records = [decode_shard_range(data, ensemble, part.has_revisions) for part, data in zip(parts, reads, strict=True)]
+    if has_revisions := any(part.has_revisions for part in parts):
+        records = list(map(add_revision_column, records))
+    table = pa.Table.from_batches(records, get_batch_schema(ensemble, has_revisions)).combine_chunks()
+    batch_numbers = np.repeat(np.array([part.batch.number for part in parts], np.int64), list(map(len, records)))
+    columns = [
+        *table.columns[: len(get_batch_schema(ensemble))],
+        pa.array(batch_numbers),
+        pa.array(get_revisions(table)),
+    ]
+    return pa.Table.from_arrays(columns, schema=get_segment_schema(ensemble))

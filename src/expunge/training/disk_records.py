@@ -18,7 +18,8 @@ from expunge.data.batches import verify_batch
 from expunge.data.columns import get_hashes
 from expunge.data.object_kinds import ObjectKind, get_object_kind
 from expunge.data.placement import compute_record_hashes, compute_shard_indexes
-from expunge.data.records import get_record_schema
+from expunge.data.records import get_record_schema, select_record_columns
+from expunge.data.revisions import decode_unverified_markers
 from expunge.data.segments import decode_segment
 from expunge.data.shard_manifest import ShardManifest
 from expunge.errors import InvariantError
@@ -58,16 +59,20 @@ def read_stored_batch(objects: StoredObjects, key: str, catalog: Catalog) -> Bat
     return _decode_first_valid_copy(objects, key, lambda data, key: verify_batch(data, key, layouts, catalog.last_id))
 
 
+def read_stored_markers(objects: StoredObjects, key: str) -> np.ndarray | None:
+    return _decode_first_valid_copy(objects, key, decode_unverified_markers)
+
+
 def read_stored_segment(
     objects: StoredObjects, key: str, shard_index: int, ensemble: EnsembleConfig
 ) -> pa.Table | None:
-    """Return the records of a segment in the record schema, erased ones included."""
+    """Return the records of a segment as a validated table, erased ones included."""
     schema = get_record_schema(ensemble)
 
     def decode_records(data: Data, key: str) -> pa.Table:
-        table = decode_segment(data, [*schema.names, "record_hash"])
+        table = decode_segment(data, [*schema.names, "revision", "record_hash"])
         table.validate(full=True)
-        records = table.select(schema.names).cast(schema).combine_chunks()
+        records = select_record_columns(table, ensemble).combine_chunks()
         if not np.array_equal(compute_record_hashes(records, ensemble), get_hashes(table["record_hash"])):
             raise InvariantError(f"a record of {key} does not match its hash")
         if (compute_shard_indexes(records["user_id"], ensemble) != get_local_index(shard_index)).any():

@@ -21,7 +21,7 @@ from expunge.training.checkpoint_packs import CheckpointWriter, find_stale_entri
 from expunge.training.checkpoints import CheckpointChain
 from expunge.training.context import JobContext
 from expunge.training.durable_writes import DurableWrites
-from expunge.training.manifests import read_manifest
+from expunge.training.manifests import count_undated_records, read_manifest
 from expunge.training.record_copy import copy_records
 from expunge.training.shard_update import ShardUpdate
 from expunge.training.slice_training import group_slices, train_parts
@@ -51,7 +51,7 @@ def run_job(context: JobContext) -> FinishShardJob | FinishAudit | FinishCopy:
 
 def _rewrite_shard(context: JobContext, manifest: ShardManifest) -> FinishShardJob:
     writes, checkpoint_writer = DurableWrites(context), CheckpointWriter(context, manifest.is_packed)
-    update = ShardUpdate(context, manifest, writes)
+    update = ShardUpdate(context, manifest, writes, keeps_obsolete_records=True)
     # Checkpoints outside the current chain stay: an interrupted train job may have committed them.
     kept_entries = checkpoint_writer.copy_stale_entries(manifest.checkpoints)
     checkpoint_writer.migrate_entries(kept_entries)
@@ -172,4 +172,5 @@ def _write_manifest(context: JobContext, writes: DurableWrites, manifest: ShardM
         # P8: the superseded checkpoints in a pack may have been trained on any record that is erased now.
         has_erased_records=has_erased_records or bool(find_stale_entries(manifest.checkpoints)),
         slice_count=len(manifest.slices),
+        undated_count=count_undated_records(manifest),
     )

@@ -2,7 +2,7 @@
 
 import msgspec
 
-from expunge.data.shard_manifest import PACKED_MANIFEST_VERSION, ShardManifest
+from expunge.data.shard_manifest import PACKED_MANIFEST_VERSION, ShardManifest, is_dated_slice
 from expunge.errors import ExpungeError, InvariantError
 from expunge.format_versions import MANIFEST_FORMAT
 from expunge.formats import Message
@@ -43,3 +43,7 @@ def read_manifest(snapshot: ShardSnapshot, objects: ObjectAccess) -> ShardManife
         return ShardManifest(MANIFEST_FORMAT.oldest_version, snapshot.shard_index, 0, [], [], [])
     data = objects.start_get(snapshot.manifest).result()
     return decode_shard_manifest(data, snapshot.manifest.key, snapshot.shard_index)
+
+
+def count_undated_records(manifest: ShardManifest) -> int:
+    return sum(entry.record_count for entry in manifest.slices if not is_dated_slice(entry.index))

@@ -70,7 +70,7 @@ def put_separately(access: ObjectAccess, objects: list[tuple[ObjectReference, Da
 def split_write_stages(objects: Sequence[tuple[ObjectReference, Data]]) -> list[Sequence[tuple[ObjectReference, Data]]]:
     """Split a group, whose manifest comes last, into consecutive stages of concurrent writes."""
     kinds = [get_object_kind(reference.key) for reference, _ in objects]
-    has_dependency = kinds[-1] is ObjectKind.MANIFEST and ObjectKind.SEGMENT in kinds
+    has_dependency = kinds[-1] is ObjectKind.MANIFEST and any(kind.holds_records for kind in kinds)
     return [objects[:-1], objects[-1:]] if has_dependency else [objects]
 
 

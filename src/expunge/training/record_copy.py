@@ -1,15 +1,23 @@
-"""The copy job: it writes a shard's remaining records as batches for the shards of other ensembles."""
+"""The copy job: it writes a shard's remaining records as batches for the shards of other ensembles.
+
+A copied record recreates its marker. The marker of an expired record has no user id that another layout could place it
+by, so it goes to every shard of the other ensembles, as an inherited marker.
+"""
 
 from collections.abc import Iterable, Iterator
 
+import numpy as np
 import pyarrow as pa
 
-from expunge.catalog import get_layouts
-from expunge.data.batches import encode_batch
+from expunge.catalog import get_layouts, get_local_index
+from expunge.data.batches import EncodedBatch, encode_batch, encode_marker_batch
+from expunge.data.records import concatenate_records
+from expunge.data.revisions import create_markers, find_highest_revisions, merge_markers
 from expunge.formats import BATCH_GROUP, BatchObject, create_object_key
 from expunge.protocol import CopiedBatch, FinishCopy
 from expunge.training.context import JobContext
-from expunge.training.shard_records import read_shard_records
+from expunge.training.manifests import read_manifest
+from expunge.training.shard_records import ShardReader
 
 # This bounds the job's memory, whatever the size of the shard.
 MAX_BATCH_RECORD_BYTES = 64 * 1024**2
@@ -17,17 +25,36 @@ MAX_BATCH_RECORD_BYTES = 64 * 1024**2
 
 def copy_records(context: JobContext) -> FinishCopy:
     job, tombstones = context.job, context.tombstones
-    tables = read_shard_records(job.snapshot, context.objects, tombstones, context.specification.ensemble)
-    batches = []
-    for number, table in enumerate(_group_tables(tables)):
+    manifest, ensemble = read_manifest(job.snapshot, context.objects), context.specification.ensemble
+    reader = ShardReader(job.snapshot, manifest, context.objects, tombstones, ensemble, context.batch_indexes)
+    layouts, batches, copied_markers = get_layouts(job.copy_targets), [], []
+    for number, table in enumerate(_group_tables(reader.iterate_validated_records())):
         context.check_cancellation()
         # The reader has removed the erased records, so sequence 0 saves matching them again.
-        batch = encode_batch(table, get_layouts(job.copy_targets), tombstones.key, tombstones, erasure_sequence=0)
-        key = create_object_key(BATCH_GROUP, job.attempt_id, f"copy-{number}")
-        reference = context.objects.start_put(key, batch.data).result()
-        batch_object = BatchObject(reference, batch.index_size, batch.index_digest)
-        batches.append(CopiedBatch(batch_object, batch.shard_indexes, batch.routes))
+        batch = encode_batch(table, layouts, tombstones.key, tombstones, erasure_sequence=0)
+        batches.append(_write_batch(context, number, batch))
+        copied_markers.append(create_markers(table, tombstones.key))
+    markers = merge_markers(reader.record_filter.list_runs())
+    markers = markers[markers["revision"] > find_highest_revisions(markers["key"], [merge_markers(copied_markers)])]
+    if len(markers) and len(markers := _select_markers_to_send(context, markers)):
+        markers["is_inherited"] = True
+        batches.append(_write_batch(context, len(batches), encode_marker_batch(markers, layouts)))
     return FinishCopy(job.attempt_id, batches)
+
+
+def _select_markers_to_send(context: JobContext, markers: np.ndarray) -> np.ndarray:
+    """All shards have the same inherited markers, so each sends a share of those. An erased user needs no marker."""
+    snapshot, user_hashes = context.job.snapshot, markers["user_hash"].copy()
+    sender_indexes = user_hashes[:, 0] % np.uint64(context.specification.ensemble.shard_count)
+    is_selected = ~markers["is_inherited"] | (sender_indexes == get_local_index(snapshot.shard_index))
+    matches = context.tombstones.match_records(user_hashes, None, snapshot.erasure_sequence)
+    return markers.compress(is_selected & matches.create_remaining_mask(len(markers)))
+
+
+def _write_batch(context: JobContext, number: int, batch: EncodedBatch) -> CopiedBatch:
+    key = create_object_key(BATCH_GROUP, context.job.attempt_id, f"copy-{number}")
+    reference = context.objects.start_put(key, batch.data).result()
+    return CopiedBatch(BatchObject(reference, batch.index_size, batch.index_digest), batch.shard_indexes, batch.routes)
 
 
 def _group_tables(tables: Iterable[pa.Table]) -> Iterator[pa.Table]:
@@ -36,7 +63,7 @@ def _group_tables(tables: Iterable[pa.Table]) -> Iterator[pa.Table]:
         group.append(table)
         byte_count += table.nbytes
         if byte_count >= MAX_BATCH_RECORD_BYTES:
-            yield pa.concat_tables(group)
+            yield concatenate_records(group)
             group, byte_count = [], 0
     if group:
-        yield pa.concat_tables(group)
+        yield concatenate_records(group)

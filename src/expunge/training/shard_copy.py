@@ -1,7 +1,8 @@
 """Copies a shard to another object store without any erased data (P8). Backup and restore both use it.
 
 Erased records are removed in memory. A checkpoint is copied only if its key is in the chain of the remaining records
-(I2), and the model only if no later tombstone names the shard or one of its users (I3).
+(I2), and the model only if no later tombstone names the shard or one of its users (I3), and none of its records
+has expired or been superseded.
 """
 
 import logging
@@ -12,7 +13,7 @@ from typing import Protocol
 from msgspec.structs import replace
 
 from expunge.config import TrainingSpecification
-from expunge.data.shard_manifest import Partition, Segment, ShardManifest
+from expunge.data.shard_manifest import Segment, ShardManifest
 from expunge.data.tombstones import TombstoneIndex
 from expunge.errors import ObjectUnavailableError
 from expunge.formats import ByteRange, ModelReference, ObjectReference, ShardCopy, parse_object_key
@@ -22,7 +23,7 @@ from expunge.training.checkpoint_packs import CheckpointWriter
 from expunge.training.checkpoints import CheckpointChain
 from expunge.training.context import JobContext
 from expunge.training.durable_writes import DurableWrites
-from expunge.training.manifests import read_manifest
+from expunge.training.manifests import count_undated_records, read_manifest
 from expunge.training.objects import Data, ObjectAccess, read_objects
 from expunge.training.shard_update import ShardUpdate
 
@@ -83,16 +84,19 @@ class ShardCopier(ObjectAccess):
             model is None
             or model_data is None
             or update.has_new_tombstones
+            or update.has_removed_obsolete_records
             or self.tombstones.is_shard_named(snapshot.shard_index, model.erasure_sequence, snapshot.erasure_sequence)
         ):
             model = None
         else:
             model = replace(model, reference=writes.add_object("model", model_data))
 
-        slices, partitions = update.manifest.slices, self._copy_segments(writes, update.manifest)
+        slices, new_manifest = update.manifest.slices, self._copy_records(writes, update.manifest)
         chain = CheckpointChain(context, update.manifest, CheckpointWriter(context, manifest.is_packed))
         chain.copy_checkpoints()
-        new_manifest = replace(manifest, slices=slices, partitions=partitions, checkpoints=chain.wait_for_entries())
+        new_manifest = replace(
+            new_manifest, erasure_sequence=manifest.erasure_sequence, checkpoints=chain.wait_for_entries()
+        )
         results = self.tombstones.create_results(
             snapshot.shard_index, manifest.erasure_sequence, snapshot.erasure_sequence, update.matches, b""
         )
@@ -105,6 +109,8 @@ class ShardCopier(ObjectAccess):
             record_count=sum(entry.record_count for entry in slices),
             slice_count=len(slices),
             results=list(results),
+            undated_count=count_undated_records(new_manifest),
+            has_markers=bool(new_manifest.marker_runs),
         )
 
     def _read_model(self, model: ModelReference | None) -> Data | None:
@@ -114,18 +120,24 @@ class ShardCopier(ObjectAccess):
             logger.warning("leaving out a model, which is recomputable: %s", error)
             return None
 
-    def _copy_segments(self, writes: DurableWrites, manifest: ShardManifest) -> list[Partition]:
-        """Return the partitions of `manifest`, with a copy of each segment that this attempt did not write."""
-        references = [item for item in manifest.list_segments() if parse_object_key(item.key)[1] != self.attempt_id]
+    def _copy_records(self, writes: DurableWrites, manifest: ShardManifest) -> ShardManifest:
+        """Return `manifest` with a copy of each segment and marker run that this attempt did not write."""
+        references = [
+            item for item in manifest.list_irreplaceable_objects() if parse_object_key(item.key)[1] != self.attempt_id
+        ]
         copies = {
-            reference: writes.add_object(f"old-segment-{number}", data)
+            reference: writes.add_object(
+                f"old-markers-{number}" if reference in manifest.marker_runs else f"old-segment-{number}", data
+            )
             for number, (reference, data) in enumerate(zip(references, read_objects(self, references), strict=True))
         }
 
         def get_copy(segment: Segment) -> Segment:
             return replace(segment, reference=copies.get(segment.reference, segment.reference))
 
-        return [
+        partitions = [
             replace(partition, base=get_copy(partition.base), delta=partition.delta and get_copy(partition.delta))
             for partition in manifest.partitions
         ]
+        marker_runs = tuple(copies.get(reference, reference) for reference in manifest.marker_runs)
+        return replace(manifest, partitions=partitions, marker_runs=marker_runs)

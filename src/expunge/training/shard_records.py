@@ -1,8 +1,10 @@
 """Reads a shard's records in training order: its partitions merged with its batches, less the erased records.
+It also leaves out the obsolete ones (`record_filter.py`).
 
 A partition is named by its position in the manifest. A shard without partitions has one empty one, at position 0.
 """
 
+import functools
 import itertools
 from collections.abc import Collection, Iterator, Sequence
 from typing import NamedTuple
@@ -13,17 +15,19 @@ import pyarrow as pa
 from expunge.config import EnsembleConfig
 from expunge.data.columns import get_hashes
 from expunge.data.record_order import MAX_KEY, MIN_KEY, RecordKey, append_slice_indexes, get_record_keys
-from expunge.data.records import get_record_schema
+from expunge.data.records import get_record_schema, select_record_columns
+from expunge.data.revisions import create_markers
 from expunge.data.row_removal import remove_rows
 from expunge.data.segments import SegmentReader, get_filter_keys, get_segment_schema, may_contain_users
-from expunge.data.shard_manifest import Partition, Segment, ShardManifest
+from expunge.data.shard_manifest import Partition, Segment, ShardManifest, is_dated_slice
 from expunge.data.tombstones import Matches, TombstoneIndex
 from expunge.protocol import ShardSnapshot
 from expunge.training import batch_windows
-from expunge.training.batch_reader import BatchIndexCache, iterate_batch_records
+from expunge.training.batch_reader import BatchIndexCache, iterate_batch_records, read_batch_markers
 from expunge.training.batch_windows import BatchWindow, collect_window
 from expunge.training.manifests import read_manifest
 from expunge.training.objects import Data, ObjectAccess, read_objects, read_ranges
+from expunge.training.record_filter import FILTER_COLUMNS, RecordFilter
 
 _MAX_FILTERS_PER_READ = 256
 
@@ -60,6 +64,8 @@ class MergedRecords(NamedTuple):
     has_erased_records: bool
     # If the base segment was read with fewer than all columns: the remaining records that it lacks, with all columns.
     delta: pa.Table | None = None
+    # Whether the segments hold obsolete records, which `table` lacks.
+    has_obsolete_records: bool = False
 
     def remove_erased_records(self) -> pa.Table:
         return remove_rows(self.table, self.matches.rows)
@@ -78,6 +84,7 @@ class ShardReader:
         batch_indexes: BatchIndexCache,
         *,
         skips_applied_tombstones: bool = False,
+        keeps_obsolete_records: bool = False,
     ) -> None:
         """A train job sets `skips_applied_tombstones` for speed. Whatever copies or exports records matches all."""
         self._snapshot = snapshot
@@ -91,7 +98,27 @@ class ShardReader:
         # Partition `i` covers the keys from `bounds[i]` up to `bounds[i + 1]`. An audit relies on their order.
         self.bounds = [MIN_KEY, *itertools.accumulate(starts, max), MAX_KEY]
         self.positions = range(len(self.bounds) - 1)
-        self._window = self._read_window(MIN_KEY) if snapshot.batches else BatchWindow()
+        self._stored_cutoff_day = manifest.cutoff_day
+        self._keeps_obsolete_records = keeps_obsolete_records
+        markers: list[np.ndarray] = []
+        window = self._read_first_window(markers) if snapshot.batches else BatchWindow()
+        self.record_filter = RecordFilter(manifest, snapshot.cutoff_day, markers, objects, tombstones.key)
+        self._window = self._filter_window(window)
+
+    @functools.cached_property
+    def obsolete_positions(self) -> set[int]:
+        """The positions of the partitions whose segments may hold obsolete records that this reader leaves out."""
+        positions: set[int] = set()
+        if self._keeps_obsolete_records:
+            return positions
+        if len(users := self.record_filter.revised_users):
+            positions.update(position for position, data in self._read_user_filters() if may_contain_users(data, users))
+        if (cutoff_day := self.record_filter.cutoff_day) > self._stored_cutoff_day:
+            for position, partition in enumerate(self._partitions):
+                indexes = (index for segment in partition.list_segments() for index in segment.slice_indexes)
+                if any(is_dated_slice(index) and index * self._ensemble.slice_days < cutoff_day for index in indexes):
+                    positions.add(position)
+        return positions
 
     def find_batch_partitions(self) -> Collection[int]:
         """Return the positions of the partitions for which the batches may hold records."""
@@ -143,6 +170,12 @@ class ShardReader:
             if merged.table.num_rows > len(merged.matches.rows):
                 yield remove_rows(merged.table.select(columns), merged.matches.rows)
 
+    def iterate_validated_records(self) -> Iterator[pa.Table]:
+        """Yield all remaining records in training order, as non-empty validated tables."""
+        columns = [*get_record_schema(self._ensemble).names, "revision"]
+        for table in self.iterate_remaining_records(self.positions, columns):
+            yield select_record_columns(table, self._ensemble)
+
     def match_base_segment(self, record_range: RecordRange) -> Matches:
         segment = record_range.segments[0].reader
         sequences = self._snapshot.erasure_sequence, self._find_clean_sequence(record_range)
@@ -160,7 +193,8 @@ class ShardReader:
                 batch_records = append_slice_indexes(get_segment_schema(self._ensemble).empty_table(), np.empty(0))
             matches = self._match_table(batch_records, self._snapshot.erasure_sequence)
             return MergedRecords(batch_records, matches, batch_records.num_rows > len(matches.rows), False)
-        if len(segments) == 1 and batch_records is None and record_range.is_whole_partition:
+        is_one_segment = len(segments) == 1 and batch_records is None and record_range.is_whole_partition
+        if is_one_segment and record_range.position not in self.obsolete_positions:
             matches = self.match_base_segment(record_range)
             return MergedRecords(segments[0].read_table(columns), matches, False, len(matches.rows) > 0)
         return self._merge_sources(record_range, columns)
@@ -170,6 +204,8 @@ class ShardReader:
         needed_columns = {*columns, "user_hash", "record_hash"}
         if self._tombstones.has_record_tombstones:
             needed_columns.add("record_id")
+        if may_be_obsolete := record_range.position in self.obsolete_positions:
+            needed_columns.update(FILTER_COLUMNS)
         base_table = base.read_table([name for name in all_columns if name in needed_columns])
         later_tables = [delta.read_table(all_columns) for delta in deltas]
         stored_count = sum(table.num_rows for table in (base_table, *later_tables))
@@ -182,6 +218,9 @@ class ShardReader:
         order = keys.order_distinct_rows()
         if not record_range.is_whole_partition:
             order = order[keys.create_range_mask(record_range.start, record_range.end)[order]]
+        distinct_count = len(order)
+        if may_be_obsolete:
+            order = order[~self.record_filter.create_obsolete_mask(table)[order]]
         table = table.take(order)
         matches = self._match_table(table, self._snapshot.erasure_sequence, self._find_clean_sequence(record_range))
         remaining_order = order[matches.create_remaining_mask(len(order))]
@@ -189,7 +228,8 @@ class ShardReader:
         if has_new_records and len(columns) < len(all_columns):
             later_rows = remaining_order[remaining_order >= base_table.num_rows] - base_table.num_rows
             delta = pa.concat_tables(later_tables).take(later_rows)
-        return MergedRecords(table, matches, has_new_records, bool((order[matches.rows] < stored_count).any()), delta)
+        has_erased_records = bool((order[matches.rows] < stored_count).any())
+        return MergedRecords(table, matches, has_new_records, has_erased_records, delta, len(order) < distinct_count)
 
     def _find_clean_sequence(self, record_range: RecordRange) -> int:
         """Return a sequence through which no tombstone matches a stored or a new record of `record_range`.
@@ -205,12 +245,31 @@ class ShardReader:
         record_ids = table["record_id"] if "record_id" in table.column_names else None
         return self._tombstones.match_records(get_hashes(table["user_hash"]), record_ids, sequence, clean_sequence)
 
+    def _read_first_window(self, markers: list[np.ndarray]) -> BatchWindow:
+        """Return the unfiltered window, and append the markers of all batches to `markers` in the same pass."""
+
+        def iterate_tables() -> Iterator[pa.Table]:
+            for table in self._iterate_batch_records():
+                markers.append(create_markers(table, self._tombstones.key))
+                yield table
+
+        markers.extend(read_batch_markers(self._snapshot.batches, self._objects, self._batch_indexes))
+        return collect_window(iterate_tables(), MIN_KEY, self._ensemble)
+
     def _read_window(self, start: RecordKey) -> BatchWindow:
+        return self._filter_window(collect_window(self._iterate_batch_records(), start, self._ensemble))
+
+    def _filter_window(self, window: BatchWindow) -> BatchWindow:
+        if window.table is None or not (is_obsolete := self.record_filter.create_obsolete_mask(window.table)).any():
+            return window
+        rows = np.flatnonzero(~is_obsolete)
+        return BatchWindow(window.table.take(rows), window.keys.take_rows(rows), window.end)
+
+    def _iterate_batch_records(self) -> Iterator[pa.Table]:
         snapshot, max_bytes = self._snapshot, batch_windows.MAX_WINDOW_BYTES // 4
-        tables = iterate_batch_records(
+        return iterate_batch_records(
             snapshot.batches, snapshot.shard_index, self._objects, self._batch_indexes, self._ensemble, max_bytes
         )
-        return collect_window(tables, start, self._ensemble)
 
     def _read_user_filters(self) -> Iterator[tuple[int, Data]]:
         """Yield the position and the user filter of each segment."""
@@ -226,8 +285,6 @@ class ShardReader:
 def read_shard_records(
     snapshot: ShardSnapshot, objects: ObjectAccess, tombstones: TombstoneIndex, ensemble: EnsembleConfig
 ) -> Iterator[pa.Table]:
-    """Yield the remaining records in training order, as non-empty tables in the record schema."""
-    schema = get_record_schema(ensemble)
+    """Yield the remaining records in training order, as non-empty validated tables."""
     reader = ShardReader(snapshot, read_manifest(snapshot, objects), objects, tombstones, ensemble, BatchIndexCache())
-    for table in reader.iterate_remaining_records(reader.positions, schema.names):
-        yield table.cast(schema)
+    yield from reader.iterate_validated_records()

@@ -3,29 +3,33 @@
 A manifest on a disk proves no commit, so it never selects records. Every segment and batch counts: a record is in one
 only if a client sent it, duplicates collapse (I1), and the whole ledger is applied to the result. A checkpoint is valid
 for any chain that contains its key (I2), so those of all manifests are offered. No model from a disk is used.
+
+Every marker counts too, so the union brings back no superseded record, and the ledger's cutoff removes expired ones.
 """
 
 from collections.abc import Mapping, Sequence
 from concurrent.futures import Future
 from dataclasses import dataclass, field
 
+import numpy as np
 import pyarrow as pa
 from blake3 import blake3
 from msgspec.structs import replace
 
 from expunge.catalog import get_ensemble_id
 from expunge.config import TrainingSpecification
-from expunge.data.batches import encode_batch
+from expunge.data.batches import encode_batch, encode_marker_batch
 from expunge.data.object_kinds import ObjectKind, get_object_kind
-from expunge.data.records import get_record_schema
+from expunge.data.records import concatenate_records, select_record_columns
+from expunge.data.revisions import merge_markers
 from expunge.data.shard_manifest import ShardManifest
 from expunge.data.tombstones import TombstoneIndex
 from expunge.format_versions import MANIFEST_FORMAT
 from expunge.formats import Batch, BatchObject, ByteRange, LedgerHead, ObjectReference, ShardCopy, get_shard_group
 from expunge.models.base import Model
 from expunge.protocol import ShardSnapshot
-from expunge.training.batch_reader import BatchIndexCache, read_batch_records
-from expunge.training.disk_records import StoredObjects, read_stored_segment
+from expunge.training.batch_reader import BatchIndexCache, read_batch_markers, read_batch_records
+from expunge.training.disk_records import StoredObjects, read_stored_markers, read_stored_segment
 from expunge.training.manifests import encode_manifest, read_manifest
 from expunge.training.objects import Data, create_completed_future
 from expunge.training.shard_copy import ObjectDestination, ObjectSource, ShardCopier
@@ -95,6 +99,7 @@ class ShardRestorer:
     # The attempt id of the new objects, and the batch number of the records from the disks. It is above the batch
     # number of any model in a backup, so an audit knows that the model was not trained on them.
     first_number: int
+    cutoff_day: int = 0
     batch_indexes: BatchIndexCache = field(default_factory=BatchIndexCache)
 
     def restore_shard(
@@ -103,7 +108,14 @@ class ShardRestorer:
         source = _CombinedSource()
         copier = ShardCopier(self.specification, self.model, self.tombstones, source, destination, self.first_number)
         snapshot = ShardSnapshot(
-            shard_index, None, [], self.first_number, self.ledger_head.sequence, self.ledger_head, None
+            shard_index,
+            None,
+            [],
+            self.first_number,
+            self.ledger_head.sequence,
+            self.ledger_head,
+            None,
+            cutoff_day=self.cutoff_day,
         )
         if backup:
             snapshot = replace(snapshot, manifest=backup.copy.manifest, model=backup.copy.model)
@@ -123,16 +135,21 @@ class ShardRestorer:
             source.sources |= dict.fromkeys((entry.reference for entry in checkpoints), disks.objects)
             source.sources |= dict.fromkeys((batch.reference for batch in disks.batches), disks.objects)
             merged_keys = _find_copied_segments(disks, manifest)
-            tables = [self._read_batch_records(shard_index, disks, copier)]
+            ensemble, batches = self.specification.ensemble, [Batch(self.first_number, item) for item in disks.batches]
+            batch_records = read_batch_records(batches, shard_index, copier, self.batch_indexes, ensemble)
+            tables = [select_record_columns(batch_records, ensemble)]
+            markers = read_batch_markers(batches, copier, self.batch_indexes)
             for key in sorted(keys - merged_keys):
-                if get_object_kind(key) is ObjectKind.SEGMENT:
-                    table = read_stored_segment(disks.objects, key, shard_index, self.specification.ensemble)
-                    if table is None:
-                        damaged_keys.add(key)
-                    else:
+                if (kind := get_object_kind(key)) is ObjectKind.SEGMENT:
+                    if (table := read_stored_segment(disks.objects, key, shard_index, ensemble)) is not None:
                         merged_keys.add(key)
                         tables.append(table)
-            snapshot = replace(snapshot, batches=self._create_batches(shard_index, tables, trained_sequence, source))
+                elif kind is ObjectKind.MARKERS and (run := read_stored_markers(disks.objects, key)) is not None:
+                    merged_keys.add(key)
+                    markers.append(run)
+            damaged_keys = {key for key in keys - merged_keys if get_object_kind(key).holds_records}
+            batches = self._create_batches(shard_index, tables, markers, trained_sequence, source)
+            snapshot = replace(snapshot, batches=batches)
             # Of two checkpoints with one chain key, the later entry is used, and that of the backup is verified.
             manifest = replace(manifest, checkpoints=[*checkpoints, *manifest.checkpoints])
         if backup:
@@ -140,27 +157,31 @@ class ShardRestorer:
         snapshot = replace(snapshot, manifest=source.add_buffer("manifest", encode_manifest(manifest)))
         return RestoredShard(copier.copy_shard(snapshot), merged_keys, damaged_keys)
 
-    def _read_batch_records(self, shard_index: int, disks: DiskShard, copier: ShardCopier) -> pa.Table:
-        ensemble = self.specification.ensemble
-        schema = get_record_schema(ensemble)
-        batches = [Batch(self.first_number, batch) for batch in disks.batches]
-        table = read_batch_records(batches, shard_index, copier, self.batch_indexes, ensemble)
-        return table.select(schema.names).cast(schema)
-
     def _create_batches(
-        self, shard_index: int, tables: list[pa.Table], trained_sequence: int, source: _CombinedSource
+        self,
+        shard_index: int,
+        tables: list[pa.Table],
+        markers: list[np.ndarray],
+        trained_sequence: int,
+        source: _CombinedSource,
     ) -> list[Batch]:
-        """Return `tables` as one batch in memory, or as none if they are empty.
+        """Return one batch in memory for `tables` and one for `markers`, unless they are empty.
 
         The records of erasures after `trained_sequence` stay in it, so that the copy counts them as it removes them.
         """
-        table = pa.concat_tables(tables)
-        if table.num_rows == 0:
-            return []
+        table, encoded_batches = concatenate_records(tables), []
         layouts = {get_ensemble_id(shard_index): self.specification.ensemble}
-        batch = encode_batch(table, layouts, self.tombstones.key, self.tombstones, trained_sequence)
-        reference = source.add_buffer("batch", batch.data)
-        return [Batch(self.first_number, BatchObject(reference, batch.index_size, batch.index_digest))]
+        if table.num_rows:
+            encoded_batches.append(encode_batch(table, layouts, self.tombstones.key, self.tombstones, trained_sequence))
+        if markers:
+            encoded_batches.append(encode_marker_batch(merge_markers(markers), layouts))
+        return [
+            Batch(
+                self.first_number,
+                BatchObject(source.add_buffer("batch", batch.data), batch.index_size, batch.index_digest),
+            )
+            for batch in encoded_batches
+        ]
 
 
 def _find_copied_segments(disks: DiskShard, backup_manifest: ShardManifest) -> set[str]:

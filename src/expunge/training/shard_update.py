@@ -46,10 +46,18 @@ class ShardUpdate:
     """Computes the new manifest on construction, and reads only the partitions that may change.
 
     A partition that gains a few records gets a delta segment. Its base segment is replaced if it gains many, and by a
-    rewrite job if it has erased records. The new segments are durable once `writes` is flushed.
+    rewrite job if it has erased records. Obsolete records leave the segments at once, unless `keeps_obsolete_records`.
+    The new segments are durable once `writes` is flushed.
     """
 
-    def __init__(self, context: JobContext, manifest: ShardManifest, writes: DurableWrites) -> None:
+    def __init__(
+        self,
+        context: JobContext,
+        manifest: ShardManifest,
+        writes: DurableWrites,
+        *,
+        keeps_obsolete_records: bool = False,
+    ) -> None:
         snapshot = context.job.snapshot
         if snapshot.erasure_sequence < manifest.erasure_sequence:
             raise InvariantError(f"{snapshot.erasure_sequence=} is below {manifest.erasure_sequence=}")
@@ -58,6 +66,7 @@ class ShardUpdate:
         self._training_columns = [get_input_field(self._ensemble), "label", "record_hash"]
         self._old_manifest = manifest
         self._writes = writes
+        self._keeps_obsolete_records = keeps_obsolete_records
         self._reader = self._create_reader(snapshot, manifest)
         self._writer = SegmentWriter(writes, manifest.is_packed)
         self._slices = {entry.index: entry for entry in manifest.slices}
@@ -71,6 +80,7 @@ class ShardUpdate:
         self._merged_positions: set[int] = set()
         # Whether a segment may hold a record that was erased after the old manifest was written.
         self.has_new_tombstones = False
+        self.has_removed_obsolete_records = False
         self.matches: list[Matches] = []
         self.manifest = self._update_manifest()
 
@@ -101,6 +111,7 @@ class ShardUpdate:
             self._ensemble,
             context.batch_indexes,
             skips_applied_tombstones=context.job.kind == "train",
+            keeps_obsolete_records=self._keeps_obsolete_records,
         )
 
     def _update_manifest(self) -> ShardManifest:
@@ -115,17 +126,21 @@ class ShardUpdate:
             self._writer.add_partition(partition)
         for index, (hasher, record_count) in self._hashers.items():
             self._slices[index] = SliceEntry(index, hasher.digest(), record_count)
+        record_filter, is_deferred = self._reader.record_filter, self._keeps_obsolete_records
         return replace(
             self._old_manifest,
             erasure_sequence=self._context.job.snapshot.erasure_sequence,
             slices=[self._slices[index] for index in sorted(self._slices)],
             partitions=self._writer.finish(),
+            cutoff_day=self._old_manifest.cutoff_day if is_deferred else record_filter.cutoff_day,
+            marker_runs=record_filter.write_markers(self._writes),
+            revised_users=record_filter.revised_users.tobytes() if is_deferred else b"",
         )
 
     def _select_partitions(self) -> set[int]:
         """Return the positions of the partitions to read."""
         reader, manifest = self._reader, self._old_manifest
-        positions = set(reader.find_batch_partitions())
+        positions = reader.obsolete_positions.union(reader.find_batch_partitions())
         erased_positions = reader.find_erased_partitions(manifest.erasure_sequence)
         if self._context.job.kind == "rewrite":
             self._purged_positions = set(erased_positions)
@@ -152,8 +167,10 @@ class ShardUpdate:
         position, partition = record_range.position, record_range.partition
         if partition is None or self._may_replace_base(record_range):
             merged = self._reader.merge_records(record_range, get_segment_schema(self._ensemble).names)
+            self.has_removed_obsolete_records |= merged.has_obsolete_records
             if (
                 partition is None
+                or merged.has_obsolete_records
                 or merged.has_new_records
                 or not record_range.is_whole_partition
                 or position in self._merged_positions
@@ -175,7 +192,11 @@ class ShardUpdate:
     def _may_replace_base(self, record_range: RecordRange) -> bool:
         """Return whether a change to the range replaces its base segment, which takes every column."""
         position, new_records = record_range.position, record_range.batch_records
-        if position in self._purged_positions or position in self._merged_positions:
+        if (
+            position in self._purged_positions
+            or position in self._merged_positions
+            or position in self._reader.obsolete_positions
+        ):
             return True
         if new_records is None or not record_range.is_whole_partition:
             return not record_range.is_whole_partition

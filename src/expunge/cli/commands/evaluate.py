@@ -21,6 +21,7 @@ from expunge.client.sync_client import Client
 from expunge.config import EnsembleConfig
 from expunge.data.parallel import map_in_threads
 from expunge.data.readers import read_records
+from expunge.data.revisions import collect_markers, remove_superseded_records
 from expunge.errors import ForbiddenError, InvalidInputError, UnavailableError
 from expunge.models.metrics import DecisionMetrics, Metrics, compute_decision_metrics, compute_metrics
 from expunge.models.registry import load_model
@@ -177,7 +178,9 @@ def run_evaluate(
         layout = specification.ensemble
 
         def read_held_out() -> Iterator[pa.Table]:
-            return read_records(file, layout, file_options)
+            markers = collect_markers(read_records(file, layout, file_options))
+            tables = read_records(file, layout, file_options)
+            return filter(len, (remove_superseded_records(table, markers) for table in tables))
 
         def read_training_records(description: str) -> Iterator[pa.Table]:
             if records is None:

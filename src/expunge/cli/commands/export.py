@@ -17,7 +17,7 @@ from expunge.cli.private_file import create_private_file
 from expunge.cli.user_results import write_csv
 from expunge.client.sync_client import Client
 from expunge.data.parallel import map_in_threads
-from expunge.data.records import get_record_schema
+from expunge.data.records import REVISION_FIELD, add_revision_column, get_record_schema
 
 DOWNLOAD_THREAD_COUNT = 3
 ROW_GROUP_BYTES = 32 * 1024**2
@@ -36,7 +36,7 @@ def write_row_groups(file: BinaryIO, writer: pq.ParquetWriter) -> int:
     row_count = buffered_bytes = 0
     batches = []
     for batch in pa.ipc.open_stream(file):
-        batches.append(batch)
+        batches.append(add_revision_column(batch))
         row_count += len(batch)
         buffered_bytes += batch.nbytes
         if buffered_bytes >= ROW_GROUP_BYTES:
@@ -64,10 +64,9 @@ def export_shards(client: Client, path: Path, temporary_directory: Path) -> int:
     ensemble, record_count = client.get_specification().ensemble, 0
     download = functools.partial(download_shard, client, temporary_directory)
     shard_files = map_in_threads(download, range(ensemble.shard_count), DOWNLOAD_THREAD_COUNT)
+    schema = get_record_schema(ensemble).append(REVISION_FIELD)
     # One thread encodes the file, so compression nearly doubles the export time (journal/backup-and-restore.md).
-    writer = pq.ParquetWriter(
-        path, get_record_schema(ensemble), use_dictionary=["label"], compression="none", write_statistics=False
-    )
+    writer = pq.ParquetWriter(path, schema, use_dictionary=["label"], compression="none", write_statistics=False)
     with writer, create_progress() as progress:
         for shard_file in progress.track(shard_files, ensemble.shard_count, description="Exporting"):
             with shard_file:

@@ -36,6 +36,7 @@ class ImportResult(Struct):
     # The gateways' counts. They stay 0 in a dry run.
     accepted: int = 0
     suppressed: int = 0
+    expired: int = 0
     batch_number: int = 0
     is_dry_run: bool = False
     is_trained: bool = False
@@ -59,7 +60,8 @@ def run_import_records(
     Parameters
     ----------
     files
-        Files or directories with the columns user_id, text and label, and optionally record_id and created_at.
+        Files or directories with the columns user_id, text and label, and optionally record_id, created_at and
+        revision.
     wait
         Return only when these records are in the vote.
     dry_run
@@ -156,8 +158,9 @@ def send_records(client: Client, tables: Iterator[pa.Table], result: ImportResul
         for reply in send_tables(client, tables):
             result.accepted += reply.accepted
             result.suppressed += reply.suppressed
+            result.expired += reply.expired
             result.batch_number = max(result.batch_number, reply.batch_number)
-            progress.advance(task, reply.accepted + reply.suppressed)
+            progress.advance(task, reply.accepted + reply.suppressed + reply.expired)
     except ExpungeError as error:
         raise type(error)(
             f"{error}. At least {result.accepted:,} of {result.record_count:,} records are stored. "
@@ -181,6 +184,8 @@ def describe_result(result: ImportResult, rejects_file: Path | None) -> str:
         )
     if result.suppressed:
         lines.append(f"Suppressed {result.suppressed:,} records that an earlier erasure covers.")
+    if result.expired:
+        lines.append(f"Left out {result.expired:,} records that are older than the retention cutoff.")
     if result.rejected:
         lines.append(f"Left out {result.rejected:,} invalid rows, listed in {rejects_file}.")
     if result.empty_text_count:

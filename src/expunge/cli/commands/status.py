@@ -6,7 +6,7 @@ from typing import Annotated
 
 from cyclopts import Parameter
 
-from expunge.api import ClusterStatus, Problem, ShardStatus, StatusErrorBody, WaveProgress
+from expunge.api import ClusterStatus, Problem, RetentionStatus, ShardStatus, StatusErrorBody, WaveProgress
 from expunge.catalog import FOUNDING_ENSEMBLE_ID
 from expunge.cli.commands.ensemble import format_ensembles
 from expunge.cli.connection import DEFAULT_CONNECTION, ConnectionOptions, open_client
@@ -37,6 +37,14 @@ def format_wave(wave: WaveProgress, recovery_seconds: float | None) -> str:
     )
 
 
+def format_retention(retention: RetentionStatus, undated_count: int) -> str:
+    limit = "off" if retention.max_age_days is None else f"{retention.max_age_days:,} days"
+    return (
+        f"{limit}; cutoff {retention.cutoff or 'none'}, {retention.pending_shards:,} shards pending;"
+        f" {undated_count:,} undated records never expire"
+    )
+
+
 def has_other_ensembles(status: ClusterStatus) -> bool:
     return any(ensemble.id != FOUNDING_ENSEMBLE_ID for ensemble in status.ensembles)
 
@@ -58,6 +66,7 @@ def format_summary(status: ClusterStatus) -> str:
             ("Voting", f"{status.voting_shards:,} of {status.total_shards:,} shards"),
             ("Predictions", f"{status.predictions_per_second:,.0f} a second"),
             ("Records", f"{status.record_count:,}"),
+            *([("Retention", format_retention(status.retention, status.undated_count))] if status.retention else []),
             ("Erasures", f"{queued}, {unpurged}"),
             *([("Wave", format_wave(status.wave, status.estimated_recovery_seconds))] if status.wave else []),
         ]

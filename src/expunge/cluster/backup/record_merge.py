@@ -15,7 +15,7 @@ from expunge.control.replicas import rank_nodes
 from expunge.control.restore_plan import RestorePlan
 from expunge.data.parallel import DEFAULT_THREAD_COUNT, map_in_threads
 from expunge.data.tombstones import TombstoneIndex
-from expunge.formats import ShardCopy, get_shard_group
+from expunge.formats import ShardCopy, find_cutoff_day, get_shard_group
 from expunge.services.ensemble_models import load_ensemble_model
 from expunge.services.object_access import BlockingObjectAccess
 from expunge.storage.object_backends import open_object_store
@@ -82,6 +82,7 @@ class RecordMerge:
                 plan.ledger.head,
                 finished_sequence=plan.find_finished_sequence(),
                 first_number=plan.epoch_start + 1,
+                cutoff_day=find_cutoff_day(plan.ledger.chain.values()),
             )
             for ensemble in catalog.ensembles
         }

@@ -44,7 +44,7 @@ from expunge.control.restore_plan import (
 )
 from expunge.control.start_rule import count_tolerated_absences
 from expunge.errors import DiskFullError, InvalidInputError, InvariantError, UnavailableError
-from expunge.formats import EPOCH_SHIFT, ClusterIdentity
+from expunge.formats import EPOCH_SHIFT, ClusterIdentity, find_cutoff_day
 from expunge.protocol import Request, UnreadData
 from expunge.services.ensemble_models import load_ensemble_model
 from expunge.services.identity import IDENTITY_KEY
@@ -169,7 +169,9 @@ class Restoration:
 
         missing_keys, unread_data = self._find_unread_data(plan, catalog, old_state, records)
         members = {node.name: node for node in (*(record.node for record in old_state.members), *self._cluster.nodes)}
-        state = restore.RestoredState(plan.epoch_start + 1, plan.ledger.head, time.time())
+        cutoff_day = find_cutoff_day(plan.ledger.chain.values())
+        state = restore.RestoredState(plan.epoch_start + 1, plan.ledger.head, time.time(), cutoff_day)
+        state.add_retention(old_state.retention)
         state.add_shards(catalog, records.copies, self._settings.config.serving.threshold)
         # For an erasure that both have applied, the backup has the count.
         copies = [*records.copies, *(self._backup.shards if self._backup else ())]

@@ -10,7 +10,7 @@ from typing import Any, TypeVar
 from expunge.catalog import Catalog, get_ensemble_id
 from expunge.config import NodeConfig
 from expunge.control.restore_plan import DiskEvidence
-from expunge.data.object_kinds import ObjectKind, get_object_kind
+from expunge.data.object_kinds import get_object_kind
 from expunge.data.parallel import map_in_threads
 from expunge.data.shard_manifest import ShardManifest
 from expunge.errors import NotFoundError, ObjectUnavailableError
@@ -78,7 +78,7 @@ class SurvivingDisks:
     def list_unknown_segments(self, catalog: Catalog) -> list[str]:
         """Return the keys of the segments whose ensemble is newer than `catalog`."""
         groups = [get_shard_group(index) for index in self.manifests if get_ensemble_id(index) > catalog.last_id]
-        return [key for group in groups for key in self.list_keys(group) if get_object_kind(key) is ObjectKind.SEGMENT]
+        return [key for group in groups for key in self.list_keys(group) if get_object_kind(key).holds_records]
 
     def collect_evidence(self) -> DiskEvidence:
         sequences: dict[int, int] = defaultdict(int)
@@ -97,9 +97,9 @@ class SurvivingDisks:
         ]
 
     def list_segments(self, manifest_keys: Sequence[str]) -> dict[str, list[ObjectReference]]:
-        """Return the segments of each of `manifest_keys` that is readable."""
+        """Return the segments and marker runs of each of `manifest_keys` that is readable."""
         manifests = {key: manifest for stored in self.manifests.values() for key, manifest in stored.items()}
-        return {key: manifests[key].list_segments() for key in manifest_keys if key in manifests}
+        return {key: manifests[key].list_irreplaceable_objects() for key in manifest_keys if key in manifests}
 
     def verify_batches(self, catalog: Catalog) -> dict[str, BatchObject | None]:
         """Return every batch by key, or None for one without a valid copy."""

@@ -36,6 +36,8 @@ class ColumnFinder:
         self._selectors: dict[str, list[str]] = {}
         self._required_fields = ["user_id", get_input_field(ensemble), "label"]
         self._fields = [*self._required_fields, "record_id", "created_at"]
+        if mapping.revision_column != "":
+            self._fields.append("revision")
         for field in self._fields:
             selector = mapping.feature_columns if field == "features" else getattr(mapping, f"{field}_column")
             if selector is not None:

@@ -25,6 +25,7 @@ from expunge.data.readers.request_tables import TOTAL_LABEL
 from expunge.data.readers.values import LabelConverter, convert_features
 from expunge.data.record_mapping import RecordMapping
 from expunge.data.records import (
+    REVISION_FIELD,
     InvalidRecordError,
     RecordChecks,
     find_invalid_rows,
@@ -152,6 +153,8 @@ def _convert_columns(
 ) -> pa.Table:
     """Return the fields of `schema`, not yet validated, and add the rows with an unknown spelling to `errors`."""
     arrays = {}
+    if "revision" in block.columns:
+        schema = schema.append(REVISION_FIELD)
     for field in schema.names:
         columns = [
             column.dictionary_decode() if pa.types.is_dictionary(column.type) else column

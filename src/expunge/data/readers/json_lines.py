@@ -39,6 +39,7 @@ _FIELD_TYPES: dict[str, tuple[tuple[type, ...], str]] = {
     "text": ((), "must be a string"),
     "label": ((int, float, bool), "must be a number, a boolean or a string"),
     "created_at": ((int, float), "must be a string or a Unix time"),
+    "revision": ((int, float), "must be an integer"),
     "features": ((int, float, list), "must hold numbers"),
 }
 _ID_FIELDS = ("user_id", "record_id")

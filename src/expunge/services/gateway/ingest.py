@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 
-import numpy as np
 import pyarrow as pa
 
 from expunge.api import IngestResult
@@ -12,7 +11,9 @@ from expunge.control.ingest import MAX_BATCH_USER_COUNT
 from expunge.data.arrow_records import decode_arrow_records
 from expunge.data.batches import EncodedBatch, encode_batch
 from expunge.data.json_records import decode_json_bodies, decode_json_records
-from expunge.errors import AttemptClosedError, ExpungeError, UnavailableError
+from expunge.data.records import concatenate_records
+from expunge.errors import AttemptClosedError, ConflictError, ExpungeError, UnavailableError
+from expunge.format_versions import PROTOCOL
 from expunge.formats import BATCH_GROUP, BatchObject, create_object_key
 from expunge.protocol import CommitBatch, IngestAttempt, OpenIngest
 from expunge.services.gateway.batch_placement import BatchPlacement
@@ -34,12 +35,17 @@ class Ingestor:
         self.decoding_queue = GroupQueue(self._decode_bodies, MIN_THREAD_BYTES, MAX_QUEUED_BYTES)
         self._decoding_lock = asyncio.Lock()
         self._placement = BatchPlacement()
+        self._accepts_revisions = False
 
     async def ingest_json(self, body: bytes) -> IngestResult:
         if len(body) < MIN_THREAD_BYTES:
             table = await self._decode_small_body(body)
         else:
             table = await asyncio.to_thread(decode_json_records, body, self._context.ensemble)
+        if not self._accepts_revisions and "revision" in table.schema.names:
+            # The refusal of this table must not fail the other requests of a group.
+            (result,) = await self._ingest_tables([table])
+            return result
         return await self.queue.submit_item(table, len(body) + REQUEST_OVERHEAD_BYTES)
 
     async def _decode_small_body(self, body: bytes) -> pa.Table:
@@ -66,8 +72,8 @@ class Ingestor:
         # The data is a set, so a batch whose commit was not confirmed can be written again.
         for _ in range(MAX_ATTEMPTS):
             with contextlib.suppress(AttemptClosedError):
-                batch, batch_number = await self._commit_batch(pa.concat_tables(tables), is_bulk)
-                return _split_results(tables, batch.suppressed_rows, batch_number)
+                batch, batch_number = await self._commit_batch(concatenate_records(tables), is_bulk)
+                return _split_results(tables, batch, batch_number)
         raise UnavailableError(f"the leader closed {MAX_ATTEMPTS} ingest attempts in a row")
 
     async def _commit_batch(self, table: pa.Table, is_bulk: bool) -> tuple[EncodedBatch, int]:
@@ -88,12 +94,24 @@ class Ingestor:
 
     async def _write_batch(self, table: pa.Table, attempt: IngestAttempt) -> tuple[EncodedBatch, BatchObject | None]:
         context = self._context
+        self._accepts_revisions = attempt.protocol_version > PROTOCOL.oldest_version
+        if not self._accepts_revisions and "revision" in table.schema.names:
+            raise ConflictError(
+                f"the cluster has protocol_version={attempt.protocol_version}, which has no revisions: upgrade and"
+                " start every node first"
+            )
         tombstones = await context.tombstones.load_index(attempt.ledger_head)
         layouts = (
             get_layouts(attempt.catalog.ensembles) if attempt.catalog else {FOUNDING_ENSEMBLE_ID: context.ensemble}
         )
         batch = await asyncio.to_thread(
-            encode_batch, table, layouts, context.tombstone_key, tombstones, attempt.ledger_head.sequence
+            encode_batch,
+            table,
+            layouts,
+            context.tombstone_key,
+            tombstones,
+            attempt.ledger_head.sequence,
+            attempt.cutoff_day,
         )
         if batch.accepted_count == 0:
             return batch, None
@@ -106,13 +124,15 @@ class Ingestor:
         return batch, BatchObject(reference, batch.index_size, batch.index_digest)
 
 
-def _split_results(tables: list[pa.Table], suppressed_rows: np.ndarray, batch_number: int) -> list[IngestResult]:
+def _split_results(tables: list[pa.Table], batch: EncodedBatch, batch_number: int) -> list[IngestResult]:
     results, start = [], 0
     for table in tables:
         end = start + table.num_rows
-        rows = suppressed_rows[(suppressed_rows >= start) & (suppressed_rows < end)] - start
+        rows = batch.suppressed_rows[(batch.suppressed_rows >= start) & (batch.suppressed_rows < end)] - start
+        expired_count = int(batch.expired_rows.searchsorted(end) - batch.expired_rows.searchsorted(start))
+        accepted_count = table.num_rows - len(rows) - expired_count
         dates = table["created_at"]
         undated_count = dates.null_count and dates.null_count - dates.take(rows).null_count
-        results.append(IngestResult(table.num_rows - len(rows), len(rows), undated_count, batch_number))
+        results.append(IngestResult(accepted_count, len(rows), undated_count, batch_number, expired_count))
         start = end
     return results

@@ -18,7 +18,12 @@ from expunge.data.json_records import RecordsBody
 from expunge.errors import NotFoundError, UnavailableError
 from expunge.services.gateway.backups import BackupRoutes
 from expunge.services.gateway.context import GatewayContext
-from expunge.services.gateway.ensemble_routes import EnsembleQuery, EnsembleRoutes, fetch_requested_shard
+from expunge.services.gateway.ensemble_routes import (
+    MAX_BODY_BYTES,
+    EnsembleQuery,
+    EnsembleRoutes,
+    fetch_requested_shard,
+)
 from expunge.services.gateway.erasure_requests import ErasureTargets, normalize_targets
 from expunge.services.gateway.erasures import ErasureService
 from expunge.services.gateway.http import Endpoint, create_json_response, decode_body, decode_query, read_body
@@ -96,6 +101,13 @@ class CoreRoutes:
                 Contract(api.AuditResult, query=EnsembleQuery),
             ),
             Endpoint("DELETE", "/v1/nodes/{name}", "admin", self.remove_node, Contract(api.RemovedNode)),
+            Endpoint(
+                "POST",
+                "/v1/retention/confirmation",
+                "admin",
+                self.confirm_retention,
+                Contract(api.RetentionStatus, [api.RetentionConfirmation]),
+            ),
             *EnsembleRoutes(self._context).list_endpoints(),
             *QuorumRoutes(self._context.leader).list_endpoints(),
             *PrivacyRoutes(self._context, self.shards).list_endpoints(),
@@ -169,6 +181,12 @@ class CoreRoutes:
         """Retrain a shard from nothing, and compare the result with the served weights."""
         _, shard_index = await fetch_requested_shard(self._context, request)
         return create_json_response(await self.shards.audit_shard(shard_index))
+
+    async def confirm_retention(self, request: Request) -> Response:
+        """Let the configured `max_age_days` take effect at the leader's current date."""
+        body = decode_body(await read_body(request, MAX_BODY_BYTES), api.RetentionConfirmation)
+        status = await self._context.leader.call(protocol.ConfirmRetention(body.max_age_days))
+        return Response(status, media_type="application/json")
 
     async def remove_node(self, request: Request) -> Response:
         """Declare a node's disk destroyed."""

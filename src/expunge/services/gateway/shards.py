@@ -10,7 +10,7 @@ from expunge.api import AuditResult
 from expunge.catalog import EnsembleDefinition, get_local_index
 from expunge.config import EnsembleConfig
 from expunge.data.arrow_records import encode_arrow_records
-from expunge.data.records import get_record_schema
+from expunge.data.records import concatenate_records, get_record_schema
 from expunge.errors import ExpungeError, UnavailableError
 from expunge.protocol import Pin, PinShard, PollAudit, ReleasePin, RequestAudit, ShardSnapshot
 from expunge.services.gateway.context import GatewayContext
@@ -43,7 +43,7 @@ class ShardService:
         tombstones = await context.tombstones.load_index(snapshot.ledger_head)
         objects = BlockingObjectAccess(context.objects, asyncio.get_running_loop())
         tables = await asyncio.to_thread(list, read_shard_records(snapshot, objects, tombstones, layout))
-        return pa.concat_tables([get_record_schema(layout).empty_table(), *tables])
+        return concatenate_records([get_record_schema(layout).empty_table(), *tables])
 
     async def export_records(self, ensemble: EnsembleDefinition, shard_index: int) -> memoryview:
         """Return the shard's remaining records as an Arrow IPC stream."""

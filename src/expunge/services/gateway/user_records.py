@@ -8,7 +8,7 @@ import pyarrow as pa
 from expunge.config import EnsembleConfig
 from expunge.data.arrow_records import encode_arrow_records
 from expunge.data.columns import get_hashes
-from expunge.data.records import get_record_schema
+from expunge.data.records import concatenate_records, get_record_schema, select_record_columns
 from expunge.data.tombstones import TombstoneIndex
 from expunge.protocol import ShardSnapshot
 from expunge.services.gateway.context import GatewayContext
@@ -33,11 +33,11 @@ def read_user_records(
     reader = ShardReader(snapshot, read_manifest(snapshot, objects), objects, tombstones, ensemble, BatchIndexCache())
     tables = [schema.empty_table()]
     for table in reader.iterate_remaining_records(
-        reader.find_user_partitions(user_hashes), [*schema.names, "user_hash"]
+        reader.find_user_partitions(user_hashes), [*schema.names, "revision", "user_hash"]
     ):
         is_selected = (get_hashes(table["user_hash"]) == user_hashes).all(axis=1)
-        tables.append(table.filter(is_selected).select(schema.names).cast(schema))
-    return pa.concat_tables(tables).sort_by("created_at")
+        tables.append(select_record_columns(table.filter(is_selected), ensemble))
+    return concatenate_records(tables).sort_by("created_at")
 
 
 async def export_user_records(context: GatewayContext, shards: ShardService, user_id: str) -> memoryview:

@@ -1,0 +1,154 @@
+"""Retention: advances the cluster's cutoff, and gives it to a few shards at a time. Days count from 1970 in UTC.
+
+1. The cutoff is the last slice boundary of the promoted ensemble that is at least `max_age_days` old. Every ensemble
+   applies that same day, so all have the same records.
+2. It takes effect as a ledger entry and never falls, so no restore or rollback undoes it.
+3. It follows only an accepted setting and clock. A new or lower `max_age_days` needs a confirmation, and so does a
+   clock that has moved by more than MAX_CLOCK_STEP_DAYS between two reviews.
+4. A shard applies it in an ordinary train job, and is never fenced for it.
+"""
+
+from collections import deque
+from datetime import date, timedelta
+
+from msgspec import Struct
+
+from expunge.api import RetentionStatus
+from expunge.config import Config
+from expunge.control.journal import load_values
+from expunge.control.loading import LoadedState
+from expunge.control.shards import ShardTransitions
+from expunge.control.state import Shard
+from expunge.control.trainers import TrainerPool
+from expunge.errors import ConflictError
+from expunge.format_versions import PROTOCOL
+
+RETENTION_KEY = "retention"
+SECONDS_PER_DAY = 86_400
+MAX_CLOCK_STEP_DAYS = 3
+# Each expiry retrains a shard from nothing, and an erasure does not preempt the job of another shard.
+EXPIRY_SLOT_SHARE = 1 / 8
+# While erasures use every slot, one expiry still starts after this long.
+MAX_EXPIRY_DELAY_SECONDS = 60
+
+
+class AcceptedRetention(Struct, frozen=True, array_like=True):
+    max_age_days: int
+    # The latest day that an accepted clock has shown.
+    day: int
+
+
+def _convert_day(day: int) -> date | None:
+    return date(1970, 1, 1) + timedelta(day) if day > 0 else None
+
+
+class RetentionManager:
+    def __init__(
+        self, config: Config, state: LoadedState, trainers: TrainerPool, transitions: ShardTransitions, now: float
+    ) -> None:
+        self._max_age_days = config.retention.max_age_days
+        self._state = state
+        self._header = state.header
+        self._trainers = trainers
+        self._transitions = transitions
+        self._accepted = next(load_values(state.other_values, RETENTION_KEY, AcceptedRetention), None)
+        # The cutoff and the catalog revision for which the next two were listed.
+        self._listed_for = (0, 0)
+        self._waiting_shards: deque[Shard] = deque()
+        self._expiring_shards: list[Shard] = []
+        self._progress_time = now
+
+    def compute_due_cutoff(self, unix_time: float) -> int:
+        """Return the cutoff that the ledger should have. It is above the header's while an entry is due."""
+        if self._is_accepted(unix_time):
+            return max(self._header.cutoff_day, self._compute_configured_cutoff(unix_time))
+        return self._header.cutoff_day
+
+    def find_unrecorded_cutoff(self, unix_time: float) -> int:
+        """Return the cutoff for the next ledger entry, or 0.
+
+        A cluster without records writes none, so a wrong setting there is not permanent, and cannot reach a backup that
+        is restored into it.
+        """
+        cutoff_day = self.compute_due_cutoff(unix_time)
+        return cutoff_day if cutoff_day > self._header.cutoff_day and self._header.last_batch_number else 0
+
+    def confirm_setting(self, max_age_days: int, unix_time: float) -> None:
+        if max_age_days != self._max_age_days:
+            raise ConflictError(
+                f"the leader's [retention] max_age_days is {self._max_age_days or 'not set'}, not {max_age_days}: set"
+                " it on every node and restart them first"
+            )
+        if self._header.protocol_version == PROTOCOL.oldest_version:
+            raise ConflictError("retention needs protocol_version=2: upgrade and start every node first")
+        self._save_acceptance(AcceptedRetention(max_age_days, int(unix_time // SECONDS_PER_DAY)))
+
+    def review_retention(self, now: float, unix_time: float) -> None:
+        if self._max_age_days is not None and self._is_accepted(unix_time):
+            day = max(int(unix_time // SECONDS_PER_DAY), self._accepted.day if self._accepted else 0)
+            if (accepted := AcceptedRetention(self._max_age_days, day)) != self._accepted:
+                self._save_acceptance(accepted)
+        if self._header.cutoff_day:
+            self._start_expiries(now)
+
+    def create_status(self, unix_time: float) -> RetentionStatus | None:
+        cutoff_day = self.compute_due_cutoff(unix_time)
+        if self._max_age_days is None and not cutoff_day:
+            return None
+        configured_day = self._compute_configured_cutoff(unix_time)
+        return RetentionStatus(
+            self._max_age_days,
+            cutoff=_convert_day(cutoff_day),
+            pending_shards=self.count_pending_shards(list(self._state.shards), unix_time),
+            unconfirmed_cutoff=_convert_day(configured_day) if configured_day > cutoff_day else None,
+        )
+
+    def count_pending_shards(self, shards: list[Shard], unix_time: float) -> int:
+        cutoff_day = self.find_unrecorded_cutoff(unix_time) or self._header.cutoff_day
+        return sum(shard.record.trained_cutoff_day < cutoff_day for shard in shards) if cutoff_day else 0
+
+    def _compute_configured_cutoff(self, unix_time: float) -> int:
+        if self._max_age_days is None:
+            return 0
+        slice_days = self._state.shards.catalog.get_ensemble(None).specification.ensemble.slice_days
+        return max(0, int(unix_time // SECONDS_PER_DAY) - self._max_age_days) // slice_days * slice_days
+
+    def _is_accepted(self, unix_time: float) -> bool:
+        header, accepted = self._header, self._accepted
+        if self._max_age_days is None or header.protocol_version == PROTOCOL.oldest_version:
+            return False
+        if header.last_batch_number == 0:
+            return True
+        if accepted is not None and self._max_age_days < accepted.max_age_days:
+            return False
+        if accepted is not None and unix_time // SECONDS_PER_DAY <= accepted.day + MAX_CLOCK_STEP_DAYS:
+            return True
+        # After a downtime or the loss of the metadata, the ledger's cutoff shows that the two are plausible.
+        return header.cutoff_day > 0 and self._compute_configured_cutoff(unix_time) <= header.cutoff_day
+
+    def _save_acceptance(self, accepted: AcceptedRetention) -> None:
+        self._accepted = accepted
+        self._state.journal.save(RETENTION_KEY, accepted)
+
+    def _start_expiries(self, now: float) -> None:
+        shards, cutoff_day = self._state.shards, self._header.cutoff_day
+        if self._listed_for != (cutoff_day, shards.catalog.revision):
+            self._listed_for, self._progress_time = (cutoff_day, shards.catalog.revision), now
+            for shard in shards:
+                if shard.record.manifest is None:  # It has no checkpoint to lose.
+                    self._transitions.advance_cutoff(shard, cutoff_day)
+            self._expiring_shards = [shard for shard in shards if shard.is_expiring]
+            self._waiting_shards = deque(shard for shard in shards if shard.record.cutoff_day < cutoff_day)
+        # A shard whose jobs fail, or which waits for its build, must not delay the others.
+        self._expiring_shards = [
+            shard for shard in self._expiring_shards if shard.is_expiring and shard.is_ready and shard.error is None
+        ]
+        if self._expiring_shards:
+            self._progress_time = now
+        if self._state.erasures.wave.unretrained_erasure_count or not self._trainers.count_free_slots("train"):
+            max_count = int(now >= self._progress_time + MAX_EXPIRY_DELAY_SECONDS)
+        else:
+            max_count = max(1, int(self._trainers.count_slots("train") * EXPIRY_SLOT_SHARE))
+        while self._waiting_shards and len(self._expiring_shards) < max_count:
+            self._expiring_shards.append(self._waiting_shards.popleft())
+            self._transitions.advance_cutoff(self._expiring_shards[-1], cutoff_day)

@@ -1,0 +1,109 @@
+"""The cutoff follows only an accepted setting and clock, and shards apply it in turn while they vote."""
+
+import pytest
+from msgspec.structs import replace
+
+from expunge import formats, protocol
+from expunge.config import RetentionConfig
+from expunge.control.ledger_merge import compute_head, find_missing_sequence, merge_entries
+from expunge.control.retention import MAX_CLOCK_STEP_DAYS, SECONDS_PER_DAY
+from expunge.control.rollback import ArchiveRelation, classify_archive
+from expunge.control.status import create_status
+from expunge.errors import ConflictError
+from tests.support.control import TICK_SECONDS, ControlDriver
+
+
+def configure_retention(driver, max_age_days):
+    training = replace(driver.config.training, audit_interval_seconds=0)
+    driver.config = replace(driver.config, retention=RetentionConfig(max_age_days), training=training)
+    driver.replace_leader()
+
+
+def record_cutoff(driver):
+    """Admit the entry that is due, if any, and return the cluster's cutoff."""
+    if cutoff_day := driver.machine.retention.find_unrecorded_cutoff(driver.now):
+        head = driver.machine.header.ledger_head
+        driver.run_turn(entry=formats.LedgerEntry(1, head.sequence + 1, head.digest, 0, b"", [], cutoff_day))
+    return driver.machine.header.cutoff_day
+
+
+@pytest.fixture
+def driver():
+    """On day 1000, with a confirmed limit of 100 days."""
+    driver = ControlDriver()
+    configure_retention(driver, 100)
+    driver.advance_time(1000 * SECONDS_PER_DAY)
+    assert record_cutoff(driver) == 0
+    driver.run_turn(protocol.ConfirmRetention(100))
+    assert record_cutoff(driver) == 900
+    return driver
+
+
+def test_cutoff_advances_in_whole_slices_and_never_passes_the_limit(driver):
+    for day in range(1001, 1070):
+        driver.advance_time(SECONDS_PER_DAY)
+        assert record_cutoff(driver) == (day - 100) // 30 * 30
+
+
+def test_clock_jump_pauses_retention_until_it_is_confirmed(driver):
+    driver.advance_time((30 + MAX_CLOCK_STEP_DAYS) * SECONDS_PER_DAY)
+    driver.replace_leader()
+    assert record_cutoff(driver) == 900
+    assert "retention_unconfirmed" in [problem.code for problem in create_status(driver.machine, "", 0).problems]
+    driver.run_turn(protocol.ConfirmRetention(100))
+    assert record_cutoff(driver) == 930
+
+
+def test_only_a_shortening_needs_a_confirmation(driver):
+    configure_retention(driver, 101)
+    for _ in range(31):
+        driver.advance_time(SECONDS_PER_DAY)
+    assert record_cutoff(driver) == 930
+    configure_retention(driver, 10)
+    with pytest.raises(ConflictError, match="is 10, not 100"):
+        driver.run_turn(protocol.ConfirmRetention(100))
+    assert record_cutoff(driver) == driver.run_turn(protocol.OpenIngest())[0].cutoff_day == 930
+    configure_retention(driver, None)
+    assert driver.run_turn(protocol.OpenIngest())[0].cutoff_day == 930
+
+
+def test_retention_waits_for_the_upgrade_of_every_node(driver):
+    configure_retention(driver, 10)
+    driver.machine.header.protocol_version = 1
+    with pytest.raises(ConflictError, match="protocol_version"):
+        driver.run_turn(protocol.ConfirmRetention(10))
+
+
+def test_shards_take_turns_and_keep_voting_across_leaders(driver):
+    shard_indexes = []
+    for _ in range(8):
+        assert not create_status(driver.machine, "", 0).is_settled
+        driver.replace_leader()
+        driver.advance_time(TICK_SECONDS)
+        (job,) = driver.list_jobs()
+        assert (job.kind, job.snapshot.cutoff_day, driver.list_dropped_shards()) == ("train", 900, [])
+        shard_indexes.append(job.snapshot.shard_index)
+        driver.finish_jobs()
+    assert shard_indexes == list(range(8))
+    assert create_status(driver.machine, "", 0).is_settled
+
+
+def test_wave_keeps_its_checkpoints_and_its_slots(driver):
+    erasure_id = driver.erase(*range(8), *range(8), *range(8))
+    for _ in range(4):
+        driver.advance_time(TICK_SECONDS)
+        assert [job.snapshot.cutoff_day for job in driver.list_jobs() if job.kind == "train"] == [0, 0]
+        driver.finish_jobs()
+    assert driver.get_state(erasure_id) == "retrained"
+
+
+@pytest.mark.parametrize("sequence", [1, 3])
+def test_merge_keeps_a_cutoff_from_a_fork_or_from_after_a_gap(sequence):
+    entry = formats.LedgerEntry(1, 1, b"", 9, b"", [formats.LedgerErasure("e", 0, bytes(32), bytes(2))])
+    cutoff_entry = formats.LedgerEntry(1, sequence, b"", 5, b"", [], cutoff_day=900)
+    entries = {compute_head(item): item for item in (entry, cutoff_entry)}
+    assert find_missing_sequence(entries, []) == (2 if sequence == 3 else None)
+    chain = list(merge_entries(entries, 10).chain.values())
+    assert (len(chain), formats.find_cutoff_day(chain)) == (2, 900)
+    assert classify_archive([cutoff_entry], [entry], 0, 0) is ArchiveRelation.FORKED
+    assert classify_archive([cutoff_entry], chain, 0, 0) is ArchiveRelation.MERGED

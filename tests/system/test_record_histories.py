@@ -1,0 +1,187 @@
+"""After any history, each ensemble equals a new one that was given only the remaining records.
+
+Set EXPUNGE_HISTORY_SEEDS, such as to "1,2,3", to run other histories.
+"""
+
+import os
+import re
+import shutil
+import time
+from datetime import timedelta
+
+import msgspec
+import pyarrow.parquet as pq
+import pytest
+
+from expunge.cluster.archive_location import TEMPORARY_ARCHIVE_NAME
+from expunge.errors import ConflictError
+from tests.support.commands import get_json_output
+from tests.support.disks import read_files, replace_directory
+from tests.support.ensembles import check_ensembles
+from tests.support.record_history import EPOCH, RecordHistory, get_token
+from tests.support.restores import run_backup, run_restore
+from tests.support.system import create_config
+from tests.support.waiting import WAIT_SECONDS, wait_until
+
+SEEDS = [int(seed) for seed in os.environ.get("EXPUNGE_HISTORY_SEEDS", "0").split(",")]
+INITIAL_MAX_AGE_DAYS = 400
+
+
+def create_retention_config(max_age_days):
+    return create_config(extra=f"[retention]\nmax_age_days = {max_age_days}\n")
+
+
+def get_current_day():
+    return int(time.time() // 86_400)
+
+
+def get_digests(client, name):
+    client.wait_until_built(name, 5 * WAIT_SECONDS)
+    return [shard.model_digest for shard in client.wait_until_settled(WAIT_SECONDS, ensemble=name).shards]
+
+
+class HistoryDriver:
+    """Applies each operation to the cluster and to `history`. No operation waits for the training that it causes."""
+
+    def __init__(self, cluster, seed, directory):
+        self.cluster, self.directory = cluster, directory
+        self.history = RecordHistory(seed, range(get_current_day() - 480, get_current_day()), user_count=60)
+        self.generator = self.history.generator
+        self.max_age_days = INITIAL_MAX_AGE_DAYS
+        self.ensemble_configs = {}
+        self.slice_days = 30
+        self.backup_directory = None
+
+    def run_command(self, *arguments):
+        return get_json_output(*arguments, "--data-directory", self.cluster.data_directory)
+
+    def update_cutoff(self, client):
+        def has_expected_cutoff():
+            day = (get_current_day() - self.max_age_days) // self.slice_days * self.slice_days
+            self.history.cutoff_day = max(self.history.cutoff_day, day)
+            return client.get_status().retention.cutoff == (EPOCH + timedelta(self.history.cutoff_day)).date()
+
+        wait_until(has_expected_cutoff)
+
+    def change_records(self, client):
+        history = self.history
+        records = history.create_records(30) + history.create_corrections(40)
+        records += self.generator.sample(history.sent_records, 60)
+        self.generator.shuffle(records)
+        for part in (records[:50], records[50:]):
+            result = client.ingest(part)
+            assert result.accepted + result.suppressed + result.expired == len(part)
+        known_targets = set(history.erased_targets)
+        while (target := history.create_erasure()) in known_targets:
+            pass
+        # The erasure's entry also makes a cutoff that is due durable.
+        if isinstance(target, str):
+            client.erase([target])
+        else:
+            client.erase(records=[{"user_id": target[0], "record_id": target[1]}])
+
+    def create_ensemble(self, client):
+        name, generator = f"ensemble-{len(self.ensemble_configs)}", self.generator
+        layout = {"shard_count": generator.randint(2, 5), "seed": generator.randrange(99)}
+        layout["slice_days"] = generator.choice([20, 45])
+        self.ensemble_configs[name] = {"ensemble": layout, "model": {"name": "logistic"}}
+        client.create_ensemble(name, self.ensemble_configs[name])
+
+    def promote_ensemble(self, client):
+        if not self.ensemble_configs:
+            self.create_ensemble(client)
+        name = self.generator.choice(list(self.ensemble_configs))
+        client.wait_until_built(name, 5 * WAIT_SECONDS)
+        client.promote_ensemble(name)
+        self.slice_days = self.ensemble_configs[name]["ensemble"]["slice_days"]
+
+    def take_backup(self, client):
+        self.backup_directory = self.directory / f"backup-{len(self.history.sent_records)}"
+        run_backup(self.cluster, self.backup_directory)
+
+    def restore_backup(self, client):
+        self.cluster.stop()
+        run_restore(self.cluster, self.backup_directory)
+        self.restart_with_shorter_retention()
+
+    def restore_from_disks(self, client):
+        self.cluster.stop()
+        shutil.rmtree(self.cluster.data_directory / "metadata")
+        self.run_command("restore", "--from-disks")
+        self.cluster.start()
+
+    def roll_back_expiry(self, client):
+        """Every disk and the configuration return to before an expiry, which only the ledger archive then has."""
+        cluster, snapshot_directory = self.cluster, self.directory / "snapshot"
+        cluster.stop()
+        max_age_days, ignore = self.max_age_days, shutil.ignore_patterns(TEMPORARY_ARCHIVE_NAME)
+        shutil.copytree(cluster.data_directory, snapshot_directory, ignore=ignore)
+        self.restart_with_shorter_retention()
+        with cluster.create_client() as new_client:
+            new_client.erase(["absent"], wait="purged")  # A purge waits for the archive.
+        cluster.stop()
+        for directory in filter(lambda path: path.is_dir(), snapshot_directory.iterdir()):
+            replace_directory(cluster.data_directory / directory.name, directory)
+        self.max_age_days, cluster.config_text = max_age_days, create_retention_config(max_age_days)
+        cluster.start()
+
+    def restart_with_shorter_retention(self):
+        self.max_age_days = get_current_day() - self.history.cutoff_day - self.generator.randint(70, 100)
+        self.cluster.config_text = create_retention_config(self.max_age_days)
+        self.cluster.start()
+        with self.cluster.create_client() as client:
+            status = client.get_status()
+            assert status.retention.cutoff == (EPOCH + timedelta(self.history.cutoff_day)).date()
+            assert "retention_unconfirmed" in [problem.code for problem in status.problems]
+            with pytest.raises(ConflictError):
+                client.confirm_retention(self.max_age_days + 1)
+            self.run_command("confirm-retention", self.max_age_days)
+            self.update_cutoff(client)
+
+    def find_removed_tokens(self):
+        data = b"".join(read_files(self.cluster.data_directory).values())
+        return self.history.list_removed_tokens().intersection(re.findall(rb"token-\d+-end", data))
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_any_history_equals_a_new_cluster(seed, start_cluster, tmp_path):
+    cluster = start_cluster(create_retention_config(INITIAL_MAX_AGE_DAYS), node_count=1 + 2 * (seed % 2))
+    driver = HistoryDriver(cluster, seed, tmp_path)
+    history, source_path = driver.history, tmp_path / "records.jsonl"
+    records = history.create_records(200) + history.create_corrections(60)
+    source_path.write_bytes(msgspec.json.Encoder().encode_lines(records))
+    assert driver.run_command("import", source_path)["expired"] > 0
+    operations = [driver.create_ensemble, driver.promote_ensemble, driver.take_backup]
+    operations += [driver.restore_backup, driver.restore_from_disks, driver.roll_back_expiry]
+    driver.generator.shuffle(operations)
+    for operation in [driver.take_backup, *operations]:
+        print(f"{seed=}: {operation.__name__}")
+        with cluster.create_client() as client:
+            operation(client)
+        with cluster.create_client() as client:
+            driver.update_cutoff(client)
+            driver.change_records(client)
+
+    names = ["default", *driver.ensemble_configs]
+    remaining_records, removed_tokens = history.list_remaining_records(), history.list_removed_tokens()
+    with cluster.create_client() as client:
+        # Without the corrections, only the markers can stop the superseded records.
+        client.ingest(
+            record for record in history.sent_records if record["revision"] == 0 and get_token(record) in removed_tokens
+        )
+        check_ensembles(client, remaining_records, names)
+        digests = {name: get_digests(client, name) for name in names}
+        assert client.get_status().undated_count == sum(record["created_at"] is None for record in remaining_records)
+    wait_until(lambda: not driver.find_removed_tokens())
+    driver.run_command("export", "--output", tmp_path / "export.parquet")
+    exported_records = pq.read_table(tmp_path / "export.parquet").to_pylist()
+    assert sorted(exported_records, key=get_token) == sorted(remaining_records, key=get_token)
+    assert driver.run_command("audit")["is_match"]
+    assert driver.run_command("audit", "--records", tmp_path / "export.parquet")["is_match"]
+    cluster.stop()
+
+    with start_cluster(create_config(), node_count=1).create_client() as client:
+        for name, config in driver.ensemble_configs.items():
+            client.create_ensemble(name, config)
+        client.ingest(remaining_records)
+        assert {name: get_digests(client, name) for name in names} == digests
