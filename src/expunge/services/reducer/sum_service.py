@@ -53,7 +53,7 @@ class SumService:
 
     async def reduce_models(self, request: ReduceModels) -> EncodedSum:
         voter_sum = await self._reduce_assignments(request.assignments, request.excluded_names)
-        return await run_arithmetic(self._sum_bytes, encode_sum, voter_sum)
+        return await self._encode_sum(voter_sum)
 
     async def drop_garbage(self) -> None:
         """Drop the unused sums, and subtract the models that the sweeper has deleted from the local one."""
@@ -72,7 +72,11 @@ class SumService:
             or await self._peers.fetch_sum(voters, self._peers.tree.list_sources(self._node_name))
             or await self._reduce_voters(voters, frozenset())
         )
-        return await run_arithmetic(self._sum_bytes, encode_sum, self._cache_sum(voter_sum))
+        return await self._encode_sum(self._cache_sum(voter_sum))
+
+    async def _encode_sum(self, voter_sum: VoterSum) -> EncodedSum:
+        # Within one machine, compressing takes longer than the copies that it saves.
+        return await run_arithmetic(self._sum_bytes, encode_sum, voter_sum, self._peers.has_several_hosts())
 
     async def _reduce_voters(self, voters: VoterSet, excluded_names: frozenset[str]) -> VoterSum:
         excluded_names |= self._peers.avoided_names

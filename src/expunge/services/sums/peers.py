@@ -73,6 +73,9 @@ class SumPeers:
             self._nodes = {node.name: node for node in nodes}
             self.tree = SumTree(self._nodes)
 
+    def has_several_hosts(self) -> bool:
+        return len({node.host for node in self._nodes.values()}) > 1
+
     def close(self) -> None:
         self._recoveries.cancel_tasks()
 

@@ -16,6 +16,8 @@ MIN_PROTOCOL_VERSION = 2
 
 class EncodedSum(Message, frozen=True):
     checksum: int
+    # 0 if `accumulators` is not compressed.
+    uncompressed_size: int
     accumulators: memoryview
 
 

@@ -9,7 +9,8 @@ from expunge.errors import UnavailableError
 from expunge.formats import ObjectReference
 from expunge.models.checksums import CHECKSUM_MODULUS, compute_checksum
 from expunge.models.fused_ensemble import Accumulators, Fusion, copy_accumulators
-from expunge.models.weights import Buffer, decode_weights, encode_sparse_weights
+from expunge.models.weights import Buffer, decode_weights, encode_weights
+from expunge.services.sums.compression import compress_accumulators, decompress_accumulators
 from expunge.services.sums.protocol import EncodedSum
 from expunge.storage.objects import ObjectStore, check_digest
 
@@ -33,6 +34,8 @@ class VoterSum(NamedTuple):
     voters: VoterSet
     accumulators: Accumulators
     checksum: int
+    # The reply in which the sum was received, so that it is forwarded without being compressed again.
+    encoded: EncodedSum | None = None
 
     def list_changes(self, voters: VoterSet) -> list[Change]:
         """Return the changes that turn this sum into that of `voters`."""
@@ -90,17 +93,24 @@ async def read_verified_model(objects: ObjectStore, reference: ObjectReference) 
     return data
 
 
-def encode_sum(voter_sum: VoterSum) -> EncodedSum:
-    return EncodedSum(voter_sum.checksum, memoryview(encode_sparse_weights(voter_sum.accumulators)))
+def encode_sum(voter_sum: VoterSum, should_compress: bool = False) -> EncodedSum:
+    if voter_sum.encoded is not None:
+        return voter_sum.encoded
+    if should_compress:
+        return EncodedSum(voter_sum.checksum, *compress_accumulators(voter_sum.accumulators))
+    return EncodedSum(voter_sum.checksum, 0, memoryview(encode_weights(voter_sum.accumulators)))
 
 
 def decode_sum(encoded: EncodedSum, voters: VoterSet) -> VoterSum:
     """Return the sum of `voters`, or raise UnavailableError if `encoded` is not that sum."""
     try:
-        # The copy aligns the arrays, which start at any offset of a frame.
-        accumulators = copy_accumulators(decode_weights(encoded.accumulators))
-        voter_sum = VoterSum(voters, accumulators, compute_checksum(accumulators))
-    except (ValueError, KeyError, TypeError) as error:
+        if encoded.uncompressed_size:
+            accumulators = decompress_accumulators(encoded.uncompressed_size, encoded.accumulators)
+        else:
+            # The copy aligns the arrays, which start at any offset of a frame.
+            accumulators = copy_accumulators(decode_weights(encoded.accumulators))
+        voter_sum = VoterSum(voters, accumulators, compute_checksum(accumulators), encoded)
+    except (ValueError, KeyError, TypeError, OSError) as error:
         raise UnavailableError(f"the sum of {len(voters)} voters cannot be decoded: {error}") from error
     if voter_sum.checksum != encoded.checksum or not voter_sum.matches_voters():
         raise UnavailableError(f"the sum of {len(voters)} voters does not match their checksums")
