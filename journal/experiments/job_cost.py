@@ -8,21 +8,24 @@ import argparse
 import contextlib
 import multiprocessing
 import os
+import random
 import statistics
 import tempfile
 import time
 from pathlib import Path
 from unittest import mock
 
+import msgspec
 import numpy as np
 import pyarrow as pa
 
-from expunge.config import NodeConfig
+from expunge.config import ModelConfig, NodeConfig, TrainingSpecification
 from expunge.data.records import validate_records
 from expunge.data.synthetic import SyntheticData
 from expunge.formats import ObjectReference
 from expunge.models.registry import load_model
 from expunge.services import object_access
+from expunge.services.trainer.segment_patches import SegmentPatcher
 from expunge.storage.local_objects import LocalObjects
 from expunge.storage.mapped_files import MappedFiles
 from expunge.storage.objects import compute_digest
@@ -36,6 +39,7 @@ from tests.support.in_memory_shard import ONE_SHARD, InMemoryShard
 class FileAccess(object_access.LocalObjectAccess):
     def __init__(self, directory: str) -> None:
         super().__init__(None, None, LocalObjects(None, NodeConfig("node", "127.0.0.1"), directory), None, True)
+        self.rewritten_sizes = np.zeros(2)
         self.directory = Path(directory, "objects")
 
     def start_put(self, key, data, *, is_durable=True):
@@ -43,6 +47,11 @@ class FileAccess(object_access.LocalObjectAccess):
         return create_completed_future(ObjectReference(key, len(data), compute_digest(data), "node"))
 
     def start_put_group(self, objects):
+        for reference, data in objects if self._patcher else ():
+            self.rewritten_sizes += [
+                len(data),
+                len(msgspec.msgpack.encode(self._patcher.create_patch(reference, data))),
+            ]
         return create_completed_future(None)
 
     def open_pack(self, key):
@@ -51,7 +60,7 @@ class FileAccess(object_access.LocalObjectAccess):
 
 
 def create_jobs(record_count: int) -> tuple[InMemoryShard, pa.Table, dict]:
-    synthetic, shard = SyntheticData(record_count / 3e8, 0), InMemoryShard()
+    synthetic, shard = SyntheticData(record_count / 3e8, 0), InMemoryShard(specification)
     table = validate_records(pa.concat_tables(synthetic.iterate_chunks()), ONE_SHARD.ensemble).combine_chunks()
     shard.ingest(table)
     jobs = {"import": shard.create_job("train")}
@@ -77,7 +86,9 @@ def measure_cases(_: int) -> list[float]:
             (access.directory / key).parent.mkdir(parents=True, exist_ok=True)
             (access.directory / key).write_bytes(data)
             os.utime(access.directory / key, (0, 0))
-        for case in arguments.cases * arguments.repeats:
+        # In a fixed order, the position of a case changed its time by a tenth.
+        cases = arguments.cases * arguments.repeats
+        for case in random.Random(0).sample(cases, len(cases)):
             kind, _, variant = case.partition(":")
             with contextlib.ExitStack() as patches:
                 for target, value in VARIANTS[variant].items():
@@ -85,6 +96,7 @@ def measure_cases(_: int) -> list[float]:
                 if kind != "kernel":
                     job = type(jobs[kind])(10**6, jobs[kind].kind, jobs[kind].snapshot, 2)
                     access._mapped_files = MappedFiles() if job.kind == "train" else None
+                    access._patcher = SegmentPatcher() if job.kind == "rewrite" else None
                     context = shard.create_context(job, model=model)
                     object.__setattr__(context, "objects", access)
                 barrier.wait()
@@ -94,16 +106,20 @@ def measure_cases(_: int) -> list[float]:
                 barrier.wait()
             for path in access.directory.glob(f"*/{10**6}-*"):
                 os.unlink(path)
+        if arguments.cases == ["rewrite"]:
+            print(f"patches / objects: {access.rewritten_sizes[1] / access.rewritten_sizes[0]:.3f}")
         return [statistics.median(values) for values in durations.values()]
 
 
 parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("cases", nargs="*", default=["kernel", "wave", "ingest", "rewrite", "audit", "import"])
+parser.add_argument("--model", default="logistic")
 parser.add_argument("--records", type=int, default=236_000)
 parser.add_argument("--processes", type=int, default=1)
 parser.add_argument("--repeats", type=int, default=7)
 arguments = parser.parse_args()
-model, (shard, table, jobs) = load_model(ONE_SHARD), create_jobs(arguments.records)
+specification = TrainingSpecification(ONE_SHARD.ensemble, ModelConfig(arguments.model))
+model, (shard, table, jobs) = load_model(specification), create_jobs(arguments.records)
 barrier = multiprocessing.Barrier(arguments.processes)
 with multiprocessing.get_context("fork").Pool(arguments.processes) as pool:
     results = pool.map(measure_cases, range(arguments.processes), 1) if arguments.processes > 1 else [measure_cases(0)]

@@ -33,3 +33,8 @@ if any("/trainer" in argument for argument in sys.orig_argv):
     trace_function(jobs, "_train_slices", "update", "train")
     trace_function(jobs, "_write_manifest", "model", "write")
     server.Trainer._run_attempt = run_traced_attempt
+
+if os.environ.get("PYTHON_FILE_CALLS") and any("/store" in argument for argument in sys.orig_argv):
+    from expunge.services.store import directory
+
+    directory.MIN_NATIVE_GROUP_COUNT = 2**30

@@ -9,6 +9,7 @@ from typing import Any, TypeVar, cast
 
 from expunge.errors import ExpungeError
 from expunge.formats import ByteRange, ObjectReference
+from expunge.services.trainer.segment_patches import SegmentPatcher
 from expunge.storage.local_objects import LocalObjects
 from expunge.storage.mapped_files import MappedFiles
 from expunge.storage.object_protocol import ObjectRange, get_whole_range
@@ -167,6 +168,7 @@ class LocalObjectAccess(BlockingObjectAccess):
 
     With `is_inline`, the calling thread does so. That takes less CPU time, and so less time when no core is idle.
     With `mapped_files`, large objects are mapped, and the caller must check them there.
+    With `patcher`, a new segment is replicated as a patch of those that were read.
     """
 
     def __init__(
@@ -177,12 +179,14 @@ class LocalObjectAccess(BlockingObjectAccess):
         executor: ThreadPoolExecutor,
         is_inline: bool,
         mapped_files: MappedFiles | None = None,
+        patcher: SegmentPatcher | None = None,
     ) -> None:
         super().__init__(object_store, loop)
         self._local_objects = local_objects
         self._executor = executor
         self._is_inline = is_inline
         self._mapped_files = mapped_files
+        self._patcher = patcher
 
     def start_get(self, reference: ObjectReference) -> Future[Data]:
         if not self._local_objects.prefetch_file(reference.key):
@@ -205,6 +209,12 @@ class LocalObjectAccess(BlockingObjectAccess):
             return self.start_operation(read_missing_ranges())
         return create_completed_future(cast(list[Data], copies))
 
+    def start_put_group(self, objects: list[tuple[ObjectReference, Data]]) -> Future[None]:
+        if self._patcher is None or not isinstance(self._object_store, ReplicatedObjectStore):
+            return super().start_put_group(objects)
+        patches = [self._patcher.create_patch(reference, data) for reference, data in objects]
+        return self.start_operation(self._object_store.put_group(objects, patches))
+
     def open_pack(self, key: str) -> PackWriter:
         return _ReservedPackWriter(
             self._local_objects, key, self.start_operation(self._local_objects.reserve_keys([key]))
@@ -214,4 +224,7 @@ class LocalObjectAccess(BlockingObjectAccess):
         path = self._local_objects.get_path(reference.key)
         mapping = self._mapped_files.map_file(path, reference) if self._mapped_files else None
         data = mapping or self._local_objects.read_range(get_whole_range(reference))
-        return super().start_get(reference).result() if data is None else data
+        data = super().start_get(reference).result() if data is None else data
+        if self._patcher:
+            self._patcher.add_base(reference, data)
+        return data

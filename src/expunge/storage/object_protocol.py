@@ -26,6 +26,22 @@ class WriteObjects(BulkRequest[None], frozen=True):
     data: memoryview
 
 
+class ObjectPatch(Message, frozen=True):
+    """An object as runs of the concatenated objects `base_keys`. The bytes between those runs are `literals`."""
+
+    base_keys: list[str]
+    # The offset in the object, the offset in the bases and the size of each run, in ascending order of the first.
+    copies: list[tuple[int, int, int]]
+    literals: bytes
+
+
+class WritePatchedObjects(BulkRequest[None], frozen=True):
+    """As WriteObjects. Raises NotFoundError, and writes nothing, if this store lacks a valid copy of a base."""
+
+    references: list[ObjectReference]
+    patches: list[ObjectPatch]
+
+
 class UploadObject(BulkRequest[None], frozen=True):
     """Verify `data` and put it into the S3 bucket. Raises AttemptClosedError."""
 

@@ -5,14 +5,23 @@ node in rank takes its copy; the stores later move copies to their owners.
 """
 
 import asyncio
-from collections.abc import Sequence
+import contextlib
+import functools
+from collections.abc import Callable, Coroutine, Sequence
 from typing import Any
 
 from expunge.config import NodeConfig
 from expunge.control.replicas import REPLICA_COUNT, compute_quorum_size
-from expunge.errors import AttemptClosedError, DiskFullError, UnavailableError
+from expunge.errors import AttemptClosedError, DiskFullError, NotFoundError, UnavailableError
 from expunge.storage.object_client import EXPECTED_BYTES_PER_SECOND, ObjectClient
-from expunge.storage.object_protocol import ObjectGroup, ObjectRange, WriteObject, WriteObjects
+from expunge.storage.object_protocol import (
+    ObjectGroup,
+    ObjectPatch,
+    ObjectRange,
+    WriteObject,
+    WriteObjects,
+    WritePatchedObjects,
+)
 from expunge.transport.quorum import QuorumError, gather_quorum
 from expunge.transport.rpc import RpcPool
 
@@ -33,16 +42,31 @@ class ReplicatedObjectStore(ObjectClient):
         await asyncio.gather(*tasks, return_exceptions=True)
         await super().close()
 
-    async def put_group(self, objects: ObjectGroup) -> None:
-        """Store durable objects of one shard in order, with one call to each owner."""
-        references, parts = zip(*objects, strict=True)
-        await self._replicate(WriteObjects(list(references), memoryview(b"".join(parts))), references[0].key)
+    async def put_group(self, objects: ObjectGroup, patches: Sequence[ObjectPatch] = ()) -> None:
+        """Store durable objects of one shard in order, with one call to each owner.
+
+        `patches` is empty, or has one for each object. An owner that cannot apply them gets the objects themselves.
+        """
+        references = [reference for reference, _ in objects]
+        size = sum(reference.size for reference in references)
+        join_objects = functools.cache(lambda: memoryview(b"".join([data for _, data in objects])))
+
+        async def write_copy(node: NodeConfig) -> None:
+            if any(patch.base_keys for patch in patches):
+                with contextlib.suppress(NotFoundError):
+                    await self._call(node, WritePatchedObjects(references, list(patches)), size)
+                    return
+            await self._call(node, WriteObjects(references, join_objects()), size)
+
+        await self._replicate(write_copy, references[0].key, size)
 
     async def _write_durable(self, request: WriteObject) -> None:
-        await self._replicate(request, request.reference.key)
+        key, size = request.reference.key, request.reference.size
+        await self._replicate(lambda node: self._call(node, request, size), key, size)
 
-    async def _replicate(self, request: WriteObject | WriteObjects, key: str) -> None:
-        size = len(request.data)
+    async def _replicate(
+        self, write_copy: Callable[[NodeConfig], Coroutine[Any, Any, None]], key: str, size: int
+    ) -> None:
         nodes = sorted(self._rank_nodes(key), key=self._has_failed)
         required_count = compute_quorum_size(len(nodes))
         healthy_count = sum(not self._has_failed(node) for node in nodes)
@@ -55,7 +79,7 @@ class ReplicatedObjectStore(ObjectClient):
 
         try:
             await gather_quorum(
-                lambda node: self._call(node, request, size),
+                write_copy,
                 nodes,
                 required_count=required_count,
                 initial_count=max(required_count, min(healthy_count, REPLICA_COUNT)),

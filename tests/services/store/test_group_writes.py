@@ -8,9 +8,11 @@ import pytest
 from expunge.errors import AttemptClosedError, UnavailableError
 from expunge.formats import ObjectReference
 from expunge.services.object_access import LocalObjectAccess
+from expunge.services.trainer.segment_patches import SegmentPatcher
 from expunge.storage.local_objects import LocalObjects
 from expunge.storage.object_protocol import ObjectGroup
 from expunge.storage.objects import compute_digest
+from tests.support.in_memory_shard import InMemoryShard, create_record
 from tests.support.store_cluster import StoreCluster
 from tests.support.waiting import wait_until_async
 
@@ -57,3 +59,35 @@ async def test_pack_holds_its_parts_in_order_and_fails_once_its_attempt_is_close
     pack.append(parts[0])
     assert isinstance((await asyncio.to_thread(pack.finish)).exception(), AttemptClosedError)
     assert list(cluster.get_path(0, "shard-0").iterdir()) == []
+
+
+async def test_rewritten_segment_is_sent_as_a_patch_to_the_owners_with_a_valid_base(
+    cluster: StoreCluster, monkeypatch
+) -> None:
+    shard, patcher, objects, requests = InMemoryShard(), SegmentPatcher(), cluster.open_objects(), []
+    shard.ingest([create_record(f"u{index}", 0) for index in range(3000)])
+    shard.train()
+    (base,) = shard.read_manifest().list_segments()
+    shard.erase(erasure=["u1", "u2"])
+    shard.train()
+    shard.rewrite()
+    (reference,) = shard.read_manifest().list_segments()
+    patcher.add_base(base, shard.objects.get(base))
+    patch = patcher.create_patch(reference, data := shard.objects.get(reference))
+    assert len(patch.literals) < len(data) / 4
+
+    await objects.put(base.key, shard.objects.get(base))
+    await wait_until_async(lambda: len(cluster.list_holders(base.key)) == 3)
+    cluster.get_path(1, base.key).unlink()
+    cluster.get_path(2, base.key).write_bytes(bytes(base.size))
+    call = objects._call
+
+    def record_call(node, request, *arguments):
+        requests.append((node.name, type(request).__name__))
+        return call(node, request, *arguments)
+
+    monkeypatch.setattr(objects, "_call", record_call)
+    await objects.put_group([(reference, data)], [patch])
+    await wait_until_async(lambda: len(cluster.list_holders(reference.key)) == 3)
+    assert [cluster.get_path(index, reference.key).read_bytes() for index in range(3)] == [data] * 3
+    assert sorted(name for name, request in requests if request == "WriteObjects") == ["node-1", "node-2"]

@@ -10,7 +10,7 @@ import logging
 import os
 import shutil
 from collections import Counter, defaultdict
-from collections.abc import Callable, Container, Iterable
+from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import TypeVar
@@ -30,8 +30,10 @@ from expunge.storage.durability import (
     spread_subdirectories,
     sync_path,
 )
+from expunge.storage.file_groups import FileGroups
 from expunge.storage.object_files import KEY_PATTERN, CorruptCopyError, get_object_path, read_file_range
-from expunge.storage.object_protocol import ObjectGroup, ObjectRange, get_whole_range
+from expunge.storage.object_patches import apply_patch
+from expunge.storage.object_protocol import ObjectGroup, ObjectPatch, ObjectRange, get_whole_range
 from expunge.storage.objects import check_digest
 
 logger = logging.getLogger(__name__)
@@ -42,6 +44,8 @@ Result = TypeVar("Result")
 INVALID_SIZE = -1
 # More threads add no throughput, because they contend for the GIL (journal/ledger-replication.md).
 _THREAD_COUNT = 4
+# With fewer shards on a node, a wave writes too few files to be worth the memory of native calls.
+MIN_NATIVE_GROUP_COUNT = 64
 # Batches alone never take the free space below the reserve, so a disk counts as full slightly above it.
 _SMALL_BATCH_BYTES = 1024**2
 
@@ -57,6 +61,7 @@ class ObjectDirectory:
         self._reserve_bytes = reserve_bytes
         self._pending_write_bytes = 0
         self._operations: dict[str, asyncio.Future[None]] = {}
+        self._file_groups = FileGroups()
         self._created_groups: set[str] = set()
         # Separate threads, so that a read does not wait for an fsync, nor a model for a large batch or a sweep.
         self._executors = [ThreadPoolExecutor(_THREAD_COUNT, "objects") for _ in range(4)]
@@ -66,6 +71,7 @@ class ObjectDirectory:
         """Build the index, and delete the temporary files of earlier processes."""
         self.sizes.update(await asyncio.to_thread(self._scan_files))
         self.is_indexed.set()
+        self._load_native_calls_if_useful()
 
     async def close(self) -> None:
         await self.wait_for_operations(lambda key: True)
@@ -112,6 +118,13 @@ class ObjectDirectory:
             self.invalidate_copy(object_range.key)
         return None
 
+    async def apply_patches(self, references: list[ObjectReference], patches: list[ObjectPatch]) -> ObjectGroup:
+        """Return the verified objects without writing them, or raise NotFoundError."""
+        objects = (
+            (item, apply_patch(self._path, item, patch)) for item, patch in zip(references, patches, strict=True)
+        )
+        return await _run_in(self._unsynced_executor, list, objects)
+
     async def confirm_copy(self, reference: ObjectReference) -> bool:
         """Return whether this node has a valid copy, after making it durable."""
         if not self.has_copy(reference) or await self.read(get_whole_range(reference)) is None:
@@ -143,6 +156,7 @@ class ObjectDirectory:
         for key in sizes:
             self._set_size(key, INVALID_SIZE)
         self._pending_write_bytes += total_size
+        self._load_native_calls_if_useful()
 
         def write_files() -> None:
             for reference, data in objects:
@@ -196,7 +210,7 @@ class ObjectDirectory:
                     del sizes[key]
                 self.change_counts[group] += 1
 
-        deletion = _run_in(self._deletion_executor, _delete_files, f"{self._path}/{group}", paths, large_paths)
+        deletion = _run_in(self._deletion_executor, self._delete_files, f"{self._path}/{group}", paths, large_paths)
         await self._run_operation(keys, deletion, finish_deletion)
 
     async def wait_for_operations(self, is_selected: Callable[[str], bool]) -> None:
@@ -229,10 +243,23 @@ class ObjectDirectory:
             create_directory(Path(self._path, group))
             self._created_groups.add(group)
         try:
-            replace_files(files, should_sync=should_sync)
+            if should_sync and len(files) > 1:
+                self._file_groups.write_files(f"{self._path}/{group}", files)
+            else:
+                replace_files(files, should_sync=should_sync)
         except FileNotFoundError:
             self._created_groups.discard(group)  # The directory was removed; the next write creates it.
             raise
+
+    def _delete_files(self, directory: str, paths: list[str], large_paths: Iterable[str] = ()) -> None:
+        for path in large_paths:
+            with contextlib.suppress(FileNotFoundError):
+                delete_file_in_steps(path)
+        self._file_groups.delete_files(directory, paths)
+
+    def _load_native_calls_if_useful(self) -> None:
+        if len(self.sizes) >= MIN_NATIVE_GROUP_COUNT:
+            self._file_groups.start_loading_native_calls()
 
     def _scan_files(self) -> dict[str, dict[str, int]]:
         create_directory(Path(self._path))
@@ -249,7 +276,7 @@ class ObjectDirectory:
                     else:
                         logger.warning("%s is not an object, so it is never swept", entry.path)
             # This also makes durable the deletions of a process that died before its fsync.
-            _delete_files(str(directory), temporary_paths)
+            self._delete_files(str(directory), temporary_paths)
         return sizes
 
 
@@ -258,17 +285,6 @@ def _create_files(paths: list[str]) -> None:
         create_directory(Path(paths[0]).parent)
     for path in paths:
         os.close(os.open(path, os.O_WRONLY | os.O_CREAT, 0o600))
-
-
-def _delete_files(directory: str, paths: list[str], large_paths: Container[str] = ()) -> None:
-    for path in paths:
-        with contextlib.suppress(FileNotFoundError):
-            if path in large_paths:
-                delete_file_in_steps(path)
-            else:
-                os.unlink(path)
-    with contextlib.suppress(FileNotFoundError):
-        sync_path(directory)
 
 
 def _run_in(

@@ -20,6 +20,7 @@ from expunge.storage.object_protocol import (
     ReserveObjects,
     WriteObject,
     WriteObjects,
+    WritePatchedObjects,
     get_whole_range,
 )
 from expunge.storage.objects import ObjectStore
@@ -41,6 +42,7 @@ class ObjectService:
         return {
             WriteObject: self._write_object,
             WriteObjects: self._write_objects,
+            WritePatchedObjects: self._write_patched_objects,
             ReserveObjects: self._reserve_objects,
             ObjectRange: self._read_range,
             CacheObject: self._cache_object,
@@ -62,6 +64,11 @@ class ObjectService:
         bounds = itertools.accumulate((reference.size for reference in request.references), initial=0)
         parts = [request.data[start:end] for start, end in itertools.pairwise(bounds)]
         await self._directory.write_group(list(zip(request.references, parts, strict=True)), should_sync=True)
+
+    async def _write_patched_objects(self, request: WritePatchedObjects) -> None:
+        await self.is_swept.wait()
+        objects = await self._directory.apply_patches(request.references, request.patches)
+        await self._directory.write_group(objects, should_sync=True)
 
     async def _reserve_objects(self, request: ReserveObjects) -> None:
         await self.is_swept.wait()

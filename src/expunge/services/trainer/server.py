@@ -30,6 +30,7 @@ from expunge.services.ensemble_models import load_ensemble_model
 from expunge.services.leader_client import LeaderCaller, LeaderClient
 from expunge.services.object_access import BlockingObjectAccess, LocalObjectAccess
 from expunge.services.tombstone_follower import TombstoneFollower, TombstoneSource
+from expunge.services.trainer.segment_patches import SegmentPatcher
 from expunge.storage.ledger import Ledger
 from expunge.storage.local_objects import LocalObjects
 from expunge.storage.mapped_files import MappedFiles
@@ -155,6 +156,7 @@ class Trainer:
                 self._file_executor,
                 is_inline,
                 mapped_files if should_map else None,
+                SegmentPatcher() if job.kind == "rewrite" else None,
             )
 
         def commit_checkpoints(manifest: ObjectReference) -> None:
