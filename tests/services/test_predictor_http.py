@@ -243,14 +243,20 @@ async def test_any_process_on_a_shared_port_reports_all_metrics(tmp_path: Path) 
             assert totals["expunge_predictor_responses_total", "400"] == 1
 
 
-@pytest.mark.parametrize("shard_count", [16, 4096])
-def test_file_limit_is_raised_or_reported(shard_count: int) -> None:
+@pytest.mark.parametrize(
+    ("shard_count", "model_name", "is_enough"),
+    [(16, "network", True), (512, "logistic", True), (512, "network", False), (4096, "logistic", False)],
+)
+def test_file_limit_is_raised_or_reported(shard_count: int, model_name: str, is_enough: bool) -> None:
     hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     hard_limit = 2048 if hard_limit == resource.RLIM_INFINITY else min(2048, hard_limit)
     program = (
         "import resource; from expunge.services.predictor.server import reserve_file_descriptors;"
-        f"resource.setrlimit(resource.RLIMIT_NOFILE, (256, {hard_limit})); reserve_file_descriptors({shard_count});"
+        f"resource.setrlimit(resource.RLIMIT_NOFILE, (256, {hard_limit}));"
+        "from expunge.config import EnsembleConfig, ModelConfig, TrainingSpecification;"
+        f"ensemble, model = EnsembleConfig(shard_count={shard_count}), ModelConfig({model_name!r});"
+        "reserve_file_descriptors(TrainingSpecification(ensemble, model));"
         "print(resource.getrlimit(resource.RLIMIT_NOFILE)[0])"
     )
     result = subprocess.run([sys.executable, "-c", program], capture_output=True, text=True)
-    assert result.stdout.strip() == str(hard_limit) if shard_count == 16 else "ulimit -Hn" in result.stderr
+    assert result.stdout.strip() == str(hard_limit) if is_enough else "ulimit -Hn" in result.stderr

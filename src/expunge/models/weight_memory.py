@@ -50,8 +50,21 @@ def create_memory_file(weights: Weights) -> IO[bytes]:
     return file
 
 
+def _replace_mapping(address: int, size: int, flags: int, descriptor: int) -> None:
+    if _mmap(address, size, mmap.PROT_READ, flags | mmap.MAP_PRIVATE | _MAP_FIXED, descriptor, 0) != address:
+        raise OSError(ctypes.get_errno(), f"cannot map {size} bytes of weights")
+
+
+def _reserve_addresses(size: int) -> Array:
+    """Return read-only zeros. Whatever is mapped over them is unmapped when the result is garbage."""
+    return np.frombuffer(mmap.mmap(-1, size, mmap.MAP_PRIVATE, mmap.PROT_READ), np.uint8)
+
+
 def map_memory_file(file: IO[bytes]) -> MappedWeights:
-    return MappedWeights(decode_weights(memoryview(mmap.mmap(file.fileno(), 0, mmap.MAP_PRIVATE, mmap.PROT_READ))))
+    """Python's `mmap` would hold a further descriptor for each voter."""
+    memory = _reserve_addresses(os.fstat(file.fileno()).st_size)
+    _replace_mapping(memory.ctypes.data, len(memory), _MAP_POPULATE, file.fileno())
+    return MappedWeights(decode_weights(memory.data))
 
 
 class WeightStack:
@@ -64,7 +77,7 @@ class WeightStack:
         # With whole rows in a slot, `create_stacked_bags` can present the largest array of all voters as one matrix.
         alignment = math.lcm(mmap.PAGESIZE, largest_array.itemsize * math.prod(largest_array.shape[1:]))
         self._stride = -(-self._file_size // alignment) * alignment
-        memory = np.frombuffer(mmap.mmap(-1, slot_count * self._stride, mmap.MAP_PRIVATE, mmap.PROT_READ), np.uint8)
+        memory = _reserve_addresses(slot_count * self._stride)
         self._address = memory.ctypes.data
         self._arrays: Weights = {}
         for name, array in decode_weights(encoded.data).items():
@@ -94,6 +107,4 @@ class WeightStack:
         heapq.heappush(self._free_slots, slot_index)
 
     def _map_slot(self, slot_index: int, flags: int, descriptor: int) -> None:
-        address, flags = self._address + slot_index * self._stride, flags | mmap.MAP_PRIVATE | _MAP_FIXED
-        if _mmap(address, self._file_size, mmap.PROT_READ, flags, descriptor, 0) != address:
-            raise OSError(ctypes.get_errno(), f"cannot map {slot_index=} of the weight stack")
+        _replace_mapping(self._address + slot_index * self._stride, self._file_size, flags, descriptor)

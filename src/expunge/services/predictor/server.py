@@ -8,9 +8,11 @@ from collections.abc import Sequence
 from pathlib import Path
 
 from expunge.catalog import MAX_ENSEMBLE_COUNT, MAX_SHARD_COUNT, Catalog
-from expunge.config import NodeConfig, ProcessSettings
+from expunge.config import NodeConfig, ProcessSettings, TrainingSpecification
 from expunge.control.lease import Lease
 from expunge.errors import InvalidInputError
+from expunge.models.ensemble import create_fusion
+from expunge.models.registry import load_model
 from expunge.services.authorization import Authorizer, ScopeChecker
 from expunge.services.clock import LEASE_CLOCK, read_clock, read_lease_clock
 from expunge.services.leader_client import LeaderCaller, LeaderClient
@@ -24,6 +26,7 @@ from expunge.services.predictor.routes import Routes
 from expunge.services.predictor.synchronizer import Synchronizer
 from expunge.services.predictor.version_checker import VersionChecker
 from expunge.services.predictor.versions import VersionLoader
+from expunge.services.predictor.weight_sharing import DESCRIPTORS_PER_SHARED_MODEL
 from expunge.services.sums.peers import SumPeers
 from expunge.storage.metadata import MetadataReader
 from expunge.storage.metadata_backends import open_metadata_store
@@ -43,12 +46,14 @@ class StopRequestedError(Exception):
     """Ends the predictor's task group."""
 
 
-def reserve_file_descriptors(shard_count: int) -> int:
+def reserve_file_descriptors(specification: TrainingSpecification) -> int:
     """Raise the limit on open files, and return the number of connections that it allows.
 
-    Each mapped model holds a descriptor, and a swap may hold two models for each shard.
+    A swap may hold two models for each shard.
     """
-    reserved_count = 2 * shard_count + RESERVED_FILE_COUNT
+    shard_count, fusion = specification.ensemble.shard_count, create_fusion(specification, load_model(specification))
+    descriptors_per_model = DESCRIPTORS_PER_SHARED_MODEL if fusion is None else 1
+    reserved_count = 2 * descriptors_per_model * shard_count + RESERVED_FILE_COUNT
     soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     file_limit = reserved_count + MAX_CONNECTION_COUNT
     if hard_limit != resource.RLIM_INFINITY:
@@ -59,7 +64,7 @@ def reserve_file_descriptors(shard_count: int) -> int:
             f"but the hard limit (ulimit -Hn) is {hard_limit}"
         )
     # Where the hard limit allows it, the models of later ensembles do not take descriptors from the connections.
-    raised_limit = file_limit + 2 * MAX_SHARD_COUNT * MAX_ENSEMBLE_COUNT
+    raised_limit = file_limit + 2 * DESCRIPTORS_PER_SHARED_MODEL * MAX_SHARD_COUNT * MAX_ENSEMBLE_COUNT
     if hard_limit != resource.RLIM_INFINITY:
         raised_limit = min(raised_limit, hard_limit)
     if soft_limit != resource.RLIM_INFINITY and soft_limit < raised_limit:
@@ -201,7 +206,7 @@ class Predictor:
 
 async def run_predictor(settings: ProcessSettings, stop: asyncio.Event) -> None:
     config = settings.config
-    http_limits = HttpLimits(reserve_file_descriptors(config.ensemble.shard_count))
+    http_limits = HttpLimits(reserve_file_descriptors(config.get_specification()))
     compile_scoring_kernels(config.get_specification())
     async with contextlib.AsyncExitStack() as stack:
         pool = RpcPool(settings.secrets.internal_token, config.cluster.tls)

@@ -15,6 +15,8 @@ from contextlib import ExitStack, suppress
 from typing import IO
 
 RECEIVE_TIMEOUT_SECONDS = 1
+# The memory file, and the socket on which it is offered.
+DESCRIPTORS_PER_SHARED_MODEL = 2
 _PEER_CREDENTIALS = struct.Struct("iII")
 
 
@@ -25,25 +27,35 @@ async def open_shared_file(
     if sys.platform != "linux":
         return resources.enter_context(await create_file())
     address = f"\0expunge-weights/{os.geteuid()}/{digest.hex()}"
-    file = await _receive_file(address)
-    if file is None:
-        file = resources.enter_context(await create_file())
-        # All predictors load a new model at the same time, so another may have been first after all.
-        if not _offer_file(address, file, resources) and (received_file := await _receive_file(address)):
-            file.close()
-            file = received_file
-    return resources.enter_context(file)
+    # All predictors load a new model at the same time. Binding first leaves the read and the copy to one of them.
+    listener = _bind_listener(address)
+    if listener is None and (received_file := await _receive_file(address)):
+        return resources.enter_context(received_file)
+    with ExitStack() as offer:
+        if listener:
+            offer.enter_context(listener)
+        file = offer.enter_context(await create_file())
+        # The first owner has failed, is frozen, or was only slow and can answer now.
+        if listener := listener or _bind_listener(address):
+            _offer_file(offer.enter_context(listener), file, offer)
+        elif received_file := await _receive_file(address):
+            return resources.enter_context(received_file)
+        resources.enter_context(offer.pop_all())
+    return file
 
 
-def _offer_file(address: str, file: IO[bytes], resources: ExitStack) -> bool:
+def _bind_listener(address: str) -> socket.socket | None:
     listener = socket.socket(socket.AF_UNIX, socket.SOCK_STREAM | socket.SOCK_NONBLOCK)
     try:
         listener.bind(address)
     except OSError:
         listener.close()
-        return False
-    resources.enter_context(listener).listen(socket.SOMAXCONN)
+        return None
+    listener.listen(socket.SOMAXCONN)
+    return listener
 
+
+def _offer_file(listener: socket.socket, file: IO[bytes], resources: ExitStack) -> None:
     def send_file() -> None:
         with suppress(OSError), listener.accept()[0] as connection:
             if _is_same_user(connection):
@@ -52,7 +64,6 @@ def _offer_file(address: str, file: IO[bytes], resources: ExitStack) -> bool:
     loop = asyncio.get_running_loop()
     loop.add_reader(listener, send_file)
     resources.callback(loop.remove_reader, listener)
-    return True
 
 
 async def _receive_file(address: str) -> IO[bytes] | None:

@@ -44,7 +44,7 @@ class WorkerServices:
         await Trainer(settings, RelayedLeader(relay), RelayedObjectStore(relay), tombstones).run_until_stopped(stop)
 
     async def run_predictor(self, settings: ProcessSettings, stop: asyncio.Event) -> None:
-        limits = HttpLimits(reserve_file_descriptors(settings.config.ensemble.shard_count))
+        limits = HttpLimits(reserve_file_descriptors(settings.config.get_specification()))
         compile_scoring_kernels(settings.config.get_specification())
         relay = self._create_relay_client(settings)
         authorizer = DigestAuthorizer(await _fetch_token_digests(relay))
