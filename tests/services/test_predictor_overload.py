@@ -13,7 +13,8 @@ from expunge.config import EnsembleConfig, ModelConfig
 from expunge.errors import InvalidInputError
 from expunge.models.base import count_inputs, unpack_texts
 from expunge.models.validation import create_probe_input
-from expunge.services.predictor import predict_route
+from expunge.models.voter_ensemble import VoterEnsemble
+from expunge.services.predictor import predict_route, scoring
 from expunge.services.predictor.connections import STEP_REQUEST_COUNT, HttpLimits, HttpServer
 from tests.support.fake_serving import create_config, encode_request, read_response, start_predictor
 from tests.support.model_plugins import ByteModel
@@ -63,6 +64,25 @@ async def test_excess_short_requests_get_429_and_later_ones_are_answered(tmp_pat
         assert {(reply.status, reply.headers.get("retry-after")) for reply in replies} == {(200, None), (429, "1")}
         assert (await running.predict_texts()).status == 200
         assert threading.current_thread() not in threads
+
+
+async def test_batches_of_a_model_with_quick_calls_stay_on_the_event_loop(tmp_path, monkeypatch):
+    """The scorer's clock advances 0.1 ms for each input, so the burst and the long request each need many batches."""
+    batches, compute_scores = [], VoterEnsemble.compute_scores
+
+    def record_batch(ensemble, inputs):
+        batches.append((threading.current_thread(), count_inputs(inputs)))
+        return compute_scores(ensemble, inputs)
+
+    monkeypatch.setattr(VoterEnsemble, "compute_scores", record_batch)
+    monkeypatch.setattr(scoring, "time", Mock(perf_counter=lambda: sum(count for _, count in batches) * 0.0001))
+    async with start_predictor(tmp_path, create_config(model=PLUGIN)) as running, running.connect() as (reader, writer):
+        writer.write(encode_request({"texts": ["hello"]}, Expunge_Min_Version=0) * 200)
+        assert {(await read_response(reader)).status for _ in range(200)} == {200}
+        assert (await running.predict_texts(["hello"] * 1024, min_version=0)).status == 200
+    threads, input_counts = zip(*batches[scoring.PROBE_COUNT :], strict=True)
+    assert set(threads) == {threading.current_thread()}
+    assert max(input_counts) <= 100
 
 
 async def test_pipelined_requests_are_parsed_round_robin_over_many_iterations():

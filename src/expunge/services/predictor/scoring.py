@@ -17,6 +17,10 @@ logger = logging.getLogger(__name__)
 
 # A batch that is expected to take longer runs in a thread, so that it delays neither other requests nor renewals.
 MAX_INLINE_SECONDS = 0.002
+# A model whose call is this quick loses little in batches of a few milliseconds, so its queued batches run on the event
+# loop too. In a thread, one that holds the GIL would delay every callback of the loop by the 5 ms switch interval.
+MAX_QUICK_CALL_SECONDS = 0.0004
+MAX_QUICK_BATCH_SECONDS = 0.01
 PROBE_COUNT = 3
 MAX_INLINE_PROBE_SECONDS = 0.02
 # What a real batch costs beyond the fastest probe: packing, and caches that other work has evicted.
@@ -76,14 +80,18 @@ class Scorer:
         """Return what `input_count` inputs of `body_bytes` in total add to a call."""
         return input_count * self._input_seconds + body_bytes * self._byte_seconds
 
-    def can_run_inline(self, input_count: int, body_bytes: float) -> bool:
-        return self.call_seconds + self.estimate_seconds(input_count - 1, body_bytes) <= MAX_INLINE_SECONDS
+    def has_quick_calls(self) -> bool:
+        return self.call_seconds <= MAX_QUICK_CALL_SECONDS
+
+    def can_run_inline(self, input_count: int, body_bytes: float, max_seconds: float = MAX_INLINE_SECONDS) -> bool:
+        return self.call_seconds + self.estimate_seconds(input_count - 1, body_bytes) <= max_seconds
 
     async def run_batch(
         self, ensemble: ServedEnsemble, inputs: list[Any], body_bytes: float, executor: Executor
     ) -> list[float] | ExpungeError:
         """Like `compute_scores`, on `executor` if the batch is slow."""
-        if self.can_run_inline(len(inputs), body_bytes):
+        max_seconds = MAX_QUICK_BATCH_SECONDS if self.has_quick_calls() else MAX_INLINE_SECONDS
+        if self.can_run_inline(len(inputs), body_bytes, max_seconds):
             return self.compute_scores(ensemble, inputs, body_bytes)
         return await asyncio.get_running_loop().run_in_executor(
             executor, self.compute_scores, ensemble, inputs, body_bytes

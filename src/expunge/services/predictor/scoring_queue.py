@@ -24,7 +24,9 @@ from expunge.services.predictor.versions import LoadedEnsemble, VersionLoader
 # The inputs of a full batch cost this many calls, so at most 1/17 of the model's time goes to the calls' fixed cost.
 BATCH_CALL_COUNT = 16
 # The model is idle while a batch passes between the threads, which takes milliseconds on a busy machine.
-MIN_BATCH_SECONDS = 0.03
+MIN_THREAD_BATCH_SECONDS = 0.03
+# Applying and confirming a version takes several iterations, each of which would otherwise wait for an inline batch.
+ITERATIONS_BETWEEN_BATCHES = 4
 # This bounds the responses that one iteration writes.
 MAX_BATCH_REQUEST_COUNT = 1024
 # The same for a chunk of a long request, while short requests are arriving. Otherwise a chunk is a full batch.
@@ -139,7 +141,8 @@ class ScoringQueue:
         self.submit_groups(groups, read_lease_clock())
 
     def _get_batch_seconds(self) -> float:
-        return max(MIN_BATCH_SECONDS, BATCH_CALL_COUNT * self._scorer.call_seconds)
+        min_seconds = MAX_INLINE_SECONDS if self._scorer.has_quick_calls() else MIN_THREAD_BATCH_SECONDS
+        return max(min_seconds, BATCH_CALL_COUNT * self._scorer.call_seconds)
 
     def _get_chunk_seconds(self) -> float:
         return max(MIN_CHUNK_SECONDS, CHUNK_CALL_COUNT * self._scorer.call_seconds)
@@ -169,7 +172,8 @@ class ScoringQueue:
                 self._send_scores(groups, loaded.served, scores)
                 self._loader.unpin_version(pinned_version)
             self._short_batch_finished.set()
-            await asyncio.sleep(0)
+            for _ in range(ITERATIONS_BETWEEN_BATCHES):
+                await asyncio.sleep(0)
         self._short_busy_since = None
         self._short_batch_finished.set()
 
