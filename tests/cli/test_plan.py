@@ -1,11 +1,17 @@
 import json
 from xml.etree import ElementTree
 
+import pyarrow as pa
 import pytest
 
 from expunge.cli.main import run_command
+from expunge.cli.training_cost import measure_model_bytes
+from expunge.config import ModelConfig, TrainingSpecification
 from expunge.control.planning import recommendation
 from expunge.control.planning.workload import Workload
+from expunge.data.records import validate_records
+from expunge.data.synthetic import SyntheticData
+from tests.support.in_memory_shard import ONE_SHARD, InMemoryShard
 
 SMALL_WORKLOAD = "--records 3000000 --users 900000 --wave-size 1000 --erasures-per-day 100 --records-per-second 0.05"
 
@@ -86,3 +92,14 @@ def test_serving_plan_follows_the_model(capsys, tmp_path, name, selected_count, 
     serving = run_plan(capsys, f"{options} --predictions-per-second 1000000")["serving"]
     assert (serving["evaluated_model_count"], serving["shared_bytes_per_machine"] // 2**20) == expected
     assert serving["core_count"] > 1e6 * serving["model_seconds_per_prediction"] > 0
+
+
+@pytest.mark.parametrize("model_name", ["logistic", "subword"])
+def test_disk_estimate_matches_the_checkpoints_and_weights_that_a_job_writes(model_name):
+    specification = TrainingSpecification(ONE_SHARD.ensemble, ModelConfig(model_name))
+    table = validate_records(pa.concat_tables(SyntheticData(0.0002, 0).iterate_chunks()), ONE_SHARD.ensemble)
+    shard = InMemoryShard(specification)
+    shard.ingest(table)
+    slice_count = shard.train().slice_count
+    expected = sum(len(data) for key, data in shard.objects.data.items() if "-checkpoint" in key or "-model" in key)
+    assert measure_model_bytes(specification, table.num_rows, slice_count) == pytest.approx(expected, rel=0.15)

@@ -1,21 +1,25 @@
-"""Measures how long a model takes to train on one record."""
+"""Measures how long a model takes to train on one record, and how much its training stores."""
 
+import math
 import time
 
 from expunge.config import TrainingSpecification
 from expunge.data.synthetic import SyntheticData
 from expunge.models.arrow_inputs import get_inputs
+from expunge.models.base import select_inputs
 from expunge.models.conformance import Slice, create_slices
 from expunge.models.registry import load_model
+from expunge.training.state_delta import DeltaEncoder
 
 SAMPLE_RECORD_COUNT = 2000
+MAX_SAMPLE_RECORD_COUNT = 50_000
 MIN_MEASURED_SECONDS = 1
 
 
-def create_sample(specification: TrainingSpecification) -> Slice:
+def create_sample(specification: TrainingSpecification, text_count: int = SAMPLE_RECORD_COUNT) -> Slice:
     if specification.ensemble.feature_count:
         return create_slices(specification)[-1]
-    table = SyntheticData().generate_held_out(SAMPLE_RECORD_COUNT).combine_chunks()
+    table = SyntheticData().generate_held_out(text_count).combine_chunks()
     return get_inputs(table), table["label"].to_numpy()
 
 
@@ -31,3 +35,27 @@ def measure_record_seconds(specification: TrainingSpecification) -> float:
         model.train_slice(state, inputs, labels)
         record_count += len(labels)
     return elapsed_seconds / record_count
+
+
+def measure_model_bytes(specification: TrainingSpecification, shard_record_count: float, slice_count: int) -> float:
+    """Return the size of one shard's checkpoints and weights, from the delta of one synthetic slice of the mean size.
+
+    If that slice trains for more than about a second, its other records are assumed to change uniformly random rows.
+    """
+    slice_record_count = max(1, math.ceil(shard_record_count / slice_count))
+    inputs, labels = create_sample(specification, min(slice_record_count, MAX_SAMPLE_RECORD_COUNT))
+    model = load_model(specification)
+    state = model.create_state()
+    encoder, deadline, end = DeltaEncoder(state), math.inf, 0
+    while end < len(labels) and time.process_time() < deadline:
+        start, end = end, min(end + SAMPLE_RECORD_COUNT, len(labels))
+        model.train_slice(state, select_inputs(inputs, start, end), labels[start:end])
+        # The first call may compile kernels, so it is not timed.
+        deadline = min(deadline, time.process_time() + MIN_MEASURED_SECONDS)
+    state_bytes, changed_share = sum(array.nbytes for array in state.values()), 1.0
+    if encoder.has_same_layout(state) and (sample_bytes := len(encoder.encode_delta(state))) < state_bytes:
+        changed_share = 1 - (1 - sample_bytes / state_bytes) ** max(1, slice_record_count / end)
+    delta_bytes = slice_count * changed_share * state_bytes
+    # A full checkpoint replaces the delta before the last slice once the deltas are larger than the state.
+    full_bytes = (1 - changed_share) * state_bytes if delta_bytes > state_bytes else 0
+    return delta_bytes + full_bytes + sum(array.nbytes for array in model.export_weights(state).values())

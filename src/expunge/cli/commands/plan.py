@@ -105,7 +105,7 @@ def run_plan(
     record_bytes
         The mean size of a record's text or features.
     state_bytes
-        The size of the model's training state, if most of it changes in each slice. The default is the logistic model.
+        The size of the model's training state, if most of it changes in each slice. Without it, the model is measured.
     shape
         Simulate only this wave.
     chart
@@ -116,7 +116,7 @@ def run_plan(
         Print the result as JSON.
     """
     from expunge.cli.serving_cost import plan_serving
-    from expunge.cli.training_cost import measure_record_seconds
+    from expunge.cli.training_cost import measure_model_bytes, measure_record_seconds
 
     settings = load_founding_config(config)
     if not 0 < predictions_per_second <= 1e9:
@@ -167,12 +167,18 @@ def run_plan(
         for wave_shape in progress.track([shape] if shape else WAVE_SHAPES, description="Simulating"):
             waves[wave_shape], timelines[wave_shape] = prediction.predict_wave(workload, layout, wave_shape, seed)
         ordinary_day = prediction.predict_ordinary_day(workload, layout, seed)
+    if state_bytes is None:
+        model_bytes = measure_model_bytes(
+            settings.get_specification(), records / layout.shard_count, layout.slice_count
+        )
+    else:
+        model_bytes = (layout.slice_count + 1) * state_bytes
     plan = Plan(
         workload,
         layout,
         slice_days,
         round(population.get_longest_retrain_seconds(), 2),
-        recommendation.estimate_disk_bytes(workload, layout, record_bytes, state_bytes),
+        recommendation.estimate_disk_bytes(workload, layout, record_bytes, model_bytes),
         waves,
         ordinary_day,
         prediction.list_warnings(population, waves),

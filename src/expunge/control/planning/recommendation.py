@@ -21,12 +21,6 @@ SLICE_COUNT = 36
 MIN_SHARD_BLOCK_COUNT = 5
 MAX_ORDINARY_SLOT_SHARE = 0.5
 
-# The built-in logistic model: its state, its served weights, and the state that one record changes.
-LOGISTIC_STATE_BYTES = 2 * 1024**2
-LOGISTIC_WEIGHT_BYTES = 512 * 1024
-LOGISTIC_CHANGED_BYTES = 130
-# A delta also holds a mask for each block of the state that has a changed word.
-LOGISTIC_MASK_BYTES = 32 * 1024
 # A record's hashes, ids, date and label in a segment, and the fixed part of a segment and of a checkpoint.
 RECORD_OVERHEAD_BYTES = 32
 SLICE_OVERHEAD_BYTES = 4096
@@ -91,16 +85,7 @@ def split_large_shards(workload: Workload, layout: Layout, seed: int) -> Layout:
     return layout
 
 
-def estimate_disk_bytes(workload: Workload, layout: Layout, record_bytes: int, state_bytes: int | None) -> int:
-    """Return the size of one copy of a settled cluster. Without `state_bytes`, the model is the built-in logistic."""
-    if state_bytes is None:
-        slice_record_count = workload.record_count / layout.shard_count / layout.slice_count
-        changed_share = -math.expm1(-slice_record_count * LOGISTIC_CHANGED_BYTES / LOGISTIC_STATE_BYTES)
-        changed_bytes = changed_share * LOGISTIC_STATE_BYTES
-        delta_bytes = (changed_bytes + min(changed_bytes, LOGISTIC_MASK_BYTES)) * layout.slice_count
-        # A full checkpoint precedes the last slice once the deltas are larger than the state.
-        model_bytes = delta_bytes + (delta_bytes > LOGISTIC_STATE_BYTES) * LOGISTIC_STATE_BYTES + LOGISTIC_WEIGHT_BYTES
-    else:
-        model_bytes = (layout.slice_count + 1) * state_bytes
+def estimate_disk_bytes(workload: Workload, layout: Layout, record_bytes: int, model_bytes: float) -> int:
+    """Return the size of one copy of a settled cluster. `model_bytes` covers one shard's checkpoints and weights."""
     shard_bytes = model_bytes + layout.slice_count * SLICE_OVERHEAD_BYTES
     return round(workload.record_count * (record_bytes + RECORD_OVERHEAD_BYTES) + layout.shard_count * shard_bytes)
