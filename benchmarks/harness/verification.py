@@ -1,7 +1,9 @@
 """Verify a settled cluster: its record count, its scores against independent training, and its own audit."""
 
 import asyncio
+import multiprocessing
 from collections.abc import Awaitable, Callable, Sequence
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from typing import TypeVar
 
 import msgspec
@@ -48,7 +50,7 @@ def compute_scores(specification: TrainingSpecification, voters: dict[int, Weigh
 
 
 async def recompute_scores(gateway: GatewayClient, dataset: Dataset, is_from_export: bool) -> np.ndarray:
-    """Train in this process on the remaining records, and return the score of each of `dataset.messages`.
+    """Train outside the cluster on the remaining records, and return the score of each of `dataset.messages`.
 
     With `is_from_export`, the records are the cluster's export less the erased users, one shard at a time. Otherwise
     they are generated again, which takes nothing from the cluster and holds them all in memory.
@@ -58,15 +60,20 @@ async def recompute_scores(gateway: GatewayClient, dataset: Dataset, is_from_exp
         voters = train_records(dataset.generate_remaining_records(), specification)
         return compute_scores(specification, voters, dataset.messages)
 
-    def train_export(data: bytes) -> dict[int, Weights]:
+    def select_remaining_records(data: bytes) -> pa.Table:
         table = pa.ipc.open_stream(data).read_all()
-        return train_records(table.filter(pc.invert(match_users(table, dataset.erased_user_ids))), specification)
+        return table.filter(pc.invert(match_users(table, dataset.erased_user_ids)))
 
     async def train_shard(index: int) -> dict[int, Weights]:
         data = await gateway.request("GET", f"/v1/shards/{index}/records", timeout_seconds=SHARD_TIMEOUT_SECONDS)
-        return await asyncio.to_thread(train_export, data)
+        table = await asyncio.to_thread(select_remaining_records, data)
+        return await asyncio.get_running_loop().run_in_executor(executor, train_records, table, specification)
 
-    shards = await map_concurrently(train_shard, range(specification.ensemble.shard_count), SHARD_CONCURRENCY)
+    # The built-in kernels release the GIL, and a plug-in may not.
+    is_plug_in = ":" in specification.model.name
+    context = multiprocessing.get_context("spawn")
+    with ProcessPoolExecutor(SHARD_CONCURRENCY, context) if is_plug_in else ThreadPoolExecutor() as executor:
+        shards = await map_concurrently(train_shard, range(specification.ensemble.shard_count), SHARD_CONCURRENCY)
     voters = {index: weights for shard in shards for index, weights in shard.items()}
     return compute_scores(specification, voters, dataset.messages)
 
