@@ -276,6 +276,9 @@ class Checker:
             is_unchanged and self.ensembles.revision > self.version
         ):
             raise ViolationError("P3", f"{header.version=} lacks the committed catalog")
+        checksums = {index: checksum for page in pages.values() for index, checksum in page.checksums.items()}
+        if checksums != {index: self.shards[index].model.checksum for index in voters}:
+            raise ViolationError("P3", f"the checksums of {header.version=} are not those of its voters")
         self.version = header.version
         users = frozenset().union(*(self._catalog[reference.key].users for reference in voters.values()))
         self.versions[self.version] = Version(pages, users)

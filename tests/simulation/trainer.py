@@ -69,7 +69,12 @@ class Trainer(LeaderCaller):
             if remaining_rows:
                 references.append(self._create_object(job, "model", remaining_rows))
                 model = formats.ModelReference(
-                    references[0], references[0].key.encode(), snapshot.erasure_sequence, snapshot.batch_number, 1
+                    references[0],
+                    references[0].key.encode(),
+                    snapshot.erasure_sequence,
+                    snapshot.batch_number,
+                    1,
+                    checksum=job.attempt_id,
                 )
         if rows != old_rows:
             references.append(self._create_object(job, "segment", rows))
