@@ -113,9 +113,28 @@ def test_model_is_published_although_a_predictor_never_loads_it(has_other_loaded
 
 
 def test_next_group_is_announced_only_after_the_previous_one_is_committed():
-    driver, predictor, _ = start_wave(6)
+    driver, predictor, _ = start_wave(16)
     announce_group(driver, 1)
     assert list(predictor.receive_update().announced_voters) == [1]
     announce_group(driver, 2)
     assert predictor.load_models() == 0
     assert list(predictor.receive_update().announced_voters) == [2]
+
+
+def test_last_group_of_a_wave_does_not_wait_for_the_job_of_a_later_individual_erasure():
+    driver, predictor, erasure_id = start_wave(2)
+    driver.erase(15)
+    finish_job(driver, 1)
+    predictor.load_models()
+    assert driver.get_state(erasure_id) == "retrained"
+
+
+def test_slowly_loaded_group_waits_a_bounded_time_for_the_last_running_jobs_of_its_wave():
+    driver, predictor, _ = start_wave(6)
+    announce_group(driver, 1)
+    driver.advance_time(publication.MAX_ANNOUNCEMENT_INTERVAL_SECONDS + 0.01)
+    predictor.load_models()
+    finish_job(driver, 2)
+    assert predictor.load_models() == 0
+    driver.advance_time(publication.MAX_ANNOUNCEMENT_INTERVAL_SECONDS)
+    assert predictor.load_models() == 1

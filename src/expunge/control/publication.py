@@ -141,15 +141,21 @@ class ModelPublisher:
     def _is_group_due(
         self, attempts: list[tuple[Shard, Attempt]], finished: list[tuple[Shard, Attempt]], now: float
     ) -> bool:
-        """The last group of a wave does not wait for the interval."""
+        """The last group of a wave waits for its last job, and not for the interval."""
         if any(0 < attempt.prefetch_number == self._group_number for _, attempt in attempts):
             return False
-        if now >= self._announcement_time + self._interval_seconds:
-            return True
-        is_retraining = any(
-            shard.is_promoted and shard.untrained and attempt.result is None for shard, attempt in attempts
-        )
-        return not is_retraining and any(_serves_erasure(shard, attempt) for shard, attempt in finished)
+        due_time = self._announcement_time + self._interval_seconds
+        retrains = [(shard, attempt) for shard, attempt in attempts if shard.is_promoted and shard.untrained]
+        if not (erasures := [shard.untrained[0] for shard, attempt in finished if _serves_erasure(shard, attempt)]):
+            return now >= due_time
+        oldest = min(erasures, key=lambda erasure: erasure.sequence)
+        jobs = [attempt for shard, attempt in retrains if shard.untrained[0].sequence <= oldest.sequence]
+        if len(jobs) < oldest.untrained_count:
+            return now >= due_time
+        # Every remaining job has started. If loads are slow, a group announced now would delay the last one.
+        extension_seconds = self._interval_seconds - MIN_ANNOUNCEMENT_INTERVAL_SECONDS
+        is_complete = all(attempt.result is not None for attempt in jobs)
+        return is_complete or now >= due_time + extension_seconds
 
     def _list_attempts(self) -> list[tuple[Shard, Attempt]]:
         return [(shard, shard.attempt) for shard in self._trainers.open_shards.values() if shard.attempt]
