@@ -81,6 +81,8 @@ class Job(Message, frozen=True):
     copy_targets: tuple[EnsembleDefinition, ...] = ()
     # The job is expected to take a few milliseconds, so its trainer gets several at once, without AnnounceJobEnd.
     is_pipelined: bool = False
+    # False if no job is likely to wait for the slot, so that AnnounceJobEnd would only load the leader.
+    should_announce_end: bool = True
 
 
 class PollJobs(Request["JobAssignment"], frozen=True):

@@ -58,3 +58,18 @@ def test_wave_gives_a_trainer_several_jobs_at_once_only_if_they_are_tiny(
     driver = ControlDriver(trainer_count=1, record_count=record_count, training_seconds=training_seconds)
     driver.erase(*list(range(8)) * 8)
     assert len(list_assigned_ids(driver)) == expected_count
+
+
+def test_job_for_live_records_needs_only_its_assignment_and_its_report():
+    driver = ControlDriver(trainer_count=1)
+    driver.ingest_batch([0])
+    driver.advance_time(TICK_SECONDS)
+    (job,) = driver.list_jobs()
+    assert not job.should_announce_end
+    poll = protocol.PollJobs("trainer-0", "node-0", [job.attempt_id])
+    driver.finish_jobs()
+    assert answer_poll(driver.machine, poll, False, driver.now) is None
+    driver.erase(1)
+    assignment = answer_poll(driver.machine, poll, False, driver.now)
+    assert job.attempt_id not in assignment.attempt_ids
+    assert [new_job.should_announce_end for new_job in assignment.new_jobs] == [True]

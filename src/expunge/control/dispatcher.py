@@ -294,7 +294,11 @@ class Dispatcher:
         return queue.start_jobs(kind, is_due, self._start_job, max_count, self._now)
 
     def _start_job(self, shard: Shard, kind: JobKind) -> None:
-        self._transitions.open_attempt(shard, self._create_job(shard, kind), self._now)
+        job = self._create_job(shard, kind)
+        is_ingest_job = kind == "train" and not shard.untrained
+        if is_ingest_job and not scheduler.is_fresh_job_urgent(shard, self._ingest.bulk_end_time):
+            job = replace(job, should_announce_end=False)
+        self._transitions.open_attempt(shard, job, self._now)
 
     def _start_backup_attempts(self) -> None:
         """Use the slots that no other job needs to repeat late erasure jobs on another node."""

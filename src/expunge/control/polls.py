@@ -56,11 +56,13 @@ def _answer_trainer(
     trainer = machine.trainers.trainers.get(request.trainer_id)
     jobs = trainer.list_jobs() if trainer else []
     attempt_ids = [job.attempt_id for job in jobs]
-    if set(attempt_ids) == set(request.known_attempt_ids) and not is_expired:
+    running_ids = set(request.known_attempt_ids).difference(trainer.finished_attempt_ids if trainer else ())
+    if set(attempt_ids) == running_ids and not is_expired:
         return None
     if trainer:
         # The trainer could not poll again while this poll was held, however long a commit took.
         trainer.contact_time = now
+        trainer.finished_attempt_ids.clear()
     new_jobs = [job for job in jobs if job.attempt_id not in request.known_attempt_ids]
     return protocol.JobAssignment(attempt_ids, new_jobs, machine.membership.list_storage_nodes())
 

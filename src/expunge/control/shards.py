@@ -154,6 +154,7 @@ class ShardTransitions:
     def finish_job(self, result: FinishShardJob, now: float, unix_time: float) -> None:
         """Commit a rewrite. A train job's result waits in its attempt until `publication.py` publishes it."""
         shard, attempt = self._trainers.get_attempt(result.attempt_id)
+        self._trainers.record_finish(attempt)
         if attempt.job.kind == "rewrite":
             self._commit_rewrite(shard, attempt, result, now, unix_time)
         elif attempt.result is None:

@@ -50,6 +50,8 @@ class Trainer:
     was_last_job_fresh: bool = False
     # By attempt id, the jobs that have left their slot and are not yet reported.
     ending_jobs: dict[int, Job] = field(default_factory=dict)
+    # The jobs that it has finished since its last assignment. It need not be told to cancel them.
+    finished_attempt_ids: set[int] = field(default_factory=set)
 
     def list_jobs(self) -> list[Job]:
         return [*self.ending_jobs.values(), *self.slots.values()]
@@ -229,6 +231,10 @@ class TrainerPool:
 
     def list_open_attempt_ids(self) -> list[int]:
         return [*self.open_shards, *self.backup_shards]
+
+    def record_finish(self, attempt: Attempt) -> None:
+        if trainer := self.trainers.get(attempt.trainer_id):
+            trainer.finished_attempt_ids.add(attempt.job.attempt_id)
 
     def release_slot_early(self, shard: Shard, attempt: Attempt) -> None:
         """Free the slot of a job that is still running, so that its final writes overlap the next job's first reads."""

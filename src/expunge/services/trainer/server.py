@@ -176,7 +176,7 @@ class Trainer:
             objects=objects,
             tombstones=await self._follower.load_index(job.snapshot.ledger_head),
             commit_checkpoints=commit_checkpoints,
-            announce_end=(lambda: None) if job.is_pipelined else announce_end,
+            announce_end=announce_end if job.should_announce_end and not job.is_pipelined else lambda: None,
             # Pipelined jobs exclude each other by the compute lock, and a second shared lock could deadlock with it.
             training_lock=threading.Lock() if job.is_pipelined else self._training_lock,
             batch_indexes=self._batch_indexes,
