@@ -17,6 +17,7 @@ class Predictor:
     def __init__(self, driver, registration_id="predictor"):
         self._registration_id = registration_id
         self._driver = driver
+        self._loaded_voters = set()
         self._known_number = self._loaded_number = driver.machine.publisher.prefetch_number
         driver.run_turn(protocol.RegisterPredictor(registration_id, "node-0", "url", 0, 5))
 
@@ -25,7 +26,9 @@ class Predictor:
         update = answer_poll(self._driver.machine, self._create_poll(), True, self._driver.now)
         self._known_number = self._loaded_number = update.prefetch_number
         self._driver.run_turn(self._create_poll())
-        return len(update.prefetch)
+        voters = set(filter(None, update.announced_voters.values())) - self._loaded_voters
+        self._loaded_voters |= voters
+        return len(voters)
 
     def receive_update(self):
         update = answer_poll(self._driver.machine, self._create_poll(), True, self._driver.now)

@@ -75,7 +75,9 @@ def _answer_predictor(
     if not has_changes and not is_expired:
         return None
     machine.predictors.record_reply(request, now)
-    prefetch = machine.publisher.list_announced_models(request.known_prefetch_number)
+    # Only a predictor of release 0.1.0 needs this besides `voters`.
+    has_released_nodes = header.protocol_version < 2
+    prefetch = machine.publisher.list_announced_models(request.known_prefetch_number) if has_released_nodes else []
     deltas = machine.versions.find_page_deltas(request.known_version)
     pages = machine.versions.get_changed_pages(request.known_version) if deltas is None else {}
     nodes = machine.membership.list_storage_nodes()

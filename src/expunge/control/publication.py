@@ -65,6 +65,8 @@ class ModelPublisher:
         self._group_number = 0
         self._announcement_time = -math.inf
         self._expected_fence_indexes: set[int] = set()
+        # Computed at most once after each iteration, for the polls of all predictors.
+        self._announced_voters: dict[int, Voter | None] | None = None
         self.prefetch_number = leader_term * PREFETCH_NUMBERS_PER_COMMIT
 
     def list_announced_models(self, known_prefetch_number: int) -> list[ObjectReference]:
@@ -89,6 +91,11 @@ class ModelPublisher:
 
     def get_announced_voters(self) -> dict[int, Voter | None]:
         """Return the changes that all announced models and fences would make now. None is a shard without a vote."""
+        if self._announced_voters is None:
+            self._announced_voters = self._collect_announced_voters()
+        return self._announced_voters
+
+    def _collect_announced_voters(self) -> dict[int, Voter | None]:
         voters = {
             shard.record.index: Voter(model.reference, model.checksum) if (model := attempt.result.model) else None
             for shard, attempt in self._list_attempts()
@@ -99,6 +106,7 @@ class ModelPublisher:
         return voters | dict.fromkeys(self._expected_fence_indexes)
 
     def advance_models(self, now: float, unix_time: float) -> None:
+        self._announced_voters = None
         self._publish_loaded_models(now, unix_time)
         if self._announce_models(now) and not self._predictors.list_registered():
             self._publish_loaded_models(now, unix_time)

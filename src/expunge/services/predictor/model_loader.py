@@ -114,7 +114,7 @@ class ModelLoader:
         self._apply_newest_loaded_version()
 
     def prefetch_models(self, update: VersionUpdate) -> None:
-        references = update.prefetch
+        references = update.prefetch or [voter.reference for voter in update.announced_voters.values() if voter]
         deadline = read_lease_clock() + PREFETCH_RETENTION_SECONDS
         self._prefetch_deadlines.update((reference.key, deadline) for reference in references)
         missing_keys = self._start_loads(references)
