@@ -45,5 +45,6 @@ VARIANTS = {
             read.result() for read in objects.read_ahead(map(access.start_get, references))
         )
     },
+    "no_patch": {"services.trainer.segment_patches.MIN_PATCHED_BYTES": 2**40},
     "every_ninth": {"training.checkpoints.CheckpointChain.append_checkpoint": append_every_ninth},
 }

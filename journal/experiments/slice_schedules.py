@@ -25,7 +25,7 @@ from expunge.models.ensemble import create_ensemble
 from expunge.models.metrics import compute_metrics
 from expunge.models.registry import load_model
 from expunge.training.slice_training import train_table
-from expunge.training.state_delta import compute_delta, copy_state
+from expunge.training.state_delta import DeltaEncoder
 
 # The slice length in days, or None for 36 slices by user hash, and the schedule.
 DESIGNS = [
@@ -71,10 +71,10 @@ def measure_design(data, table, shard_count, slice_days, schedule):
         slice_rows = [shard_rows[rows] for _, rows in slices]
         stages = list_stages(slice_rows, record_hashes, schedule)
         state = model.create_state()
-        base = copy_state(state)
+        encoder = DeltaEncoder(state)
         for rows in stages:
             train_table(model, state, inputs.take(rows))
-            delta_bytes += sum(array.nbytes for array in compute_delta(state, base).values())
+            delta_bytes += len(encoder.encode_delta(state))
         voters[shard_index] = model.export_weights(state)
 
         replay_costs = np.cumsum([len(rows) for rows in stages][::-1])[::-1] / len(shard_rows)

@@ -22,6 +22,7 @@ from expunge import formats, protocol
 from expunge.cluster.credentials import generate_secrets
 from expunge.cluster.ports import reserve_ports
 from expunge.config import ClusterConfig, Config, NodeConfig, ProcessSettings
+from expunge.data.shard_manifest import CheckpointEntry, ShardManifest
 from expunge.services.identity import create_identity
 from expunge.services.store.concurrency import run_for_each
 from expunge.storage.ledger import Ledger
@@ -150,10 +151,10 @@ class Experiment:
     async def run_files(self):
         keys = [f"shard-{index % 1024}/1-{index}" for index in range(81_920)]
         references = await self.measure("write 81,920 x 1 KB, durable", self.transfer(keys, 1000))
-        manifests = [formats.ShardManifest(1, index, 0, [], []) for index in range(1024)]
+        manifests = [ShardManifest(2, index, 0, [], [], []) for index in range(1024)]
         for reference in references:
             shard_index = int(reference.key.partition("/")[0].removeprefix("shard-"))
-            manifests[shard_index].slices.append(formats.SliceEntry(0, reference, b"", 1, False))
+            manifests[shard_index].checkpoints.append(CheckpointEntry(b"", reference, True))
         objects, shards = open_object_store(self.all_settings[0], self.pool), []
         for index, manifest in enumerate(manifests):
             reference = await objects.put(f"shard-{index}/1-manifest", msgspec.msgpack.encode(manifest))
