@@ -9,6 +9,7 @@ import pytest
 
 import expunge.services
 from expunge.cluster.temporary import TemporaryCluster
+from expunge.services.worker.protocol import ENROLLMENT_PATH
 from tests.support.ensembles import SECOND_CONFIG
 from tests.support.system import create_config, create_records, send_request
 from tests.support.waiting import WAIT_SECONDS, wait_until
@@ -19,6 +20,7 @@ SERVICES_DIRECTORY = Path(expunge.services.__file__).parent
 INFERENCE_BODY = {"inputs": [{"name": "text", "shape": [1], "datatype": "BYTES", "data": ["word1"]}]}
 # By operation id. A route with a body fails the test until it has an example here.
 EXAMPLE_BODIES = {
+    "enroll_worker": {"has_trainers": True},
     "create_ensemble": SECOND_CONFIG,
     "create_erasure": {"user_ids": ["u0"]},
     "ingest_records": {"records": [{"user_id": "u0", "text": "suppressed", "label": 1}]},
@@ -65,6 +67,7 @@ def test_document_is_valid_and_describes_every_operation(document):
 
 def test_document_lists_every_route_in_the_source(document):
     source = "".join(path.read_text() for path in (SERVICES_DIRECTORY / "gateway").glob("*.py"))
+    source = source.replace("ENROLLMENT_PATH", f'"{ENROLLMENT_PATH}"')
     routes = set(re.findall(r'Endpoint\(\s*"(\w+)",\s*"([^"]+)"', source.replace(":int}", "}")))
     operations = list_operations(document)
     assert routes == {(method, path) for method, path, item in operations if "gateway" in item["tags"]}
