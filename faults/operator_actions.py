@@ -143,7 +143,7 @@ async def roll_back_cluster(target: Target) -> AsyncIterator[str]:
         disks_rolled_back_to=snapshot_time,
     )
     detail = "recovered by itself"
-    async with stop_cluster(target, restore, purges_again=not cluster.bucket):
+    async with stop_cluster(target, restore):
         await _replace_directories(cluster, snapshots)
         if cluster.bucket:
             await start_cluster(target, "metadata_rolled_back")

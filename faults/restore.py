@@ -54,11 +54,10 @@ async def select_backup(target: Target) -> Backup:
 
 
 @asynccontextmanager
-async def stop_cluster(target: Target, restore: Restore | None, purges_again: bool = False) -> AsyncIterator[None]:
+async def stop_cluster(target: Target, restore: Restore | None) -> AsyncIterator[None]:
     """Kill every node before the block, and start them after it. With `restore`, a new epoch must begin.
 
-    Rolled back disks are searched once they are swept, like a single old disk. With `purges_again`, the cluster takes
-    the state `purged` back until then, so they are searched from the start.
+    A recovery takes `purged` back until rolled back disks are swept, so they are searched from the start.
     """
     cluster, workload, started_at = target.cluster, target.workload, time.monotonic()
     old_epoch = (await workload.clients.sdk.get_status()).version >> EPOCH_SHIFT
@@ -75,8 +74,7 @@ async def stop_cluster(target: Target, restore: Restore | None, purges_again: bo
         yield
         if restore:
             record_restore(restore)
-        if purges_again:
-            suspended_searches.close()
+        suspended_searches.close()
         try:
             # The archive lacks an entry that was committed just before the crash. Its erasure was only queued.
             if await start_cluster(target, None, *["ledger_rolled_back"] * (restore is None)):

@@ -63,9 +63,8 @@ confirms no round anyway, so keeping batches in that time delays nothing.
 
 ## Limits that remain
 
-- An erasure stays `purged` while an old disk awaits its first sweep, and after `restore --from-disks` of old disks. Only the
-  automatic recovery takes the state back.
-- With partial counts, `matched_records` in the API is a lower bound, and `erase --results` can say `no_match`.
+- An erasure stays `purged` while an old disk awaits its first sweep. A restore and the automatic recovery take the state back
+  ([the promise check](promise-check.md)).
 - `--allow-lost-ledger` is needed even with an archive, which may lack queued erasures.
 - Without any ledger or archive, only a clock could order two restores of one backup, and 8,191 epochs cannot encode one.
 - A receipt's digest is checked to be a model of that shard without the records, but not to be the first such model. About 4%

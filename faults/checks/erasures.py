@@ -114,10 +114,9 @@ def _find_changed_fields(earlier: ErasureReport, later: ErasureReport) -> set[st
 def _list_resettable_fields(facts: Facts, earlier: ErasureReport, later: ErasureReport) -> set[str]:
     """Return the fields that docs/backup.md lets the restores between the two reports change."""
     restores = facts.list_restores(earlier.replied_at, later.replied_at)
-    if not any(restore.has_lost_metadata for restore in restores):
-        return set()
     if earlier.info.purged_at is None:
-        return _ACKNOWLEDGMENT_FIELDS | _PURGE_FIELDS | _COUNT_FIELDS
+        has_lost_metadata = any(restore.has_lost_metadata for restore in restores)
+        return _ACKNOWLEDGMENT_FIELDS | _PURGE_FIELDS | _COUNT_FIELDS if has_lost_metadata else set()
     purged_at = facts.get_event_time(earlier, earlier.info.purged_at)
     return _PURGE_FIELDS if any((item.disks_rolled_back_to or np.inf) < purged_at for item in restores) else set()
 
@@ -159,10 +158,12 @@ def _check_matched_count(
     facts: Facts, bounds: MatchBounds, number: int, reports: list[ErasureReport]
 ) -> Iterator[Violation]:
     for report in reports:
+        has_no_counts = report.info.retrained_at and report.info.matched_records is None
+        if has_no_counts and not can_lack_counts(facts, number, report.replied_at):
+            yield Violation("API", f"matched_records is null, although no recovery can have lost it: {report}")
+            return
         if report.has_total_counts and report.info.matched_records is not None:
             min_count, max_count = bounds.compute_bounds(facts.list_target_indexes(number), report.replied_at)
-            if can_lack_counts(facts, number, report.replied_at):
-                min_count = 0
             if not min_count <= report.info.matched_records <= max_count:
                 yield Violation("API", f"matched_records is outside [{min_count}, {max_count}]: {report}")
                 return

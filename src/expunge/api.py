@@ -87,6 +87,7 @@ class ErasureInfo(Struct, frozen=True):
     retrained_at: datetime | None
     purged_at: datetime | None
     first_clean_version: int | None
+    # Both are None until `retrained`, and stay None if a recovery or an ensemble's deletion has lost a job's results.
     matched_records: int | None
     unmatched_count: int | None
     requested_at: datetime | None = None
@@ -319,7 +320,7 @@ def convert_time(unix_time: float | None) -> datetime | None:
 
 
 def create_erasure_info(status: ErasureStatus) -> ErasureInfo:
-    is_retrained = status.retrained_at is not None
+    has_counts = status.retrained_at is not None and not status.has_partial_counts
     return ErasureInfo(
         id=status.id,
         state=status.get_state(),
@@ -328,7 +329,7 @@ def create_erasure_info(status: ErasureStatus) -> ErasureInfo:
         retrained_at=convert_time(status.retrained_at),
         purged_at=convert_time(status.purged_at),
         first_clean_version=None if status.acknowledged_at is None else status.first_clean_version,
-        matched_records=status.matched_records if is_retrained else None,
-        unmatched_count=status.unmatched_count if is_retrained else None,
+        matched_records=status.matched_records if has_counts else None,
+        unmatched_count=status.unmatched_count if has_counts else None,
         requested_at=convert_time(status.requested_at),
     )

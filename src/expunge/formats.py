@@ -173,6 +173,13 @@ class ErasureStatus(Message, frozen=True):
     has_partial_counts: bool = False
     # The id and the name of each ensemble at admission. Empty while the catalog was the founding one.
     ensembles: tuple[tuple[int, str], ...] = ()
+    # The epoch of the last recovery that took `purged` back, because the records had returned with old disks.
+    reopened_epoch: int = 0
+
+    def get_precedence(self) -> tuple[int, int]:
+        """Of two statuses of one erasure, that of the later epoch is current, and then that of the later state."""
+        epoch = max((self.first_clean_version or 0) >> EPOCH_SHIFT, self.reopened_epoch)
+        return epoch, ERASURE_STATES.index(self.get_state())
 
     def get_state(self) -> ErasureState:
         if self.acknowledged_at is None:

@@ -1,8 +1,11 @@
 """A recovery changes nothing that was reported of a purged erasure, and no receipt states a count that it has lost."""
 
+from dataclasses import replace as replace_fields
+
 import pytest
 from msgspec.structs import replace
 
+from expunge.api import create_erasure_info
 from expunge.control import restore, rollback
 from expunge.control.machine import ControlMachine
 from expunge.control.restore_plan import DiskEvidence, LedgerContents, plan_restore
@@ -17,6 +20,7 @@ from expunge.formats import (
     ShardResult,
 )
 from expunge.privacy.receipts import ErasureOutcome
+from expunge.storage.ledger import compute_erasure_rank
 from tests.control.test_restore_plan import OLD
 from tests.support.control import TICK_SECONDS, ControlDriver
 
@@ -72,7 +76,8 @@ def test_restore_marks_the_counts_that_were_lost_with_the_metadata(is_counted):
     state = restore.RestoredState(FIRST_NUMBER, HEAD, 0)
     state.add_erasures([ENTRY], set(), {}, [create_result(0)], [ERASURE.id] * is_counted)
     machine = ControlMachine(ControlDriver().config, state.take_changes().state, FIRST_NUMBER + 1, 0, 0)
-    assert machine.erasures.get_details(ERASURE.id).status.has_partial_counts != is_counted
+    info = create_erasure_info(replace(machine.erasures.get_details(ERASURE.id).status, retrained_at=1))
+    assert (info.matched_records, info.unmatched_count) == ((0, 0) if is_counted else (None, None))
 
 
 @pytest.mark.parametrize("step", [1, -1])
@@ -98,3 +103,16 @@ def test_rollback_to_between_the_retrain_and_the_acknowledgment_keeps_the_counts
     driver.replace_leader()
     status = driver.machine.erasures.get_details(ERASURE.id).status
     assert (status.get_state(), status.matched_records) == ("retrained", 3)
+
+
+@pytest.mark.parametrize("is_ledger_rolled_back", [False, True])
+def test_restore_reopens_the_purges_that_follow_a_snapshot_of_every_disk(is_ledger_rolled_back):
+    (purged,) = OLD.erasures
+    nodes = LedgerContents() if is_ledger_rolled_back else replace_fields(OLD, erasures=[])
+    plan = plan_restore(nodes, [OLD], DiskEvidence(1), accepts_lost_ledger=False)
+    plan.reopen_erasures(plan.find_rolled_back_ids(nodes, restore.OldState(1, manifest_keys=["manifest"])))
+    status = plan.erasures[purged.status.id].status
+    assert status.get_state() == ("retrained" if is_ledger_rolled_back else "purged")
+    # The ledger must prefer the record of the second purge to that of the first.
+    ranks = compute_erasure_rank(replace(status, purged_at=9)), compute_erasure_rank(purged.status)
+    assert (ranks[0] > ranks[1]) == is_ledger_rolled_back

@@ -4,6 +4,8 @@ import contextlib
 import shutil
 import signal
 
+from msgspec.structs import replace
+
 from expunge import Client
 from expunge.errors import ExpungeError
 from expunge.formats import EPOCH_SHIFT
@@ -230,3 +232,21 @@ def test_ledger_behind_the_metadata_is_refused_or_repaired_from_the_archive(star
     with cluster.create_client() as client:
         assert client.ingest([create_canary(f"u{index}") for index in range(4)]).suppressed == 3
         assert [client.get_erasure(erasure.id).info for erasure in erasures] == erasures
+
+
+def test_restore_from_old_disks_purges_again(start_cluster, tmp_path):
+    cluster = start_cluster(create_archive_config(tmp_path / "archive"))
+    ingest_records(cluster)
+    first_erasure, _ = purge_user(cluster, "u0")
+    take_snapshot(cluster, tmp_path / "snapshot")
+    erasure, version = purge_user(cluster, "u1")
+    cluster.stop()
+    replace_directory(cluster.data_directory, tmp_path / "snapshot")
+    get_json_output("restore", "--from-disks", "--data-directory", cluster.data_directory)
+    cluster.start()
+    check_erased_users(cluster, ["u0", "u1"], version)
+    assert not find_canary(cluster.data_directory, "u1")
+    with cluster.create_client() as client:
+        assert client.get_erasure(first_erasure.id).info == first_erasure
+        recovered = client.get_erasure(erasure.id).info
+    assert recovered.purged_at > erasure.purged_at and replace(recovered, purged_at=erasure.purged_at) == erasure

@@ -149,3 +149,18 @@ def test_flipped_bit_never_changes_a_record(kind):
         else:
             table = read_stored_segment(disks, key, 0, ONE_SHARD.ensemble)
             assert table is None or table.equals(expected_table), f"{offset=}"
+
+
+@pytest.mark.parametrize("has_backup", [False, True])
+def test_erasures_are_listed_only_while_the_disks_hold_their_records(has_backup):
+    shard = InMemoryShard()
+    shard.ingest(create_records(12))
+    shard.train()
+    backup = create_backup(shard) if has_backup else None
+    shard.erase(swept=["u1"])
+    shard.train()
+    shard.rewrite()
+    shard.sweep()
+    shard.erase(stored=["u4"], unmatched=["nobody"])
+    shard.erase(repeated=["u4", "u1"])
+    assert restore_shard(shard, backup).erasure_ids == {"stored", "repeated"}

@@ -22,7 +22,8 @@ _UNSAFE_CELL = re.compile(r"[\s=+\-@'＝＋－＠]|(?![1-9]\d{0,10}\Z)[\d.][\d\s
 class UserResult(Struct, frozen=True):
     user_id: str
     result: Literal["would_erase", "erased", "already_erased", "no_match"]
-    matched_records: int
+    # None if a recovery has lost the counts of the erasure.
+    matched_records: int | None
     erasure_id: str | None
     file: str
     line: int
@@ -45,6 +46,13 @@ def list_results(chunk: UserChunk, matches: UserMatches, erasure: ErasureInfo | 
     ]
 
 
+def list_uncounted_results(chunk: UserChunk, erasure: ErasureInfo) -> list[UserResult]:
+    return [
+        UserResult(user_id, "erased", None, erasure.id, *source)
+        for user_id, source in zip(chunk.user_ids, chunk.sources, strict=True)
+    ]
+
+
 def summarize_preview(results: Sequence[UserResult], record_count: int) -> dict[str, object]:
     unmatched_count = sum(item.matched_records == 0 for item in results)
     return {"dry_run": True, "matched_records": record_count, "unmatched_count": unmatched_count, "results": results}
@@ -54,7 +62,8 @@ def format_preview(results: Sequence[UserResult], record_count: int) -> str:
     listed = results
     if len(results) > MAX_LISTED_IDS:
         # The ids that need attention come first.
-        listed = sorted(results, key=lambda item: (item.result != "no_match", -item.matched_records))[:MAX_LISTED_IDS]
+        listed = sorted(results, key=lambda item: (item.result != "no_match", -(item.matched_records or 0)))
+        listed = listed[:MAX_LISTED_IDS]
     rows = [(item.line, repr(item.user_id), f"{item.matched_records:,}", item.result) for item in listed]
     lines = [format_table([("LINE", "USER ID", "RECORDS", "RESULT"), *rows])]
     if len(listed) < len(results):

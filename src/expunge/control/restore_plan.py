@@ -10,11 +10,10 @@ from dataclasses import dataclass, field
 from msgspec.structs import replace
 
 from expunge.control.ledger_merge import MergedLedger, find_missing_sequence, is_chain_complete, merge_entries
-from expunge.control.restore import compute_epoch_start
+from expunge.control.restore import OldState, compute_epoch_start
 from expunge.errors import InvalidInputError
 from expunge.formats import (
     EPOCH_SHIFT,
-    ERASURE_STATES,
     ErasureDetails,
     ErasureStatus,
     LedgerEntry,
@@ -74,6 +73,25 @@ class RestorePlan:
             if any(erasure.id not in finished_ids for erasure in entry.erasures):
                 return entry.sequence - 1
         return self.ledger.head.sequence
+
+    def find_rolled_back_ids(self, nodes: LedgerContents, old_state: OldState) -> set[str]:
+        """If the ledger and the metadata were both rolled back, return the erasures that were purged since."""
+        chain_heads = list(self.ledger.chain)[: len(self.ledger.chain) - len(self.ledger.new_entries)]
+        if all(head in nodes.entries for head in chain_heads) or not (old_state.manifest_keys or old_state.batch_keys):
+            return set()
+        unpurged_ids = {details.status.id for details in old_state.erasures if details.status.purged_at is None}
+        return {
+            erasure_id
+            for erasure_id in self.find_finished_ids() - {details.status.id for details in nodes.erasures}
+            if erasure_id in unpurged_ids or self.erasures[erasure_id].status.sequence > old_state.ledger_head.sequence
+        }
+
+    def reopen_erasures(self, erasure_ids: Iterable[str]) -> None:
+        """Take `purged` back from `erasure_ids`, whose data is on the disks again until the stores have swept."""
+        for erasure_id in self.find_finished_ids().intersection(erasure_ids):
+            details = self.erasures[erasure_id]
+            status = replace(details.status, purged_at=None, reopened_epoch=self.epoch_start >> EPOCH_SHIFT)
+            self.erasures[erasure_id] = replace(details, status=status)
 
 
 def plan_restore(
@@ -170,7 +188,7 @@ def _select_latest_erasures(copies: Iterable[LedgerContents]) -> dict[str, Erasu
 
     def get_progress(details: ErasureDetails) -> tuple[int, int, float, int]:
         status = details.status
-        return _get_epoch(status), ERASURE_STATES.index(status.get_state()), status.purged_at or 0, len(details.results)
+        return *status.get_precedence(), status.purged_at or 0, len(details.results)
 
     erasures = {}
     for details in sorted((details for copy in copies for details in copy.erasures), key=get_progress):

@@ -28,7 +28,7 @@ from expunge.control.state import (
     get_shard_key,
 )
 from expunge.control.versions import VersionTracker
-from expunge.formats import ErasureDetails, LedgerEntry, LedgerHead, find_cutoff_day
+from expunge.formats import EPOCH_SHIFT, ErasureDetails, LedgerEntry, LedgerHead, find_cutoff_day
 
 
 class ArchiveRelation(enum.Enum):
@@ -108,6 +108,7 @@ def create_recovery_commit(
             if status.acknowledged_at is None:
                 # The acknowledgment still holds, since no version in between is served. The records, however, are back.
                 record.status = replace(finished.status, sequence=status.sequence, retrained_at=None, purged_at=None)
+            record.status = replace(record.status, reopened_epoch=first_number >> EPOCH_SHIFT)
         elif status.sequence > snapshot_sequence:
             record.status = replace(status, has_partial_counts=True)
         journal.save(get_erasure_key(record.status.id), record)

@@ -1,5 +1,6 @@
 """Tombstones: keyed hashes of erased users and records, and the index that matches stored records against them."""
 
+import itertools
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -136,6 +137,21 @@ class TombstoneIndex:
             if len(positions := run.find_user_positions(key)):
                 erasure_ids += run.list_erasure_ids(positions)
         return list(dict.fromkeys(erasure_ids))
+
+    def find_matching_erasure_ids(self, user_hashes: np.ndarray, record_ids: pa.Array | pa.ChunkedArray) -> set[str]:
+        """Return the id of every erasure that names one of the records, by itself or through its user."""
+        rows = self.match_records(user_hashes, record_ids, self.sequence).rows
+        if not len(rows):
+            return set()
+        first_words = user_hashes[rows, 0]
+        record_words = compute_record_id_hashes(user_hashes[rows], record_ids.take(rows), self.key)[:, 0]
+        fingerprints = {*first_words.tolist(), *(first_words ^ record_words).tolist()}
+        erasure_ids: set[str] = set()
+        for user_hash, run in itertools.product(np.unique(user_hashes[rows], axis=0), self._runs):
+            if len(positions := run.find_user_positions(user_hash)):
+                candidates = compute_tombstone_fingerprints(run.arrays["words"][positions]).tolist()
+                erasure_ids.update(run.list_erasure_ids(positions[[item in fingerprints for item in candidates]]))
+        return erasure_ids
 
     def match_records(
         self,

@@ -66,8 +66,6 @@ class ErasureOutcome:
         info = asdict(create_erasure_info(details.status))
         fields = {name: value for name, value in info.items() if name in ErasureReceipt.__struct_fields__}
         self._whole = ErasureReceipt(**fields, scope="request", id_count=details.status.id_count, shards=[])
-        if details.status.has_partial_counts:
-            self._whole = replace(self._whole, matched_records=None, unmatched_count=None)
 
     def describe_request(self) -> ErasureReceipt:
         shards = [

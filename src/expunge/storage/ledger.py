@@ -17,7 +17,6 @@ from expunge.config import NodeConfig, Quorum
 from expunge.control.quorum import compute_majority_size
 from expunge.errors import InvariantError, QuorumChangedError, UnavailableError
 from expunge.formats import (
-    EPOCH_SHIFT,
     ERASURE_STATES,
     ErasureDetails,
     ErasureStatus,
@@ -98,9 +97,8 @@ def _get_version_key(version: int) -> str:
 
 
 def compute_erasure_rank(status: ErasureStatus) -> int:
-    """Of two records of one erasure, the one that was enforced in the later epoch wins, and then the later state."""
-    epoch = (status.first_clean_version or 0) >> EPOCH_SHIFT
-    return epoch * len(ERASURE_STATES) + ERASURE_STATES.index(status.get_state())
+    epoch, state_index = status.get_precedence()
+    return epoch * len(ERASURE_STATES) + state_index
 
 
 def create_revocation_items(status: ErasureStatus, epoch: int) -> list[LedgerItem]:

@@ -16,14 +16,14 @@ import pyarrow as pa
 from blake3 import blake3
 from msgspec.structs import replace
 
-from expunge.catalog import get_ensemble_id
+from expunge.catalog import FOUNDING_ENSEMBLE_ID, get_ensemble_id
 from expunge.config import TrainingSpecification
 from expunge.data.batches import encode_batch, encode_marker_batch
 from expunge.data.object_kinds import ObjectKind, get_object_kind
 from expunge.data.records import concatenate_records, select_record_columns
 from expunge.data.revisions import merge_markers
 from expunge.data.shard_manifest import ShardManifest
-from expunge.data.tombstones import TombstoneIndex
+from expunge.data.tombstones import TombstoneIndex, compute_user_hashes
 from expunge.format_versions import MANIFEST_FORMAT
 from expunge.formats import Batch, BatchObject, ByteRange, LedgerHead, ObjectReference, ShardCopy, get_shard_group
 from expunge.models.base import Model
@@ -56,6 +56,8 @@ class RestoredShard:
     merged_keys: set[str]
     # The keys of the disks' segments that have no valid copy.
     damaged_keys: set[str]
+    # The erasures of which the disks hold a record of this shard.
+    erasure_ids: set[str]
 
 
 class _CombinedSource:
@@ -128,6 +130,7 @@ class ShardRestorer:
 
         merged_keys: set[str] = set()
         damaged_keys: set[str] = set()
+        erasure_ids: set[str] = set()
         if disks:
             keys = set(disks.objects.list_keys(get_shard_group(shard_index)))
             checkpoints = [entry for stored in disks.manifests.values() for entry in stored.checkpoints]
@@ -135,6 +138,7 @@ class ShardRestorer:
             source.sources |= dict.fromkeys((entry.reference for entry in checkpoints), disks.objects)
             source.sources |= dict.fromkeys((batch.reference for batch in disks.batches), disks.objects)
             merged_keys = _find_copied_segments(disks, manifest)
+            copied_tables = self._read_copied_segments(disks, merged_keys, backup.copy) if backup else []
             ensemble, batches = self.specification.ensemble, [Batch(self.first_number, item) for item in disks.batches]
             batch_records = read_batch_records(batches, shard_index, copier, self.batch_indexes, ensemble)
             tables = [select_record_columns(batch_records, ensemble)]
@@ -148,6 +152,7 @@ class ShardRestorer:
                     merged_keys.add(key)
                     markers.append(run)
             damaged_keys = {key for key in keys - merged_keys if get_object_kind(key).holds_records}
+            erasure_ids = self._find_erasure_ids(concatenate_records([*tables, *copied_tables]))
             batches = self._create_batches(shard_index, tables, markers, trained_sequence, source)
             snapshot = replace(snapshot, batches=batches)
             # Of two checkpoints with one chain key, the later entry is used, and that of the backup is verified.
@@ -155,7 +160,20 @@ class ShardRestorer:
         if backup:
             source.sources |= dict.fromkeys(backup_references, backup.objects)
         snapshot = replace(snapshot, manifest=source.add_buffer("manifest", encode_manifest(manifest)))
-        return RestoredShard(copier.copy_shard(snapshot), merged_keys, damaged_keys)
+        return RestoredShard(copier.copy_shard(snapshot), merged_keys, damaged_keys, erasure_ids)
+
+    def _read_copied_segments(self, disks: DiskShard, keys: set[str], copy: ShardCopy) -> list[pa.Table]:
+        """Read the disks' segments `keys`, which the backup also holds, if an erasure since then may match them."""
+        index, ensemble = copy.shard_index, self.specification.ensemble
+        is_named = self.tombstones.is_shard_named(index, copy.trained_sequence, self.ledger_head.sequence)
+        if not is_named and get_ensemble_id(index) == FOUNDING_ENSEMBLE_ID:
+            return []
+        tables = (read_stored_segment(disks.objects, key, index, ensemble) for key in keys)
+        return [table for table in tables if table is not None]
+
+    def _find_erasure_ids(self, table: pa.Table) -> set[str]:
+        user_hashes = compute_user_hashes(table["user_id"], self.tombstones.key)
+        return self.tombstones.find_matching_erasure_ids(user_hashes, table["record_id"])
 
     def _create_batches(
         self,

@@ -27,6 +27,7 @@ from expunge.cli.user_results import (
     UserResult,
     format_preview,
     list_results,
+    list_uncounted_results,
     summarize_preview,
     write_results,
 )
@@ -187,6 +188,9 @@ def run_erase(
             infos = [erasure.info for erasure in erasures]
             summary, text = merge_erasures(infos), format_erasures(infos, len(set(record_id)) or id_count)
             for chunk, info in zip(chunks, infos, strict=True) if results else ():
+                if info.matched_records is None:
+                    user_results += list_uncounted_results(chunk, info)
+                    continue
                 matches = client.get_erasure_results(info.id, chunk.user_ids, verbatim_ids=chunk.verbatim_ids)
                 user_results += list_results(chunk, matches, info)
         if results_path:

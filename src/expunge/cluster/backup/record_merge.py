@@ -35,6 +35,8 @@ class MergedRecords:
     # The segments and batches on the disks whose remaining records are in `copies`, and those without a valid copy.
     merged_keys: set[str] = field(default_factory=set)
     damaged_keys: set[str] = field(default_factory=set)
+    # The erasures of which the disks hold a record.
+    erasure_ids: set[str] = field(default_factory=set)
 
     def find_missing_keys(self, disks: SurvivingDisks, manifest_keys: list[str], batch_keys: list[str]) -> set[str]:
         """Return the unreadable `manifest_keys`, and the `batch_keys` and listed segments that were not merged."""
@@ -106,6 +108,7 @@ class RecordMerge:
             result.copies.append(shard.copy)
             result.merged_keys |= shard.merged_keys
             result.damaged_keys |= shard.damaged_keys
+            result.erasure_ids |= shard.erasure_ids
             report_progress(len(result.copies), len(shard_indexes))
         return result
 

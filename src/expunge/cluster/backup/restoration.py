@@ -179,6 +179,7 @@ class Restoration:
         # An object of the old state that is gone was rewritten by a job whose results that state lacks.
         has_lost_results = records.find_missing_keys(self._disks, old_state.manifest_keys, old_state.batch_keys)
         counted_ids = set() if has_lost_results else {details.status.id for details in old_state.erasures}
+        plan.reopen_erasures(records.erasure_ids | plan.find_rolled_back_ids(self._node_ledger.contents, old_state))
         state.add_erasures(plan.ledger.chain.values(), plan.find_finished_ids(), plan.erasures, results, counted_ids)
         state.add_members(members.values(), old_state)
         state.add_unread_data(unread_data)

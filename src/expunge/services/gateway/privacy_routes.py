@@ -13,6 +13,7 @@ from starlette.responses import Response
 
 from expunge import api, protocol
 from expunge.errors import InvalidInputError
+from expunge.formats import ErasureStatus
 from expunge.privacy.bodies import (
     MAX_RECEIPT_USERS,
     DamagedIdList,
@@ -158,7 +159,8 @@ class PrivacyRoutes:
         finished = await context.ledger.list_erasure_statuses(start_time, end_time)
         cluster = await self._fetch_status(None)
         others = [await self._fetch_status(item.name) for item in cluster.ensembles if item.name != cluster.ensemble]
-        statuses = {item.id: item for item in unfinished + finished if start_time <= item.received_at < end_time}
+        all_statuses = sorted(unfinished + finished, key=ErasureStatus.get_precedence)
+        statuses = {item.id: item for item in all_statuses if start_time <= item.received_at < end_time}
         interval_seconds = context.settings.config.training.audit_interval_seconds
         arguments = (list(statuses.values()), query.since, query.until, cluster, interval_seconds, unix_time, others)
         return create_json_response(await asyncio.to_thread(create_report, *arguments))
