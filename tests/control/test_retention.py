@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from expunge import formats, protocol
 from expunge.config import RetentionConfig
 from expunge.control.ledger_merge import compute_head, find_missing_sequence, merge_entries
+from expunge.control.restore import load_old_state
 from expunge.control.retention import MAX_CLOCK_STEP_DAYS, SECONDS_PER_DAY
 from expunge.control.rollback import ArchiveRelation, classify_archive
 from expunge.control.status import create_status
@@ -65,6 +66,16 @@ def test_only_a_shortening_needs_a_confirmation(driver):
     assert record_cutoff(driver) == driver.run_turn(protocol.OpenIngest())[0].cutoff_day == 930
     configure_retention(driver, None)
     assert driver.run_turn(protocol.OpenIngest())[0].cutoff_day == 930
+
+
+def test_new_cluster_accepts_the_setting_but_not_for_a_restored_backup(driver):
+    assert load_old_state(driver.stored, 1, driver.config).retention.max_age_days == 100
+    driver.stored = {}
+    configure_retention(driver, 10)
+    assert (driver.run_turn(protocol.OpenIngest())[0].cutoff_day, record_cutoff(driver)) == (990, 0)
+    assert load_old_state(driver.stored, 1, driver.config).retention is None
+    driver.ingest_batch([0])
+    assert record_cutoff(driver) == 990
 
 
 def test_retention_waits_for_the_upgrade_of_every_node(driver):

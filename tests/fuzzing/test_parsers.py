@@ -247,7 +247,8 @@ def test_text_kernel_scores_each_text_independently_of_its_neighbors(repeats: li
 @pytest.fixture(scope="module")
 def segment() -> bytes:
     records = store_records(decode_json_records(encode_json_records("features"), ENSEMBLES[0]), ENSEMBLES[0])
-    return bytes(encode_segment(pa.table(records).append_column("batch_number", pa.array([1, 2])))[0])
+    table = pa.table(records).append_column("batch_number", [[1, 2]]).append_column("revision", [[0, 0]])
+    return bytes(encode_segment(table)[0])
 
 
 @fuzz

@@ -87,10 +87,12 @@ def load_version_history(stored: Mapping[str, bytes], config: Config) -> Version
 def load_old_state(stored: Mapping[str, bytes], commit_number: int, config: Config) -> OldState:
     if not stored:
         return OldState(commit_number)
-    shards = load_shards(stored, config, 0)
+    shards, header = load_shards(stored, config, 0), next(load_values(stored, HEADER_KEY, HeaderRecord), HeaderRecord())
+    # A cluster without records accepts any retention setting, which must not count as confirmed for a backup's records.
+    retention = next(load_values(stored, RETENTION_KEY, AcceptedRetention), None) if header.last_batch_number else None
     return OldState(
         commit_number,
-        ledger_head=next(load_values(stored, HEADER_KEY, HeaderRecord), HeaderRecord()).ledger_head,
+        ledger_head=header.ledger_head,
         erasures=load_erasures(stored),
         members=load_members(stored),
         previous_directories=load_previous_directories(stored),
@@ -99,7 +101,7 @@ def load_old_state(stored: Mapping[str, bytes], commit_number: int, config: Conf
         batch_keys=[record.batch.object.reference.key for record in load_values(stored, "batch/", BatchRecord)],
         unread_data=next(load_values(stored, UNREAD_DATA_KEY, UnreadData), None),
         catalog=shards.catalog,
-        retention=next(load_values(stored, RETENTION_KEY, AcceptedRetention), None),
+        retention=retention,
     )
 
 

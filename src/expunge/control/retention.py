@@ -85,7 +85,9 @@ class RetentionManager:
 
     def review_retention(self, now: float, unix_time: float) -> None:
         if self._max_age_days is not None and self._is_accepted(unix_time):
-            day = max(int(unix_time // SECONDS_PER_DAY), self._accepted.day if self._accepted else 0)
+            day = int(unix_time // SECONDS_PER_DAY)
+            if self._accepted is not None and self._header.last_batch_number:
+                day = max(day, self._accepted.day)  # A clock that returns from the past has not jumped ahead.
             if (accepted := AcceptedRetention(self._max_age_days, day)) != self._accepted:
                 self._save_acceptance(accepted)
         if self._header.cutoff_day:
