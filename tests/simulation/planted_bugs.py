@@ -36,6 +36,7 @@ merge_entries = restore_plan.merge_entries
 finish_check = Lease.finish_check
 renew_lease = LeaderLease.renew_lease
 advance_filtered_sequence = IngestTracker._advance_filtered_sequence
+advance_erasures = PurgeTracker.advance_erasures
 add_pin = PurgeTracker.add_pin
 select_erased_users = Trainer.select_erased_users
 select_shards = ShardTable.select_shards
@@ -76,6 +77,11 @@ def freeze_version_at_commit(lease, commit_start_time):
     versions = vars(lease).setdefault("live_versions", lease._versions)
     lease._versions = SimpleNamespace(header=versions.header)
     renew_lease(lease, commit_start_time)
+
+
+def purge_without_archive(tracker, erasures, filtered_sequence, archive, *times):
+    """Skip both waits, for the erasure's entry and for its final record, since either one hides the other's absence."""
+    advance_erasures(tracker, erasures, filtered_sequence, ArchiveProgress(False, 0), *times)
 
 
 def expire_removed_predictors(registry, now):
@@ -189,7 +195,7 @@ PLANTED_BUGS = {
     "acknowledgment_ignores_archive": PlantedBug(
         "P2", ArchiveProgress, "delays_acknowledgment", lambda *arguments: False
     ),
-    "purge_ignores_archive": PlantedBug("P2", ArchiveProgress, "covers_erasure", lambda *arguments: True),
+    "purge_ignores_archive": PlantedBug("P2 archive", PurgeTracker, "advance_erasures", purge_without_archive),
     "rollback_check_ignores_version": PlantedBug(
         "P2", rollback, "classify_archive", lambda archived, local, *versions: classify_archive(archived, local, 0, 0)
     ),
