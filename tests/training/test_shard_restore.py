@@ -164,3 +164,14 @@ def test_erasures_are_listed_only_while_the_disks_hold_their_records(has_backup)
     shard.erase(stored=["u4"], unmatched=["nobody"])
     shard.erase(repeated=["u4", "u1"])
     assert restore_shard(shard, backup).erasure_ids == {"stored", "repeated"}
+
+
+def test_damaged_checkpoints_are_left_out():
+    shard, records = InMemoryShard(), create_records(12)
+    shard.ingest(records)
+    shard.train()
+    for entry in shard.read_manifest().checkpoints:
+        shard.objects.data[entry.reference.key] = b""
+    restore_shard(shard)
+    assert not shard.read_manifest().checkpoints
+    assert shard.train().model.weights_digest == compute_expected_digest(records)

@@ -84,7 +84,9 @@ class _CombinedSource:
             else self.sources[reference].start_get_ranges([(reference, part)])
             for reference, part in ranges
         ]
-        return create_completed_future([data for read in reads for data in read.result()])
+        # The error belongs in the future, where the reader of a recomputable object handles it.
+        failed_read = next((read for read in reads if read.exception()), None)
+        return failed_read or create_completed_future([data for read in reads for data in read.result()])
 
 
 @dataclass(frozen=True)
