@@ -98,7 +98,9 @@ class CheckpointWriter:
         if self.is_packed:
             self._get_pack()
 
-    def append(self, chain_key: bytes, data: Data, *, is_full: bool, is_durable: bool) -> None:
+    def append(
+        self, chain_key: bytes, data: Data, *, is_full: bool, is_durable: bool, known_digest: bytes = b""
+    ) -> None:
         """Write a checkpoint. The caller may overwrite `data` afterwards."""
         if is_durable or not self.is_packed:
             key = self._context.create_key(f"checkpoint-{next(self._object_numbers)}")
@@ -107,7 +109,7 @@ class CheckpointWriter:
             return
         if len(data) >= MIN_BLOCK_BYTES:
             self._write_buffered_block()
-            self._write_block(data, [(chain_key, is_full, len(data))])
+            self._write_block(data, [(chain_key, is_full, len(data))], known_digest)
         else:
             self._block += data
             self._block_checkpoints.append((chain_key, is_full, len(data)))
@@ -120,7 +122,11 @@ class CheckpointWriter:
         """Write those of `entries` again that are available."""
         for entry, data in read_checkpoints(self._context.objects, entries):
             if data is not None:
-                self.append(entry.chain_key, data, is_full=entry.is_full, is_durable=entry.is_durable)
+                _, block = _get_block(entry)
+                digest = block.digest if block.size == entry.size else b""
+                self.append(
+                    entry.chain_key, data, is_full=entry.is_full, is_durable=entry.is_durable, known_digest=digest
+                )
 
     def copy_stale_entries(self, entries: list[CheckpointEntry], max_bytes: float = math.inf) -> list[CheckpointEntry]:
         """Write those of `entries` again that lie in stale packs, unless they exceed `max_bytes`. Return the others."""
@@ -161,8 +167,8 @@ class CheckpointWriter:
             self._write_block(memoryview(self._block), self._block_checkpoints)
             self._block, self._block_checkpoints = bytearray(), []
 
-    def _write_block(self, data: Data, checkpoints: list[tuple[bytes, bool, int]]) -> None:
-        block, offset = ByteRange(self.pack_size, len(data), blake3(data).digest()), 0
+    def _write_block(self, data: Data, checkpoints: list[tuple[bytes, bool, int]], known_digest: bytes = b"") -> None:
+        block, offset = ByteRange(self.pack_size, len(data), known_digest or blake3(data).digest()), 0
         self._get_pack().append(data)
         self.pack_size += block.size
         for chain_key, is_full, size in checkpoints:

@@ -1,7 +1,9 @@
 """Collects a job's durable objects into groups, each of which takes one call and one round of fsyncs on a store."""
 
 from collections import deque
+from collections.abc import Sequence
 from concurrent.futures import Future
+from typing import Any
 
 from blake3 import blake3
 
@@ -10,7 +12,7 @@ from expunge.format_versions import PROTOCOL
 from expunge.formats import ObjectReference
 from expunge.training.context import JobContext
 from expunge.training.manifests import encode_manifest
-from expunge.training.objects import Data, put_separately
+from expunge.training.objects import Data, start_separate_puts
 
 _MAX_GROUP_BYTES = 4 * 1024**2
 _MAX_GROUP_OBJECTS = 64
@@ -23,14 +25,14 @@ class DurableWrites:
         # The rewrites after a wave saturate the disks, and each queued segment delays every model.
         self._max_pending_count = 1 if context.job.kind == "rewrite" else _MAX_PENDING_GROUPS
         self._group: list[tuple[ObjectReference, Data]] = []
-        self._pending_writes: deque[Future[None]] = deque()
+        self._pending_writes: deque[Sequence[Future[Any]]] = deque()
 
-    def add_object(self, name: str, data: Data) -> ObjectReference:
+    def add_object(self, name: str, data: Data, known_digest: bytes = b"") -> ObjectReference:
         """Return the reference of an object that is durable after the next `flush` or `write_manifest`."""
         group_bytes = len(data) + sum(reference.size for reference, _ in self._group)
         if group_bytes > _MAX_GROUP_BYTES or len(self._group) == _MAX_GROUP_OBJECTS:
             self._start_group()
-        reference = ObjectReference(self._context.create_key(name), len(data), blake3(data).digest())
+        reference = ObjectReference(self._context.create_key(name), len(data), known_digest or blake3(data).digest())
         self._group.append((reference, data))
         return reference
 
@@ -52,10 +54,13 @@ class DurableWrites:
         if self._group:
             self._wait_for_writes(self._max_pending_count - 1)
             objects, is_upgraded = self._context.objects, self._context.job.protocol_version > PROTOCOL.oldest_version
-            write = objects.start_put_group(self._group) if is_upgraded else put_separately(objects, self._group)
-            self._pending_writes.append(write)
+            writes = (
+                [objects.start_put_group(self._group)] if is_upgraded else start_separate_puts(objects, self._group)
+            )
+            self._pending_writes.append(writes)
             self._group = []
 
     def _wait_for_writes(self, max_pending_count: int) -> None:
         while len(self._pending_writes) > max_pending_count:
-            self._pending_writes.popleft().result()
+            for write in self._pending_writes.popleft():
+                write.result()

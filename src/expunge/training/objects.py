@@ -40,7 +40,9 @@ class ObjectAccess(Protocol):
 
     def start_put_group(self, objects: list[tuple[ObjectReference, Data]]) -> Future[None]:
         """Write durable objects of one shard, at protocol version 2. No disk gets a manifest before its segments."""
-        return put_separately(self, objects)
+        for write in start_separate_puts(self, objects):
+            write.result()
+        return create_completed_future(None)
 
     def open_pack(self, key: str) -> PackWriter:
         return BufferedPackWriter(self, key)
@@ -59,12 +61,16 @@ class BufferedPackWriter:
         return self._objects.start_put(self._key, memoryview(self._buffer), is_durable=False)
 
 
-def put_separately(access: ObjectAccess, objects: list[tuple[ObjectReference, Data]]) -> Future[None]:
-    """Write a group with one call for each object. This returns or raises only when the writes have ended."""
+def start_separate_puts(
+    access: ObjectAccess, objects: list[tuple[ObjectReference, Data]]
+) -> list[Future[ObjectReference]]:
+    """Write a group with one call for each object. Wait for all stages but the last, and return its writes."""
+    writes: list[Future[ObjectReference]] = []
     for stage in split_write_stages(objects):
-        for write in [access.start_put(reference.key, data) for reference, data in stage]:
+        for write in writes:
             write.result()
-    return create_completed_future(None)
+        writes = [access.start_put(reference.key, data) for reference, data in stage]
+    return writes
 
 
 def split_write_stages(objects: Sequence[tuple[ObjectReference, Data]]) -> list[Sequence[tuple[ObjectReference, Data]]]:

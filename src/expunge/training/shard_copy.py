@@ -127,7 +127,9 @@ class ShardCopier(ObjectAccess):
         ]
         copies = {
             reference: writes.add_object(
-                f"old-markers-{number}" if reference in manifest.marker_runs else f"old-segment-{number}", data
+                f"old-markers-{number}" if reference in manifest.marker_runs else f"old-segment-{number}",
+                data,
+                reference.digest,
             )
             for number, (reference, data) in enumerate(zip(references, read_objects(self, references), strict=True))
         }
