@@ -44,9 +44,9 @@ class FakeGateway:
         self.handle_write = lambda: None
 
     def get_status(self):
-        return SimpleNamespace(total_shards=1)
+        return SimpleNamespace(total_shards=1, ensemble="default", ensembles=[])
 
-    def download_backup_archive(self, shard_index, file):
+    def download_backup_archive(self, shard_index, file, ensemble=None):
         writer = ArchiveWriter(lambda data: (file.write(data), self.handle_write()))
         if shard_index is None:
             writer.start_put("page", msgpack.encode(sorted(self.items, key=lambda item: item.key)))

@@ -86,8 +86,10 @@ def test_every_operation_answers_as_documented(cluster, document):
     for url in (description.gateway_urls[0], description.predictor_urls[0]):
         wait_until(lambda url=url: send_request(url, "GET", "/health/ready", None).status == 200)
     values = {"id": erasure.id, "index": 0, "version": version, "model": "expunge", "name": "status.js"}
-    # Removing a node comes last.
-    for method, path, item in sorted(list_operations(document), key=lambda operation: operation[0] == "DELETE"):
+    # Routes with `version` come first, because creating an ensemble publishes later versions. Deletions come last.
+    operations = list_operations(document)
+    operations.sort(key=lambda operation: ("{version}" not in operation[1], operation[0] == "DELETE"))
+    for method, path, item in operations:
         target = path.format(**values | ({"name": "node-2"} if method in ("PUT", "DELETE") else {}))
         if (method, path) == ("DELETE", "/v1/quorum/{name}"):
             target = path.format(name="node-3")  # It is no member, so the request is complete at once.
