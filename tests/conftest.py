@@ -13,6 +13,8 @@ from expunge.cluster.temporary import TemporaryCluster
 from tests.support.garage import Garage, run_garage
 from tests.support.mock_s3 import MockS3, run_mock_s3
 
+pytest_plugins = ["tests.support.scheduling"]
+
 
 @pytest.fixture(scope="session", autouse=True)
 def isolate_state_directory(tmp_path_factory: pytest.TempPathFactory) -> Iterator[None]:

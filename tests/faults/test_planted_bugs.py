@@ -26,14 +26,12 @@ def run_scenario(name: str | None, output_directory: Path, *arguments: str) -> s
     return run_harness(*arguments, "--fault-count", 0, "--output-directory", output_directory)
 
 
-@pytest.mark.xdist_group("scenarios")
 @pytest.mark.parametrize("name", SCENARIOS)
 def test_scenario_without_a_bug_keeps_every_promise(name: str, tmp_path: Path) -> None:
     result = run_scenario(name, tmp_path)
     assert result.returncode == 0, result.stdout
 
 
-@pytest.mark.xdist_group("planted-bugs")
 @pytest.mark.parametrize("name", PLANTED_BUGS)
 def test_planted_bug_breaks_its_promise(name: str, tmp_path: Path) -> None:
     bug = PLANTED_BUGS[name]

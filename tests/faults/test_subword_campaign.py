@@ -2,13 +2,9 @@
 
 from pathlib import Path
 
-import pytest
-
 from faults.checks import check_history
 from faults.history import read_history
 from tests.support.fault_runs import run_harness
-
-pytestmark = pytest.mark.xdist_group("faults")
 
 
 def test_every_promise_holds_with_subword(tmp_path: Path) -> None:

@@ -32,6 +32,8 @@ from tests.support.system import (
 from tests.support.waiting import WAIT_SECONDS, wait_until
 from tests.support.workers import run_worker
 
+pytestmark = pytest.mark.xdist_group("workers")
+
 AUTOSCALER_PATH = Path(__file__).parents[2] / "examples" / "autoscale_workers.py"
 TEXTS = ["free money", "see you soon"]
 

@@ -1,0 +1,27 @@
+"""Fills Numba's cache, so that parallel test workers and their clusters do not all compile the same kernels."""
+
+import importlib
+from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
+
+import expunge
+from expunge.cluster.preparation import prepare_model
+from expunge.config import ModelConfig, TrainingSpecification
+from expunge.models.registry import BUILT_IN_MODELS
+
+
+def list_kernel_modules() -> list[str]:
+    package_directory = Path(expunge.__file__).parent
+    paths = [path for path in package_directory.rglob("*.py") if b"numba" in path.read_bytes()]
+    return [".".join(path.relative_to(package_directory.parent).with_suffix("").parts) for path in paths]
+
+
+def compile_module(module_name: str) -> None:
+    """Compile the kernels of `module_name` that declare their signatures, which happens at import."""
+    importlib.import_module(module_name)
+
+
+if __name__ == "__main__":
+    with ProcessPoolExecutor() as pool:
+        list(pool.map(compile_module, list_kernel_modules()))
+        list(pool.map(prepare_model, [TrainingSpecification(model=ModelConfig(name)) for name in BUILT_IN_MODELS]))
