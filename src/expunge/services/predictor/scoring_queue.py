@@ -33,6 +33,7 @@ MAX_BATCH_REQUEST_COUNT = 1024
 CHUNK_CALL_COUNT = 2
 MIN_CHUNK_SECONDS = 0.0005
 SHORT_TRAFFIC_SECONDS = 1
+MAX_CHUNK_DELAY_SECONDS = 0.03
 # The short queue absorbs a burst of this much work. Once it has not been empty for as long, the load exceeds the
 # capacity, and a longer queue than STANDING_SECONDS or STANDING_BATCH_COUNT batches would only add latency.
 BURST_SECONDS = 0.5
@@ -206,9 +207,7 @@ class ScoringQueue:
     async def _serve_long_requests(self) -> None:
         while self._long_requests:
             await asyncio.sleep(0)
-            if self._short_busy_since is not None:
-                self._short_batch_finished.clear()
-                await self._short_batch_finished.wait()
+            await self._wait_for_short_requests()
             request = self._long_requests[0]
             error = await self._score_chunk(request)
             if error is None and request.group.inputs:
@@ -218,6 +217,14 @@ class ScoringQueue:
             self._long_body_bytes -= request.group.body_bytes
             self._send_scores([request.group], request.loaded.served, error or request.scores)
             self._loader.unpin_version(request.pinned_version)
+
+    async def _wait_for_short_requests(self) -> None:
+        """Let a burst of short requests drain. Beside a standing queue, chunks alternate with its batches."""
+        deadline = math.inf
+        while self._short_busy_since is not None and read_lease_clock() < deadline:
+            deadline = min(deadline, self._short_busy_since + MAX_CHUNK_DELAY_SECONDS)
+            self._short_batch_finished.clear()
+            await self._short_batch_finished.wait()
 
     async def _score_chunk(self, request: LongRequest) -> ExpungeError | None:
         """Remove the last inputs of `request`, and prepend their scores."""
