@@ -15,7 +15,7 @@ import uvloop
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 
-from benchmarks.harness.checks import check_predictions
+from benchmarks.harness.checks import check_predictions, select_answered
 from benchmarks.harness.clusters import open_loaded_cluster
 from benchmarks.harness.dataset import Dataset
 from benchmarks.harness.load import summarize_requests
@@ -25,6 +25,8 @@ from benchmarks.harness.wave import create_prediction_load
 from benchmarks.prediction_load import list_predictor_urls
 
 WARM_UP_SECONDS = 3
+SATURATING_RATE_PER_CORE = 80_000
+SATURATED_SECONDS = 2
 
 
 def pin_process(process: psutil.Process, cpus: list[int]) -> None:
@@ -35,6 +37,10 @@ def pin_process(process: psutil.Process, cpus: list[int]) -> None:
 
 def count_shared_bytes(process: psutil.Process, field_name: str) -> int:
     return sum(getattr(item, field_name) for item in process.memory_maps() if "memfd:expunge-weights" in item.path)
+
+
+def read_cpu_seconds(processes: list[psutil.Process]) -> float:
+    return sum(times.user + times.system for times in map(psutil.Process.cpu_times, processes))
 
 
 def run_benchmark() -> int:
@@ -60,6 +66,12 @@ def run_benchmark() -> int:
             if index:
                 runs[f"run_{index}"] = summarize_requests(records)
                 violations += check_predictions(records)
+        saturating = dataclasses.replace(profile, rate=SATURATING_RATE_PER_CORE * len(predictors))
+        initial_cpu_seconds = read_cpu_seconds(predictors)
+        with create_prediction_load(saturating, urls, endpoints.token, dataset.messages, SATURATED_SECONDS) as load:
+            answered_count = len(select_answered(load.wait()))
+        cpu_seconds = read_cpu_seconds(predictors) - initial_cpu_seconds
+        runs["saturated"] = {"cpu_microseconds_per_request": round(1e6 * cpu_seconds / answered_count, 1)}
         memory = {
             "shared_weight_bytes": sum(count_shared_bytes(process, "pss") for process in predictors),
             "mapped_weight_bytes_per_process": max(count_shared_bytes(process, "rss") for process in predictors),

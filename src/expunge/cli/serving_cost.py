@@ -13,11 +13,14 @@ from expunge.models.ensemble import Ensemble, create_ensemble
 from expunge.models.fused_ensemble import FusedEnsemble
 from expunge.models.registry import load_model
 
-# These three are fitted to benchmarks/plug_in_serving.py; journal/plug-in-serving.md has the comparison.
+# Fitted to one run of benchmarks/plug_in_serving.py for each of three models (journal/plug-in-serving.md).
 REQUEST_SECONDS = 20e-6
+# The model's time in a predictor, over its time in the loop below.
+MODEL_TIME_RATIO = 1.3
+MAX_UTILIZATION = 0.7
+PROCESS_BYTES = 400 * 1024**2
+
 BATCH_SIZE = 16
-MAX_UTILIZATION = 0.6
-PROCESS_BYTES = 300 * 1024**2
 # Enough to miss the CPU's caches as a whole ensemble would.
 MAX_SAMPLE_BYTES = 512 * 1024**2
 MAX_SAMPLE_VOTER_COUNT = 256
@@ -39,7 +42,8 @@ def plan_serving(specification: TrainingSpecification, shard_count: int, predict
         sample = ensemble.replace_voters(dict.fromkeys(range(sample_count), weights))
         input_seconds = measure_input_seconds(sample, inputs) * max(1, evaluated_count / sample_count)
         shared_bytes = shard_count * voter_bytes
-    core_count = math.ceil(predictions_per_second * (REQUEST_SECONDS + input_seconds) / MAX_UTILIZATION)
+    request_seconds = REQUEST_SECONDS + MODEL_TIME_RATIO * input_seconds
+    core_count = math.ceil(predictions_per_second * request_seconds / MAX_UTILIZATION)
     return ServingPlan(predictions_per_second, evaluated_count, input_seconds, core_count, shared_bytes, PROCESS_BYTES)
 
 
