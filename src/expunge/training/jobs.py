@@ -30,6 +30,8 @@ logger = logging.getLogger(__name__)
 
 # From this duration of a slice on, replicating its checkpoint costs much less than recomputing it.
 _DURABLE_SLICE_SECONDS = 0.25
+# A state of several times this size needs a slice of as many times that duration.
+_DURABLE_STATE_BYTES = 1_500_000
 # Below this share of a shard's records, the fixed cost of a call dominates the measured cost of a record.
 _MIN_SAMPLE_SHARE = 0.01
 
@@ -94,6 +96,8 @@ def _train_slices(
     entries = update.manifest.slices[chain.position :]
     slices = group_slices(update.iterate_parts(entries[0].index))
     training_seconds = 0.0
+    state_bytes = sum(array.nbytes for array in state.values())
+    durable_slice_seconds = _DURABLE_SLICE_SECONDS * max(1, state_bytes // _DURABLE_STATE_BYTES)
     last_commit_time = time.monotonic()
     for trained_count, entry in enumerate(entries, 1):
         index, parts = next(slices, (entry.index, ()))
@@ -109,7 +113,7 @@ def _train_slices(
         later_count = len(entries) - trained_count
         context.report_progress(max(training_seconds / trained_count, context.min_slice_seconds), later_count)
         should_commit = later_count > 0 and time.monotonic() - last_commit_time >= context.progress_interval_seconds
-        is_slow = max(slice_seconds, context.min_slice_seconds) >= _DURABLE_SLICE_SECONDS
+        is_slow = max(slice_seconds, context.min_slice_seconds) >= durable_slice_seconds
         chain.append_checkpoint(state, is_durable=should_commit or is_slow)
         if should_commit:
             _commit_checkpoints(context, manifest, f"manifest-{chain.position}", chain.wait_for_entries())
