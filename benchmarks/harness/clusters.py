@@ -3,6 +3,7 @@
 import dataclasses
 import os
 import shutil
+import signal
 import tempfile
 import time
 from collections.abc import Iterable, Iterator
@@ -94,6 +95,8 @@ def open_loaded_cluster(profile: Profile, tables: Iterable[pa.Table]) -> Iterato
         closing(TemporaryCluster(Path(directory), config_text, profile.nodes, profile.metadata)) as cluster,
         ExitStack() as cleanup,
     ):
+        # By default, the SIGTERM of `timeout` would leave the data directory behind: 36 GB at the medium size.
+        cleanup.callback(signal.signal, signal.SIGTERM, signal.signal(signal.SIGTERM, signal.default_int_handler))
         if profile.log_directory:
             cleanup.callback(copy_logs, Path(directory), Path(profile.log_directory))
         endpoints = start_cluster(cluster, cpus, profile.cluster_cpus)
