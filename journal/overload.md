@@ -55,8 +55,30 @@ The last row used 2 s runs and 256 connections for the capacity, not 64, so it d
 runs that gave 166 and 346. With 10 ms batches at half capacity, `evaluate` caused no failure, and the others' p99 was 11 to 32 ms,
 against 2.7 to 4 s with up to half failing. In two of those six runs, 2% and 5% got 429 at half capacity while retrains shared the CPUs.
 
-**Missed:** 90% of capacity with unchanged acknowledgments, which take 24 to 58 ms at half capacity. Reading and refusing the excess
-shares the GIL with this model, and a confirmation waits for the running batch. It was not measured on an idle machine.
+## Batches on the event loop
+
+On an idle machine the design above still missed both targets, and refused requests at half capacity. The explanation, from reading
+and not from a trace: a burst of six requests moved the model to a thread, every callback of the loop then waited the 5 ms switch
+interval for the GIL, and the backlog made the next batch larger. A model whose call takes up to 0.4 ms now runs on the loop, in batches
+of 16 calls or 2 ms, with four iterations between them. Slower models keep the thread.
+
+`benchmarks/overload.py --models plug-in --nodes 1 --seconds 3`, alternately on an idle 32-CPU machine:
+
+| | 30 ms in a thread | On the loop (chosen) |
+|---|---|---|
+| Capacity, requests a second | 2,108, 2,311, 2,533 | 2,546, 3,014, 2,524 |
+| Half capacity with erasures: p99, ms; refused | 225, 337, 190; 73, 246, 208 | 11, 17, 9; none |
+| Half capacity beside `evaluate`: p99, ms | 27, 14, 33 | 21, 26, 13 |
+| Answered at three times the capacity, a second | 1,682, 2,036, 2,192 | 1,952, 2,119, 2,197 |
+| The same as a share of the capacity | 80%, 88%, 87% | 77%, 70%, 87% |
+| Acknowledgment p50 at half capacity, ms | 22, 28, 18 | 20, 20, 15 |
+| The same at three times the capacity | 75, 89, 91 | 23, 21, 24 |
+
+**Missed:** 90% of capacity. The model's core also reads and refuses the excess. Even at the built-in model's 22 µs for a request,
+twice the capacity in refusals takes 11% of it.
+
+**Missed:** 10 ms beside `evaluate`. Half capacity has a p99 of 9 to 17 ms without `evaluate` too. After these runs, a chunk was made
+to wait up to 30 ms for a burst to drain, not for one batch.
 
 ## Gateway and store
 

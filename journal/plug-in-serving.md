@@ -42,3 +42,36 @@ they are retrained. That was accepted rather than electing new owners.
 
 The stack's first axis has gaps, because each slot is a whole file. One range for each array would have none, but 1,024
 voters of a model with 64 arrays would exceed Linux's 65,530 mappings.
+
+A review found two defects. Every predictor read, hashed and copied a new model before one copy was elected; the socket is now
+bound first. And a voter held up to three descriptors where one was reserved; it now holds two, and both are reserved.
+
+## Measurements
+
+`benchmarks/plug_in_serving.py --voters-per-prediction 16 --seconds 4 --model MODEL --predictors-per-node CORES`: 1,024 shards and
+40,000 requests a second on an idle 32-CPU machine, three runs on one cluster. No request failed. Fewer cores were not tried, and
+no voter changed during the runs.
+
+| Model | Cores | p99, ms (target 20) | Voters: mapped by each process; in memory | Private memory of a process |
+|---|---|---|---|---|
+| `linear_model:LinearModel` | 2 | 1.3, 1.1, 1.0 | None | 114 MB |
+| `network` | 4 | 1.4, 1.5, 1.5 | 2.15 GB; 2.15 GB | 187 MB |
+| `torch_model:TorchModel` | 8 | 2.0, 2.5, 2.3 | 4.30 GB; 4.29 GB | 413 MB |
+
+Wrong guess: the roofline's 5 to 10 µs. In batches of 16 on a busy machine, `network` took 41 µs an input. The PyTorch example took
+112 µs, and in a profile three quarters of that were in `embedding_bag`, at 44 ns a row. The likely cause is page walks: the voters
+lie in 4 KiB pages, since Linux gives shared memory no huge pages by default.
+
+## The estimate of `plan`
+
+`plan` times the model in a loop. The table compares that with the CPU time of one saturated predictor (`--shards 256 --scale 0.00005
+--connections 32`, one run), both at a load average of 60 to 80.
+
+| Model | In `plan`'s loop, µs | A request, µs | 20 µs + 1.3 times the loop | Cores at 70% | Cores that sufficed above |
+|---|---|---|---|---|---|
+| Linear | 1.4, 1.4, 1.7 | 22 | 22 | 2 | 2 |
+| `network` | 27, 34, 33 | 62 | 55-64 | 4 | 4 |
+| PyTorch | 97, 51, 36 | 139 | 145, 87, 67 | 9, 5, 4 | 8 |
+
+70% is the highest utilization that the first table implies. The fit is weak: it has three points, and the PyTorch loop varied by a
+factor of 2.6 within a minute. It uses the first of those samples, which was taken right after the predictor's.
