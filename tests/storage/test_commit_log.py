@@ -110,3 +110,16 @@ async def test_each_part_of_a_large_entry_is_a_heartbeat():
     with pytest.raises(InterruptedError):
         await log.commit(Changes({"key": bytes(2 * MAX_PART_BYTES)}, {}))
     assert await read_position(store) == heartbeat.position and await read_heartbeat(store) != heartbeat
+
+
+async def test_only_one_of_two_concurrent_restores_writes_objects_and_commits():
+    """Restores from one position choose the same epoch, and so the same object keys."""
+    store = FaultyStore()
+    await (await take_over(store, b"leader")).resign()
+    first, second = [CommitLog(store, await read_position(store)) for _ in range(2)]
+    await first.stop_serving()
+    with pytest.raises(LeadershipLostError):
+        await second.stop_serving()
+    await CommitLog(store, await read_position(store)).stop_serving()
+    with pytest.raises(LeadershipLostError):
+        await first.replace_state(100, Changes({"key": b"value"}, {}))

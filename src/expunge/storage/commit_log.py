@@ -12,6 +12,7 @@ entry always gives the whole state.
 import asyncio
 import itertools
 import time
+import uuid
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
@@ -118,8 +119,12 @@ class CommitLog:
         self._read_position = self.position
 
     async def stop_serving(self) -> None:
-        """Depose the leader, and remove the version and every registration, so that no predictor renews its lease."""
-        await self._write({}, [SERVING_KEY_RANGE], Position(None, self.position.commit_number))
+        """Depose the leader, and remove the version and every registration, so that no predictor renews its lease.
+
+        The caller takes the leader's key, so that of two concurrent restores only one can continue.
+        """
+        owner_id = f"restore/{uuid.uuid4()}".encode()
+        await self._write({}, [SERVING_KEY_RANGE], Position(owner_id, self.position.commit_number))
 
     async def revoke_registrations(self) -> None:
         """Keep every predictor from renewing its lease, until it has registered with a later leader."""

@@ -19,10 +19,10 @@ from expunge.control.quorum import compute_majority_size
 from expunge.control.restore_plan import LOST_LEDGER_ADVICE
 from expunge.control.start_rule import count_tolerated_absences
 from expunge.data.keys import compute_key_fingerprint
-from expunge.errors import InvalidInputError, UnavailableError
+from expunge.errors import ConflictError, InvalidInputError, UnavailableError
 from expunge.formats import ClusterIdentity
 from expunge.models.registry import load_model
-from expunge.storage.commit_log import read_position
+from expunge.storage.commit_log import LeadershipLostError, read_position
 from expunge.transport.rpc import RpcPool
 
 
@@ -110,7 +110,13 @@ async def _restore_with_running_processes(
                 f"{error}. If managed etcd has lost its majority, stop the quorum's members, rename the `etcd`"
                 " directory of each, and start them again with --restore"
             ) from error
-        return await restoration.restore_cluster(store, settings.config.serving.lease_seconds, report_progress)
+        try:
+            return await restoration.restore_cluster(store, settings.config.serving.lease_seconds, report_progress)
+        except LeadershipLostError as error:
+            raise ConflictError(
+                f"this restore did not commit: {error}. If another restore is running, let it finish. Unless the"
+                " cluster then starts, run one restore again"
+            ) from error
 
 
 async def _restore_with_own_processes(
