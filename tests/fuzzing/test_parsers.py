@@ -6,6 +6,7 @@ The default run is quick and seeded. For a search with new seeds and with bounds
 """
 
 import asyncio
+import gzip
 import io
 import json
 import os
@@ -24,7 +25,7 @@ from hypothesis import HealthCheck, given, settings
 from hypothesis import strategies as st
 
 from expunge.catalog import resolve_catalog
-from expunge.config import Config, EnsembleConfig, TrainingSpecification
+from expunge.config import Config, EnsembleConfig, ModelConfig, TrainingSpecification
 from expunge.data.arrow_records import decode_arrow_records
 from expunge.data.batches import decode_shard_range, encode_batch, find_shard_range
 from expunge.data.json_records import decode_json_records
@@ -34,14 +35,21 @@ from expunge.data.segments import decode_segment, encode_segment
 from expunge.data.tombstones import TombstoneIndex
 from expunge.data.user_id_mapping import UserIdMapping
 from expunge.errors import ExpungeError, InvalidInputError, InvariantError
+from expunge.formats import ByteRange
 from expunge.models.base import pack_texts
+from expunge.models.building_blocks import hash_words
 from expunge.models.registry import load_model
 from expunge.privacy.receipt_page import verify_receipt
 from expunge.privacy.signing import InvalidReceiptError, ReceiptSigner
 from expunge.services.authorization import Authorizer
+from expunge.services.content_encoding import iterate_gzip_chunks
 from expunge.services.predictor.connections import HttpLimits, HttpServer
 from expunge.services.predictor.request_groups import ServedVersion
 from expunge.services.predictor.routes import Routes
+from expunge.storage.object_files import get_object_path
+from expunge.storage.object_protocol import ObjectRange
+from expunge.storage.objects import compute_digest
+from expunge.storage.partial_copies import encode_partial_copy, get_partial_copy_key, read_partial_copy
 from expunge.training.released_deltas import ReleasedDeltaEncoder, apply_released_delta
 from expunge.training.state_delta import DeltaEncoder, apply_delta
 from expunge.transport.frames import FrameProtocol
@@ -235,8 +243,12 @@ def test_user_id_files(directory: Path, data: bytes, suffix: str) -> None:
 
 @fuzz
 @given(st.lists(st.tuples(st.text(max_size=4), st.sampled_from([1, 31, 64, 1365, 4097])), min_size=1, max_size=6))
-def test_text_kernel_scores_each_text_independently_of_its_neighbors(repeats: list[tuple[str, int]]) -> None:
-    texts, model = [text * count for text, count in repeats], load_model(TrainingSpecification())
+@pytest.mark.parametrize("name", ["logistic", "subword"])
+def test_text_kernel_scores_each_text_independently_of_its_neighbors(name: str, repeats: list[tuple[str, int]]) -> None:
+    texts = [text * count for text, count in repeats]
+    model = load_model(TrainingSpecification(model=ModelConfig(name)))
+    bags = [hash_words(pack_texts([text]), 18, subwords=name == "subword")[0] for text in texts]
+    assert np.array_equal(hash_words(pack_texts(texts), 18, subwords=name == "subword")[0], np.concatenate(bags))
     state = model.create_state()
     model.train_slice(state, pack_texts(texts), np.ones(len(texts), np.int8))
     weights = model.export_weights(state)
@@ -308,3 +320,26 @@ def test_receipt_is_refused_or_unchanged(document: bytes) -> None:
     expected = verify_receipt(RECEIPT_JSON, RECEIPT_KEY)
     with suppress(InvalidReceiptError):
         assert verify_receipt(document, RECEIPT_KEY) == expected
+
+
+@fuzz
+@given(mutate_bytes(gzip.compress(b"free money " * 90, mtime=0), gzip.compress(bytes(1001), mtime=0)))
+def test_gzip_body_is_refused_or_within_its_limit(body: bytes) -> None:
+    with suppress(InvalidInputError):
+        content = b"".join(iterate_gzip_chunks(body, 1000))
+        assert content == gzip.decompress(body)
+        assert len(content) <= 1000
+
+
+BATCH_DATA = bytes(range(64))
+
+
+@fuzz
+@given(mutate_bytes(encode_partial_copy(memoryview(BATCH_DATA), [ByteRange(0, 8, b""), ByteRange(32, 16, b"")])))
+def test_partial_copy_yields_its_range_or_nothing(directory: Path, data: bytes) -> None:
+    key, expected = "batches/1-batch", BATCH_DATA[32:48]
+    path = Path(get_object_path(str(directory), get_partial_copy_key(key)))
+    path.parent.mkdir(exist_ok=True)
+    path.write_bytes(data)
+    object_range = ObjectRange(key=key, offset=32, size=16, digest=compute_digest(expected))
+    assert read_partial_copy(str(directory), object_range) in (None, expected)
