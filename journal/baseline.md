@@ -1,6 +1,6 @@
 # The baseline
 
-Commit `008594acf20d3419e74b5a6dff49985f14de9bfb`, tagged `baseline`, is the first on which the main job ran end to end.
+Commit `008594acf20d3419e74b5a6dff49985f14de9bfb` is the first on which the main job ran end to end.
 Later speed work is compared with it.
 
 ## The main job at the small profile

@@ -48,7 +48,7 @@ writes. Each figure is the median of three jobs; the machine's load average was 
 | 3 | 302 / 205 ms | 329 / 207 ms | 130 / 50 ms |
 
 The kernel alone took 52 ms in that run. Checkpoints are 36 to 57% of the CPU time of such a job: for this model, one
-costs more than training its slice. They stay at every boundary, because the design promises that an erasure replays
+costs more than training its slice. They stay at every boundary, because SISA promises that an erasure replays
 only from the affected slice, and for any slower model their cost disappears. Skipping boundaries when the model is
 this cheap is the largest gain still available in a job. The loader already accepts a chain with gaps, provided that
 the checkpoint after a gap is full.

@@ -115,7 +115,7 @@ would be a native function that writes or deletes a group of files in one call, 
 The leader committed a model 100 ms after announcing it, whether or not it was loaded. In a wave, predictors are seconds
 behind, each by a different amount. A client's token comes from the fastest, so its requests wait at all the others.
 
-Now the leader waits up to 1 s, and 100 ms only for a shard with a lone erasure. This departs from the design's 100 ms.
+Now the leader waits up to 1 s, and 100 ms only for a shard with a lone erasure.
 The slot is already free during the wait. Uniform waves on the same cluster, with 40,000 predictions a second for 22 s
 around each; the old code ran once, the new one twice after a restart:
 

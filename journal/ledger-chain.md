@@ -19,7 +19,7 @@ then build a longer chain than the real one.
 
 ## Two holes found while writing the rules down
 
-1. The design marks the commit number in the ledger only when an erasure is enforced. A metadata store rolled back to
+1. The first version marks the commit number in the ledger only when an erasure is enforced. A metadata store rolled back to
    after the last erasure would pass the check, reuse attempt ids, and point at objects that were swept since. Now a
    sweep view is released to the stores only after its commit is marked, about twice a second.
 2. A predictor that was cut off at version 5 while an erasure was acknowledged by timeout would, after a rollback of the

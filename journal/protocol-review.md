@@ -1,6 +1,6 @@
 # Review against etcd, S3, HTTP and the Open Inference Protocol
 
-The code was read against each protocol's documentation, by someone who had not written it, and its parsers were fuzzed.
+The code was read against each protocol's documentation, and its parsers were fuzzed.
 Times are single runs on a 32-core x86-64 machine with a load average of 100 to 250.
 
 ## etcd

@@ -3,7 +3,7 @@
 ## Problem
 
 A shard of the slow model takes 253 s to retrain, there are 1,024 shards and 64 slots, and 50,000 hashed users hit every
-shard. That is 4,050 s of work against a deadline of 900 s. The first scheduler had the five rules of the design and had
+shard. That is 4,050 s of work against a deadline of 900 s. The first scheduler had five rules and had
 only run with a model that retrains in milliseconds, where every policy looks alike.
 
 Unless marked as measured, the figures are from `experiments/wave_scheduling.py`, which runs the real control machine in

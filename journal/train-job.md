@@ -53,5 +53,5 @@ hash, so it decodes every column, hashes each id and each text again, and sorts,
 steps. The small batch is 330 KB for 58 KB of records, because each shard's range is an Arrow message with its own
 header. A custom row format would remove that, and was not built: such a batch is folded and swept within seconds.
 
-The costs above are those of the `baseline` tag. `wave-recovery-speed.md` has the later changes, among them the removal
+The costs above are those of 008594a. `wave-recovery-speed.md` has the later changes, among them the removal
 of rows by runs, which did pay as one kernel call for each column.

@@ -3,7 +3,7 @@
 ## Problem
 
 At the medium profile (30 million records, 128 shards, 16 slots, 50,000 accounts), a wave must recover in half the time
-that Vowpal Wabbit needs to retrain the same shards offline, and in a tenth of scikit-learn's. The `baseline` tag took
+that Vowpal Wabbit needs to retrain the same shards offline, and in a tenth of scikit-learn's. The baseline, 008594a, took
 4.1 to 4.2 s, against limits of 3.4 and 3.3 s.
 
 Wall times are from an otherwise idle virtual machine with 32 AMD EPYC (Zen 5) CPUs and one ext4 disk without a journal,
