@@ -157,12 +157,11 @@ class ModelPublisher:
         if not (erasures := [shard.untrained[0] for shard, attempt in finished if _serves_erasure(shard, attempt)]):
             return now >= due_time
         oldest = min(erasures, key=lambda erasure: erasure.sequence)
-        jobs = [attempt for shard, attempt in retrains if shard.untrained[0].sequence <= oldest.sequence]
-        if len(jobs) < oldest.untrained_count:
+        if sum(shard.untrained[0].sequence <= oldest.sequence for shard, _ in retrains) < oldest.untrained_count:
             return now >= due_time
         # Every remaining job has started. If loads are slow, a group announced now would delay the last one.
         extension_seconds = self._interval_seconds - MIN_ANNOUNCEMENT_INTERVAL_SECONDS
-        is_complete = all(attempt.result is not None for attempt in jobs)
+        is_complete = all(attempt.result is not None for shard, attempt in retrains if not shard.has_lone_erasure)
         return is_complete or now >= due_time + extension_seconds
 
     def _list_attempts(self) -> list[tuple[Shard, Attempt]]:

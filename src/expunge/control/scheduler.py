@@ -38,7 +38,7 @@ MAX_PIPELINED_TRAINING_SECONDS = 0.03
 # A job up to this long may be repeated: on another node if it is late, or for an individual erasure.
 MAX_SHORT_JOB_SECONDS = 5
 # A job is late after this multiple of its expected duration.
-BACKUP_DELAY_FACTOR = 2
+BACKUP_DELAY_FACTOR = 1.25
 MIN_BACKUP_DELAY_SECONDS = 0.25
 # Reading a record from another node takes about this long.
 REMOTE_READ_SECONDS_PER_RECORD = 2e-6
