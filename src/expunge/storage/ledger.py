@@ -45,7 +45,8 @@ from expunge.transport.rpc import RpcPool
 Result = TypeVar("Result")
 
 _TIMEOUT_SECONDS = 5
-_HEDGE_SECONDS = 0.02
+# A wave's entry is megabytes, and every node reads it at once. A shorter delay would multiply those reads.
+_HEDGE_SECONDS = 0.25
 # No node answers sooner than this after it has lost writes. A supervisor waits as long before it restarts a process.
 MIN_RECOVERY_SECONDS = 1
 MARK_KEY = "mark"

@@ -7,8 +7,8 @@ from expunge.config import ProcessSettings
 from expunge.errors import InvalidInputError
 from expunge.protocol import GetCatalog
 from expunge.services.leader_client import LeaderClient
+from expunge.services.node_ledger import NodeLedger
 from expunge.services.tombstone_follower import TombstoneFollower
-from expunge.storage.ledger import Ledger
 from expunge.storage.object_backends import open_object_store
 from expunge.storage.quorum_view import open_quorum_view
 from expunge.transport.rpc import RpcPool
@@ -27,7 +27,7 @@ class GatewayContext:
         self.tombstone_key = bytes.fromhex(settings.secrets.tombstone_key)
         self._pool = RpcPool(settings.secrets.internal_token, settings.config.cluster.tls)
         self.leader = LeaderClient(self._pool, settings)
-        self.ledger = Ledger(self._pool, open_quorum_view(settings))
+        self.ledger = NodeLedger(self._pool, open_quorum_view(settings), settings.node)
         self.objects = open_object_store(settings, self._pool)
         self.tombstones = TombstoneFollower(self.ledger, self.tombstone_key, settings.node_directory)
 

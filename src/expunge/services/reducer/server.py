@@ -18,14 +18,17 @@ from expunge.models.ensemble import create_fusion
 from expunge.models.fused_ensemble import Fusion
 from expunge.models.registry import load_model
 from expunge.protocol import Request
+from expunge.services.node_ledger import EntryCache, ReadCachedAncestors
 from expunge.services.reducer.model_cache import ModelCache
 from expunge.services.reducer.sum_service import SumService
 from expunge.services.store.concurrency import repeat_forever
 from expunge.services.sums.peers import SharedTasks, SumPeers
 from expunge.services.sums.protocol import EncodedSum, GetClusterLayout, GetSum, ProbeReducer, ReadModel, ReduceModels
 from expunge.services.worker.relay import list_relay_tokens
+from expunge.storage.ledger import Ledger
 from expunge.storage.object_backends import open_object_store
 from expunge.storage.object_files import get_objects_directory
+from expunge.storage.quorum_view import open_quorum_view
 from expunge.transport.rpc import Handler, RpcPool, RpcServer
 
 MAINTENANCE_INTERVAL_SECONDS = 1
@@ -40,6 +43,7 @@ class Reducer:
         self._catalog = resolve_catalog(None, settings.config)
         self._objects = open_object_store(settings, pool)
         self._models = ModelCache(get_objects_directory(settings.node_directory), self._objects)
+        self._entries = EntryCache(Ledger(pool, open_quorum_view(settings)))
         self._peers = SumPeers(pool, cluster.nodes)
         # By ensemble id. A plug-in may import large libraries, so it is loaded only once a request needs it.
         self._services: dict[int, SumService] = {}
@@ -49,7 +53,10 @@ class Reducer:
             ReadModel: self._read_model,
             ProbeReducer: self._answer_probe,
         }
-        handlers = predictor_handlers | {ReduceModels: self._reduce_models}
+        handlers: dict[type[Request[Any]], Handler] = predictor_handlers | {
+            ReduceModels: self._reduce_models,
+            ReadCachedAncestors: self._entries.read_ancestors,
+        }
         self._server = RpcServer(settings.secrets.list_accepted_values("internal_token"), cluster.tls, handlers)
         self._server.add_tokens(list_relay_tokens(settings), predictor_handlers)
 
@@ -78,6 +85,7 @@ class Reducer:
             else:
                 await service.drop_garbage()
         self._models.drop_unused_models()
+        self._entries.drop_old_entries()
 
     async def _update_layout(self) -> None:
         """While this node's store is down, the last layout stays in use."""

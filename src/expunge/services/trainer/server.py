@@ -28,10 +28,10 @@ from expunge.protocol import (
 )
 from expunge.services.ensemble_models import load_ensemble_model
 from expunge.services.leader_client import LeaderCaller, LeaderClient
+from expunge.services.node_ledger import NodeLedger
 from expunge.services.object_access import BlockingObjectAccess, LocalObjectAccess
 from expunge.services.tombstone_follower import TombstoneFollower, TombstoneSource
 from expunge.services.trainer.segment_patches import SegmentPatcher
-from expunge.storage.ledger import Ledger
 from expunge.storage.local_objects import LocalObjects
 from expunge.storage.mapped_files import MappedFiles
 from expunge.storage.object_backends import open_object_store
@@ -224,7 +224,7 @@ async def run_trainer(settings: ProcessSettings, stop: asyncio.Event) -> None:
     cluster = settings.config.cluster
     pool = RpcPool(settings.secrets.internal_token, cluster.tls)
     object_store = open_object_store(settings, pool)
-    ledger = Ledger(pool, open_quorum_view(settings))
+    ledger = NodeLedger(pool, open_quorum_view(settings), settings.node)
     follower = TombstoneFollower(ledger, bytes.fromhex(settings.secrets.tombstone_key), settings.node_directory)
     try:
         leader = LeaderClient(pool, settings)

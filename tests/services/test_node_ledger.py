@@ -1,0 +1,39 @@
+import asyncio
+import contextlib
+
+import pytest
+
+from expunge.formats import LedgerEntry, LedgerHead
+from expunge.services import node_ledger
+from expunge.storage.quorum_view import QuorumView
+from expunge.transport.rpc import RpcServer
+from tests.support.store_cluster import run_store_cluster
+
+
+@pytest.mark.parametrize("has_cache", [True, False])
+async def test_processes_of_a_node_fetch_each_entry_once_and_do_not_depend_on_the_cache(
+    tmp_path, monkeypatch, has_cache
+):
+    monkeypatch.setattr(node_ledger, "CACHE_TIMEOUT_SECONDS", 60)
+    async with run_store_cluster(tmp_path) as cluster, contextlib.AsyncExitStack() as stack:
+        ledger, node, settings = cluster.open_ledger(), cluster.nodes[0], cluster.create_settings(0)
+        heads, entries, fetched_items = [LedgerHead()], [], []
+        for sequence in range(1, 6):
+            entries.append(LedgerEntry(1, sequence, heads[-1].digest, sequence, b"", []))
+            heads.append(await ledger.append_entry(entries[-1]))
+
+        class RecordingLedger:
+            async def read_ancestors(self, after_sequence, head):
+                fetched_items.extend(items := await ledger.read_ancestors(after_sequence, head))
+                return items
+
+        if has_cache:
+            handlers = {node_ledger.ReadCachedAncestors: node_ledger.EntryCache(RecordingLedger()).read_ancestors}
+            server = RpcServer(settings.secrets.internal_token, None, handlers)
+            stack.push_async_callback(server.close)
+            await server.start(node.host, node.get_port("reducer"))
+        reader = node_ledger.NodeLedger(cluster.pool, QuorumView(settings.get_initial_quorum()), node)
+        for after, last in [(2, 4), (0, 5), (1, 3)]:
+            results = await asyncio.gather(*(reader.read_entries(heads[after], heads[last]) for _ in range(4)))
+            assert results == [entries[after:last]] * 4
+        assert len(fetched_items) == (5 if has_cache else 0)
