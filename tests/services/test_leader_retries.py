@@ -8,6 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from expunge import formats, protocol
+from expunge.catalog import resolve_catalog
 from expunge.config import NodeConfig, ProcessSettings
 from expunge.errors import NotLeaderError, UnavailableError
 from expunge.services import leader_client
@@ -40,10 +41,13 @@ async def test_time_without_a_leader_counts_towards_the_deadline(settings):
         return [formats.ErasureStatus(request.erasures[0].id, 1, 1, 0)]
 
     leader = LeaderClient(SimpleNamespace(call=call_controller), settings)
-    service = ErasureService(SimpleNamespace(leader=leader, tombstone_key=bytes(32), ensemble=settings.config.ensemble))
-    submissions = asyncio.create_task(service.submissions.process_groups())
-    await service.erase_targets(ErasureTargets(["user"], [None], received_time), timeout_seconds=0)
-    submissions.cancel()
+    ensemble, catalog = settings.config.ensemble, resolve_catalog(None, settings.config)
+    context = SimpleNamespace(leader=leader, tombstone_key=bytes(32), ensemble=ensemble, catalog=catalog)
+    service = ErasureService(context)
+    async with asyncio.TaskGroup() as tasks:
+        submissions = tasks.create_task(service.submissions.process_groups())
+        await service.erase_targets(ErasureTargets(["user"], [None], received_time), timeout_seconds=0)
+        submissions.cancel()
     assert waited_durations[0] >= FAILOVER_SECONDS - 0.01
 
 
