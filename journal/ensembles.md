@@ -1,0 +1,28 @@
+# Several ensembles on one ledger
+
+**Problem.** The model and the shard layout were fixed at founding, so an existing cluster could not move to `subword`. An export
+into a new cluster loses the ledger, the receipts and the version order, and misses the erasures that arrive in between.
+
+| Question | Option | Verdict |
+|---|---|---|
+| Where does a second ensemble's state live? | A control state machine for each | Rejected: an acknowledgment, a purge and a version would each have to join several machines. |
+| | One shard index space, with 4,096 indexes for each ensemble | Chosen. Jobs, object keys, fences and the sweep did not change, and nothing new is stored until the first creation. |
+| How does it get the old records? | The client exports and imports | Rejected: the records leave the reach of a purge, and the build dies with the client. |
+| | Each new shard reads all old shards | Rejected: 128 shards would read the data 128 times. |
+| | A copy job for each old shard writes batches in the new layout | Chosen. Batches already race correctly with erasures, and a record that also arrives by ingest collapses. |
+| How does the leader know an erasure's shards? | More shard indexes in the ledger | Rejected: it changes the digests, and three indexes of 1,024 shards reveal 30 bits of a user id. |
+| | Only in the leader's memory | Rejected: after a failover, each unfinished erasure would cover every shard. |
+| | Encrypted in the metadata store, until the purge | Chosen. AES-SIV took 1.46 µs for each value, and AES-GCM-SIV 1.8 µs. |
+| What does an unpromoted shard do in a wave? | Keep the vote floor | Rejected: a candidate would delay acknowledgments, or take slots from the served ensemble. |
+| | Leave the vote at once | Chosen. A promotion is then refused until the floor is back. |
+
+Encryption does not hide everything. A shard's erasure sequence and the version history show which shards changed together, so
+whoever reads the metadata store can link the shards of a lone erasure by timing.
+
+## Tests
+
+| Run | Result |
+|---|---|
+| `python -m tests.simulation.run --first-seed 1000100 --seed-count 600` | No violation. 1,485 creations and 1,012 deletions met an unfinished erasure. |
+| Three planted bugs: tombstones selected by the ledger's shard indexes, ingests left open across a creation, and an erasure without routes that covers no shard | The simulation finds each within 4 s. The fault harness finds the first too. |
+| `python -m faults --ensembles`: 14 mixed faults; and 6 replacements among 6 operator faults (`--seed 3`) | Every promise held. |
