@@ -26,3 +26,4 @@ whoever reads the metadata store can link the shards of a lone erasure by timing
 | `python -m tests.simulation.run --first-seed 1000100 --seed-count 600` | No violation. 1,485 creations and 1,012 deletions met an unfinished erasure. |
 | Three planted bugs: tombstones selected by the ledger's shard indexes, ingests left open across a creation, and an erasure without routes that covers no shard | The simulation finds each within 4 s. The fault harness finds the first too. |
 | `python -m faults --ensembles`: 14 mixed faults; and 6 replacements among 6 operator faults (`--seed 3`) | Every promise held. |
+| The same on S3, with 6 replacements among 4 restores (`--seed 5`) | 3 of 1,271 receipts listed a shard with more matches than the erasure's total. Each shard belonged to a build and reported after the total was final, probably on a batch that raced with the erasure. The leader now ignores such results. |

@@ -147,3 +147,12 @@ def test_ensemble_whose_jobs_never_finish_is_rebuilt_and_never_blocks_ingest(dri
         finish_jobs(driver, ensemble_ids=[0])
     assert driver.machine.shards.catalog.get_ensemble("second").id == 2
     assert len(driver.machine.ingest.batches) < 40
+
+
+def test_result_of_a_building_ensemble_is_ignored_once_the_counts_are_final():
+    driver = ControlDriver()
+    erasure_id = driver.erase(0)
+    driver.finish_jobs()
+    assert driver.get_state(erasure_id) == "retrained"
+    driver.machine.erasures.add_results([formats.ShardResult(erasure_id, -1, 1, 0, bytes(4), ensemble_id=1)], b"")
+    assert driver.machine.erasures.unfinished[erasure_id].results == []

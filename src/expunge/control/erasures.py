@@ -10,7 +10,7 @@ from typing import Any
 from msgspec.msgpack import Decoder
 from msgspec.structs import replace
 
-from expunge.catalog import Routes
+from expunge.catalog import FOUNDING_ENSEMBLE_ID, Routes
 from expunge.control.acknowledgment import PredictorRegistry
 from expunge.control.ages import AgeTracker
 from expunge.control.archive_progress import ArchiveProgress
@@ -218,6 +218,9 @@ class ErasureTracker:
         for result in results:
             # A trainer also reports the erasures that finished before a restore.
             if erasure := self.unfinished.get(result.erasure_id):
+                # A build reports after the counts are final, and may have matched a batch that they do not include.
+                if result.ensemble_id != FOUNDING_ENSEMBLE_ID and erasure.record.status.retrained_at is not None:
+                    continue
                 # After a restore has removed the records, the job matches none, so the restore's counts stay.
                 index = self._restored_indexes.pop((result.erasure_id, result.shard_index), None)
                 if index is None:
