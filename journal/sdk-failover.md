@@ -75,3 +75,13 @@ Encoding, the attempt's task and its timer add about 80 us of CPU to aiohttp, an
 on httptools could save at most the 100 to 135 us between the first two rows, and would need its own TLS, pooling and streaming, so
 it was not built. A separate blocking implementation would avoid the hop, but hedging needs concurrency and the logic would
 exist twice. Importing the client takes 0.30 to 0.37 s, mostly aiohttp, so `import expunge` defers it and takes 0.02 s.
+
+## Two frozen gateways
+
+A health test failed once in a whole run: with two of three nodes frozen, `expunge status` named only the frozen gateways. A call
+had two attempts at most, a frozen gateway never fails one, and so a third of new clients never tried the live gateway. That was
+only a poor message while two frozen nodes meant no leader. A quorum of five works in that state, and erasures timed out after 30 s.
+
+Cancelling a stalled attempt would cancel long polls and the slow "no leader" reply too. Probing `/health/live` takes 11 s to give
+up. So a third attempt starts 1 s after the second. It costs a third connection for a call that lasts over 1.2 s.
+`tests/client/test_failover.py::test_call_reaches_the_third_gateway_when_two_are_frozen` failed before the change.

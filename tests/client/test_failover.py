@@ -35,6 +35,17 @@ async def test_no_call_fails_with_one_faulty_node(cluster: FakeCluster, client: 
         assert (await client.ingest([{"user_id": "u2", "text": "a", "label": 0}])).accepted == 1
 
 
+@pytest.mark.parametrize("live_index", range(SERVER_COUNT))
+async def test_call_reaches_the_third_gateway_when_two_are_frozen(
+    cluster: FakeCluster, monkeypatch: pytest.MonkeyPatch, live_index: int
+) -> None:
+    monkeypatch.setattr("random.getrandbits", lambda bit_count: 0)  # The first attempt goes to gateway 0.
+    for index, gateway in enumerate(cluster.gateways):
+        gateway.is_frozen = index != live_index
+    async with AsyncClient(cluster.get_gateway_urls(), TOKEN) as client:
+        assert (await client.erase(["u1"], wait="queued")).id
+
+
 def test_suspect_endpoint_gets_one_trial_request_per_interval() -> None:
     pool = EndpointPool("predictor", ["a", "b", "c"], first_index=0)
     pool.endpoints[1].mark_suspect(now=0)

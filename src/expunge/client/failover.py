@@ -34,6 +34,8 @@ class RetryPolicy(NamedTuple):
     # While no attempt has answered, another one starts after this delay, up to `max_concurrent_attempts`.
     hedge_delay_seconds: float = 0
     max_concurrent_attempts: int = 1
+    # Each further unanswered attempt multiplies `hedge_delay_seconds` by this.
+    hedge_backoff_factor: float = 1
     # The timeout counts from the first failure and never cancels an attempt. The attempt must detect a dead server.
     is_long_running: bool = False
     # A 429 restarts the timeout, because back-pressure shows that the cluster works.
@@ -88,7 +90,8 @@ class FailoverCall(Generic[Result]):
                 self._next_attempt_time = min([now + MAX_BACKOFF_SECONDS, *retry_times.values()])
             else:
                 self._attempts[asyncio.create_task(self._send(endpoint.url))] = endpoint
-                self._next_attempt_time = now + policy.hedge_delay_seconds
+                backoff = policy.hedge_backoff_factor ** (len(self._attempts) - 1)
+                self._next_attempt_time = now + policy.hedge_delay_seconds * backoff
         if len(self._attempts) < policy.max_concurrent_attempts:
             return min(self._next_attempt_time, self._deadline)
         return math.inf if policy.is_long_running else self._deadline

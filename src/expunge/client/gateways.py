@@ -9,6 +9,10 @@ from expunge.client.failover import FailoverCall, RetryPolicy
 from expunge.client.session import HttpRequest, HttpSession
 
 HEDGE_DELAY_SECONDS = 0.2
+# A quorum of five works with two frozen nodes, and the first two attempts may both go to those.
+MAX_CONCURRENT_ATTEMPTS = 3
+# The third attempt starts 1 s after the second, so that an ordinary slow call is duplicated only once.
+HEDGE_BACKOFF_FACTOR = 5
 # A large body extends the hedge delay and the timeout by its size over this rate.
 MIN_BODY_BYTES_PER_SECOND = 4 * 1024**2
 
@@ -24,7 +28,7 @@ class Gateways:
         return len(self._pool.endpoints)
 
     async def call(self, request: HttpRequest, *, wait_seconds: float = 0, waits_for_capacity: bool = False) -> bytes:
-        """Send `request`, and a duplicate to a second gateway if the first is slow.
+        """Send `request`, and duplicates to other gateways while none has answered.
 
         `wait_seconds` is how long the route may block. A long poll is hedged too, so that one frozen gateway cannot
         delay its reply.
@@ -33,7 +37,8 @@ class Gateways:
         policy = RetryPolicy(
             timeout_seconds=self.timeout_seconds + wait_seconds + body_seconds,
             hedge_delay_seconds=HEDGE_DELAY_SECONDS + body_seconds,
-            max_concurrent_attempts=2,
+            max_concurrent_attempts=MAX_CONCURRENT_ATTEMPTS,
+            hedge_backoff_factor=HEDGE_BACKOFF_FACTOR,
             waits_for_capacity=waits_for_capacity,
         )
         return await FailoverCall(self._pool, functools.partial(self._session.send, request), policy).run()
