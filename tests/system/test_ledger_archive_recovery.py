@@ -3,6 +3,7 @@
 import contextlib
 import shutil
 import signal
+import time
 
 from msgspec.structs import replace
 
@@ -27,8 +28,8 @@ TEXTS = ["word1 word2 word3"]
 RECORDS = create_records(60) + [create_canary(f"u{index}") for index in range(4)]
 
 
-def create_archive_config(location):
-    return create_config(extra=f'[serving]\nlease_seconds = 2\n[cluster]\nledger_archive = "{location}"\n')
+def create_archive_config(location, lease_seconds=2):
+    return create_config(extra=f'[serving]\n{lease_seconds=}\n[cluster]\nledger_archive = "{location}"\n')
 
 
 def ingest_records(cluster):
@@ -250,3 +251,18 @@ def test_restore_from_old_disks_purges_again(start_cluster, tmp_path):
         assert client.get_erasure(first_erasure.id).info == first_erasure
         recovered = client.get_erasure(erasure.id).info
     assert recovered.purged_at > erasure.purged_at and replace(recovered, purged_at=erasure.purged_at) == erasure
+
+
+def test_recovery_outwaits_the_lease_of_a_worker_that_the_snapshot_does_not_list(start_cluster, tmp_path):
+    lease_seconds = 15
+    cluster = start_cluster(create_archive_config(tmp_path / "archive", lease_seconds))
+    ingest_records(cluster)
+    take_snapshot(cluster, tmp_path / "snapshot")
+    purge_user(cluster, "u1")
+    last_renewal_time = time.monotonic()
+    cluster.stop()
+    replace_directory(cluster.data_directory, tmp_path / "snapshot")
+    cluster.start()
+    with cluster.create_client() as client:
+        client.erase(["u2"])
+    assert time.monotonic() > last_renewal_time + lease_seconds

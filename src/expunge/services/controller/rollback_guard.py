@@ -8,10 +8,12 @@ them, and an outage of the ledger archive therefore never blocks a failover.
 import asyncio
 import contextlib
 import logging
+import time
 from collections.abc import Callable, Iterator
 
 from expunge.config import ProcessSettings
 from expunge.control import restore, rollback
+from expunge.control.acknowledgment import MAX_CLOCK_DRIFT
 from expunge.control.rollback import ArchiveRelation
 from expunge.errors import (
     ArchiveForkedError,
@@ -50,6 +52,8 @@ class RollbackGuard:
         self._ledger = ledger
         location = open_archive_location(settings)
         self.archive_client = ArchiveClient(settings, ledger, location) if location else None
+        # A worker is not stopped for a rollback, so its predictor may hold a lease that the old state does not list.
+        self._old_lease_end_time = time.monotonic() + settings.config.serving.lease_seconds * (1 + MAX_CLOCK_DRIFT)
         # The controller clears this once it has seen a leader run.
         self.is_at_rest = True
         # The controller sets this after RollbackSuspectedError. Another leader's commits do not refute a suspicion.
@@ -156,6 +160,7 @@ class RollbackGuard:
         if log.state:
             await self._ledger.put_versions(restore.load_version_history(log.state, config))
         changes = rollback.create_recovery_commit(log.state, config, lost, first_number)
+        await asyncio.sleep(self._old_lease_end_time - time.monotonic())
         # Several controllers get this far at once. The takeover lets only one of them write the parts of the commit.
         await log.take_over(leader_id)
         await log.replace_state(first_number, changes)
