@@ -18,7 +18,7 @@ from expunge import Client
 from expunge.cluster.credentials import read_secrets
 from expunge.cluster.deployment import load_cluster_config
 from faults.backends import Backend
-from faults.campaign import ALL_KINDS, Campaign, CampaignOptions
+from faults.campaign import ALL_KINDS, DEFAULT_KINDS, Campaign, CampaignOptions
 from faults.checks import check_history
 from faults.disk_search import DiskSearcher
 from faults.ensemble_faults import ENSEMBLE_KINDS
@@ -49,12 +49,13 @@ def run_campaign(
     node_count: int = 3,
     worker_count: int = 0,
     ensembles: bool = False,
+    revisions: bool = False,
     predictor_count: int = 1,
     min_slice_seconds: float = 0.05,
     shard_count: int = 8,
     placement: Literal["hash", "id_block"] = "hash",
     aggregation: Literal["mean_logit", "mean_probability", "confidence_weighted", "count_weighted"] = "mean_logit",
-    kinds: Annotated[tuple[str, ...], Parameter(consume_multiple=True)] = tuple(ALL_KINDS),
+    kinds: Annotated[tuple[str, ...], Parameter(consume_multiple=True)] = tuple(DEFAULT_KINDS),
     scenario: str | None = None,
     planted_bug: str | None = None,
     output_directory: Path | None = None,
@@ -81,6 +82,8 @@ def run_campaign(
         Workers, each with two slots and a predictor.
     ensembles
         Also replace the served ensemble with one of another layout, and send shadow traffic.
+    revisions
+        Give most records a revision, and keep sending superseded ones.
     predictor_count
         Predictor processes on each node.
     min_slice_seconds
@@ -134,6 +137,7 @@ def run_campaign(
         scenario=selected_scenario,
         planted_bug=planted_bug,
         worker_count=worker_count,
+        has_revisions=revisions,
         has_ensembles=ensembles or bool(selected_scenario and selected_scenario.has_ensembles),
     )
     run_directory = (output_directory or Path(tempfile.mkdtemp(prefix="expunge-faults-"))).resolve()

@@ -18,7 +18,10 @@ from faults.disk_search import DiskSearcher
 from faults.ensemble_faults import ENSEMBLE_KINDS
 from faults.history import BUCKET_NAME, Fault, History
 from faults.injection import FAULT_KINDS, FaultMissedError, Target
+from faults.namespaces import DISK_BYTES
 from faults.operator_actions import OPERATOR_KINDS
+from faults.operator_mistakes import MISTAKE_KINDS
+from faults.queue_limits import QUEUE_LIMIT_KINDS
 from faults.quorum_faults import QUORUM_KINDS
 from faults.records import ID_BLOCK_SIZE
 from faults.replication import list_durable_keys, wait_until_replicated
@@ -29,7 +32,13 @@ from faults.workload import RecoveryError, Workload
 logger = logging.getLogger(__name__)
 
 ORDINARY_KINDS = FAULT_KINDS | QUORUM_KINDS | WORKER_KINDS | ENSEMBLE_KINDS
-ALL_KINDS = ORDINARY_KINDS | OPERATOR_KINDS
+DEFAULT_KINDS = ORDINARY_KINDS | OPERATOR_KINDS
+# These count as operator faults. Each takes minutes, so a run draws one only if it names it.
+DIRECTED_KINDS = QUEUE_LIMIT_KINDS | MISTAKE_KINDS
+ALL_KINDS = DEFAULT_KINDS | DIRECTED_KINDS
+_DEALT_KINDS = OPERATOR_KINDS | DIRECTED_KINDS
+# A directed fault has up to this many steps, each of which gets the recovery timeout.
+_DIRECTED_STEP_COUNT = 3
 # A backup then reads the ledger in several pages, between which it changes.
 _EXTRA_ERASURE_COUNT = MAX_PAGE_ITEMS
 _SEARCH_INTERVAL_SECONDS = 2
@@ -75,6 +84,7 @@ class CampaignOptions:
     planted_bug: str | None
     worker_count: int = 0
     has_ensembles: bool = False
+    has_revisions: bool = False
 
 
 class Campaign:
@@ -99,10 +109,16 @@ class Campaign:
             options.has_namespaces,
             options.planted_bug,
             options.worker_count,
+            DISK_BYTES * (1 if QUEUE_LIMIT_KINDS.keys().isdisjoint(options.kinds) else 4),
         )
         self._cluster.start_nodes(self._cluster.nodes)
         self._workload = Workload(
-            self._cluster.config, self._cluster.secrets.token, options.seed, history, options.has_ensembles
+            self._cluster.config,
+            self._cluster.secrets.token,
+            options.seed,
+            history,
+            options.has_ensembles,
+            options.has_revisions,
         )
         self._workload.clients.predictor_urls += [
             self._cluster.config.cluster.get_url(worker.config, "predictor") for worker in self._cluster.workers
@@ -156,7 +172,7 @@ class Campaign:
         while kinds := self._draw_round():
             nodes = self._draw_nodes(len(kinds))
             disk_nodes = [node for kind, node in zip(kinds, nodes, strict=True) if ALL_KINDS[kind].is_disk_fault]
-            if disk_nodes or kinds[0] in OPERATOR_KINDS:
+            if disk_nodes or kinds[0] in _DEALT_KINDS:
                 await self._wait_until_repaired()
             if disk_nodes and not self._cluster.bucket:  # With a bucket, the nodes' objects are caches.
                 self._unrepaired_keys = list_durable_keys(self._cluster.nodes)
@@ -166,7 +182,10 @@ class Campaign:
                         generator = random.Random(self._random.random())
                         target = Target(self._cluster, node, generator, self._history, self._workload)
                         fault = self._inject_fault(round_index, position, kind, target)
-                        tasks.create_task(self._workload.wait_for(kind, fault) if kind in OPERATOR_KINDS else fault)
+                        if kind in _DEALT_KINDS:
+                            step_count = _DIRECTED_STEP_COUNT if kind in DIRECTED_KINDS else 1
+                            fault = self._workload.wait_for(kind, fault, step_count)
+                        tasks.create_task(fault)
                 await self._wait_until_ready()
                 if disk_nodes or round_index % 4 == 3:
                     await self._workload.wait_for("the purge of a new erasure", self._workload.purge_user())
@@ -186,8 +205,8 @@ class Campaign:
     def _deal_operator_kind(self) -> str:
         """Draw without replacement, so that a short run has every kind."""
         if not self._undealt_operator_kinds:
-            names = [name for name in self._options.kinds if name in OPERATOR_KINDS]
-            counts = [OPERATOR_KINDS[name].weight for name in names]
+            names = [name for name in self._options.kinds if name in _DEALT_KINDS]
+            counts = [_DEALT_KINDS[name].weight for name in names]
             self._undealt_operator_kinds = self._random.sample(names, sum(counts), counts=counts)
         return self._undealt_operator_kinds.pop()
 
@@ -218,10 +237,10 @@ class Campaign:
         with contextlib.suppress(FaultMissedError):
             async with ALL_KINDS[kind].inject(target) as detail:
                 self._ordinary_count += kind in ORDINARY_KINDS
-                self._operator_count += kind in OPERATOR_KINDS
+                self._operator_count += kind in _DEALT_KINDS
                 detail = (
                     detail
-                    if "crash_point" in kind or kind in OPERATOR_KINDS | WORKER_KINDS | ENSEMBLE_KINDS
+                    if "crash_point" in kind or kind in _DEALT_KINDS | WORKER_KINDS | ENSEMBLE_KINDS
                     else f"{label} {detail}".strip()
                 )
                 number = self._ordinary_count + self._operator_count

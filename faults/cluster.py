@@ -182,6 +182,7 @@ class Cluster:
         has_namespaces: bool,
         planted_bug: str | None,
         worker_count: int = 0,
+        disk_bytes: int = namespaces.DISK_BYTES,
     ) -> None:
         self.run_directory = run_directory
         self.config_path = config_path = run_directory / "expunge.toml"
@@ -233,7 +234,7 @@ class Cluster:
         self.ledger_lost_at = 0.0
         if has_namespaces:
             for node in self.nodes:
-                namespaces.create_disk(node.name, node.disk_directory)
+                namespaces.create_disk(node.name, node.disk_directory, disk_bytes)
 
     def _start_backend(self, backend: Backend, host: str) -> str:
         """Start the services outside the nodes, and return their keys of [cluster]."""
@@ -288,7 +289,7 @@ class Cluster:
                 await node.kill()
                 node.archive_logs()
 
-    async def wait_until_ready(self) -> None:
+    async def wait_until_ready(self, nodes: list[Node] | None = None) -> None:
         """Wait until every gateway, predictor, ledger copy and etcd member answers. `unready_services` has the rest."""
         pool = RpcPool(self.secrets.internal_token, None)
         try:
@@ -297,7 +298,7 @@ class Cluster:
                     unrefused_disks = await self._empty_removed_disks()
                     probes = {
                         f"{node.name}/{service}": self._probe_service(session, pool, node, service)
-                        for node in self.nodes
+                        for node in nodes or self.nodes
                         for service in ("gateway", "predictor", "etcd", "ledger")
                         if service in ("gateway", "predictor") or node in self.list_quorum_nodes()
                     }

@@ -18,7 +18,7 @@ _RETRY_DELAY_SECONDS = 0.2
 async def _run_with_crash(target: Target, step: Callable[[], Awaitable[object]], max_delay_seconds: float) -> str:
     """Repeat `step` until it succeeds, kill the leader or another process meanwhile, and return the role of that."""
     role = target.generator.choice(["controller", "controller", "trainer", "predictor", "gateway", "store"])
-    leader_nodes = [node for node in target.cluster.nodes if node.name == target.workload.clients.leader_node]
+    leader_node = target.get_leader_node()
 
     async def repeat_step() -> None:
         while True:
@@ -29,9 +29,7 @@ async def _run_with_crash(target: Target, step: Callable[[], Awaitable[object]],
 
     async def kill_processes() -> None:
         await asyncio.sleep(target.generator.uniform(0, max_delay_seconds))
-        signal_processes(
-            (leader_nodes[0] if role == "controller" else target.node).list_processes(role), signal.SIGKILL
-        )
+        signal_processes((leader_node if role == "controller" else target.node).list_processes(role), signal.SIGKILL)
 
     await target.workload.wait_for("a change of the ensembles", asyncio.gather(repeat_step(), kill_processes()))
     return role

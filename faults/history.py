@@ -55,9 +55,11 @@ class Record(Event):
     created_at: str | None
     # The weights that this record's text changes. For a canary, no other text changes them.
     weight_indexes: list[int]
+    revision: int = 0
 
     def get_fields(self) -> dict[str, object]:
-        return {name: getattr(self, name) for name in ("user_id", "record_id", "text", "label", "created_at")}
+        names = ("user_id", "record_id", "text", "label", "created_at", "revision")
+        return {name: getattr(self, name) for name in names}
 
 
 class Erasure(Event):
@@ -181,6 +183,8 @@ class Restore(Event):
     surviving_texts: list[str] = []
     # The disks hold the records again that were purged after this time.
     disks_rolled_back_to: float | None = None
+    # No node ran from this time until the recovery.
+    stopped_at: float = 0
 
 
 class RecoveryFailure(Event):

@@ -8,7 +8,7 @@ import shutil
 import signal
 import subprocess
 import time
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import AbstractAsyncContextManager, asynccontextmanager
 from functools import partial
 from pathlib import Path
@@ -40,6 +40,14 @@ class Target(NamedTuple):
     generator: random.Random
     history: History
     workload: Workload
+    # Runs between an operator fault's snapshot and its rollback.
+    after_snapshot: Callable[[], Awaitable[None]] | None = None
+
+    def get_leader_node(self) -> Node:
+        return next(node for node in self.cluster.nodes if node.name == self.workload.clients.leader_node)
+
+
+Injection = Callable[[Target], AbstractAsyncContextManager[str]]
 
 
 def _select_process(target: Target) -> tuple[str, list[psutil.Process]]:
@@ -326,7 +334,7 @@ async def fill_disk(target: Target) -> AsyncIterator[str]:
 
 
 class FaultKind(NamedTuple):
-    inject: Callable[[Target], AbstractAsyncContextManager[str]]
+    inject: Injection
     weight: float
     # The range of the time for which the fault is held, in leases.
     lease_counts: tuple[float, float] = (0.3, 3)

@@ -68,10 +68,10 @@ def create_network(node_names: Iterable[str]) -> None:
         subprocess.run(command.split(), check=True)
 
 
-def create_disk(node_name: str, directory: Path) -> None:
+def create_disk(node_name: str, directory: Path, size_bytes: int = DISK_BYTES) -> None:
     """Mount a new ext4 file system, whose device is a file in memory."""
     subprocess.run(
-        ["mkfs.ext4", "-q", "-m", "0", f"/run/{node_name}.image", f"{DISK_BYTES // 1024}k"],
+        ["mkfs.ext4", "-q", "-m", "0", f"/run/{node_name}.image", f"{size_bytes // 1024}k"],
         check=True,
         stdout=subprocess.DEVNULL,
     )

@@ -38,6 +38,8 @@ async def _create_snapshots(target: Target, directories: list[Path]) -> dict[Pat
         await asyncio.gather(*(copy_tree(directory, snapshot) for directory, snapshot in snapshots.items()))
     for log_directory in root_directory.glob("*/*/logs"):
         shutil.rmtree(log_directory)
+    if target.after_snapshot:
+        await target.after_snapshot()
     await target.workload.purge_user()
     return snapshots
 
@@ -62,7 +64,7 @@ async def _replace_directories(cluster: Cluster, snapshots: dict[Path, Path | No
 
 
 async def _draw_snapshots(target: Target, directories: list[Path]) -> tuple[str, dict[Path, Path | None]]:
-    if target.generator.random() < 0.5:
+    if target.generator.random() < 0.5 and not target.after_snapshot:
         return "emptied", dict.fromkeys(directories)
     return "rolled back", await _create_snapshots(target, directories)
 

@@ -22,7 +22,7 @@ from faults.injection import (
 _RETRY_DELAY_SECONDS = 0.5
 
 
-async def _change_membership(target: Target, node: Node, is_added: bool) -> None:
+async def change_membership(target: Target, node: Node, is_added: bool) -> None:
     sdk = target.workload.clients.sdk
 
     async def repeat_request() -> None:
@@ -48,7 +48,7 @@ async def change_quorum(target: Target) -> AsyncIterator[str]:
     if is_added and len(members) == MAX_MEMBER_COUNT:
         raise FaultMissedError
     yield f"{'joins' if is_added else 'leaves'} {len(members)} members"
-    await _change_membership(target, target.node, is_added)
+    await change_membership(target, target.node, is_added)
 
 
 @asynccontextmanager
@@ -56,7 +56,7 @@ async def resume_without_member(target: Target) -> AsyncIterator[str]:
     """Every node loses power. One of five members stays off, and half of the time the target's disk is rolled back."""
     cluster, generator = target.cluster, target.generator
     while len(members := cluster.list_quorum_nodes()) < 5:
-        await _change_membership(target, next(node for node in cluster.nodes if node not in members), is_added=True)
+        await change_membership(target, next(node for node in cluster.nodes if node not in members), is_added=True)
     absent_node = generator.choice([node for node in members if node is not target.node])
     if is_rolled_back := generator.random() < 0.5:
         await create_snapshot(target.node)

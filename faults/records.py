@@ -31,11 +31,12 @@ _LAST_DATE = datetime(2026, 1, 1, tzinfo=UTC)
 
 
 class RecordFactory:
-    def __init__(self, specification: TrainingSpecification, seed: int, history: History) -> None:
+    def __init__(self, specification: TrainingSpecification, seed: int, history: History, has_revisions: bool) -> None:
         self.records: list[Record] = []
         self._specification = specification
         self._random = random.Random(f"records-{seed}")
         self._history = history
+        self._has_revisions = has_revisions
         self._decimal_user_ids = itertools.count(_FIRST_DECIMAL_USER_ID, _USER_ID_STEP)
         self._model = load_model(specification)
         self._state = self._model.create_state()
@@ -92,6 +93,7 @@ class RecordFactory:
             label=self._random.randrange(2),
             created_at=(_LAST_DATE - timedelta(days=age_days)).isoformat() if is_dated else None,
             weight_indexes=weight_indexes,
+            revision=len(self.records) % 3 * self._has_revisions,
         )
         self.records.append(self._history.add_event(record))
         return record

@@ -62,10 +62,12 @@ async def stop_cluster(target: Target, restore: Restore | None) -> AsyncIterator
     cluster, workload, started_at = target.cluster, target.workload, time.monotonic()
     old_epoch = (await workload.clients.sdk.get_status()).version >> EPOCH_SHIFT
     await asyncio.gather(*(node.kill() for node in cluster.nodes))
+    stopped_at = time.monotonic()
 
     def record_restore(event: Restore) -> None:
         """The event precedes the start, so that the checker has it even if the start fails."""
         event.restored_at, event.version = time.monotonic(), (old_epoch + 1) << EPOCH_SHIFT
+        event.stopped_at = stopped_at
         target.history.add_event(event)
 
     is_rollback = restore is not None and restore.disks_rolled_back_to is not None
@@ -91,7 +93,7 @@ async def stop_cluster(target: Target, restore: Restore | None) -> AsyncIterator
 async def start_cluster(target: Target, *expected_codes: str | None) -> str | None:
     """Start every node as usual. Return None once there is a leader, or else the error code of the refusal."""
     target.cluster.start_nodes(target.cluster.nodes)
-    error = await target.workload.wait_for_leader()
+    error = await target.workload.wait_for("a leader or a refusal", target.workload.wait_for_leader())
     if (code := error and error.code) not in expected_codes:
         raise RecoveryError(f"the cluster started with {error=}, and the documentation gives {expected_codes}")
     return code

@@ -10,12 +10,13 @@ import random
 import time
 from collections import defaultdict, deque
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
 from functools import partial
+from typing import TypeVar
 
 from expunge.api import MAX_PREDICT_INPUTS, ClusterStatus, ErasureInfo, ErrorBody
 from expunge.config import Config
-from expunge.errors import ExpungeError, RolledBackError
+from expunge.errors import ExpungeError, OverloadedError, RolledBackError, UnavailableError
 from expunge.privacy.bodies import ReceiptRequest
 from faults.clients import RETRY_DELAY_SECONDS, RecordingClients, export_rows
 from faults.history import (
@@ -45,6 +46,7 @@ _MAX_PENDING_RECEIPTS = 30
 # With these, a cluster waits for an operator.
 _REFUSAL_CODES = {error_type.code for error_type in (RolledBackError, *RolledBackError.__subclasses__())}
 
+Result = TypeVar("Result")
 Script = Callable[[ScriptedErasure], Awaitable[None]]
 
 
@@ -53,7 +55,15 @@ class RecoveryError(Exception):
 
 
 class Workload:
-    def __init__(self, config: Config, token: str, seed: int, history: History, has_ensembles: bool = False) -> None:
+    def __init__(
+        self,
+        config: Config,
+        token: str,
+        seed: int,
+        history: History,
+        has_ensembles: bool = False,
+        has_revisions: bool = False,
+    ) -> None:
         history.add_event(
             Setup(
                 seed=seed, config=config, unix_time_offset=time.time() - time.monotonic(), has_ensembles=has_ensembles
@@ -61,7 +71,7 @@ class Workload:
         )
         self._history = history
         self._random = random.Random(f"workload-{seed}")
-        self._factory = RecordFactory(config.get_specification(), seed, history)
+        self._factory = RecordFactory(config.get_specification(), seed, history, has_revisions)
         self.records = self._factory.records
         self.clients = RecordingClients(config, token, self.records, history)
         layouts = [get_specification(config, prefix).ensemble for prefix in LAYOUT_PREFIXES[: 1 + has_ensembles]]
@@ -108,11 +118,12 @@ class Workload:
         finally:
             await self.clients.close()
 
-    async def wait_for(self, description: str, operation: Awaitable[object]) -> None:
+    async def wait_for(self, description: str, operation: Awaitable[Result], step_count: int = 1) -> Result:
+        timeout_seconds = step_count * RECOVERY_TIMEOUT_SECONDS
         try:
-            await asyncio.wait_for(operation, RECOVERY_TIMEOUT_SECONDS)
+            return await asyncio.wait_for(operation, timeout_seconds)
         except TimeoutError:
-            message = f"no progress for {RECOVERY_TIMEOUT_SECONDS} s on {description}; {self._last_status}"
+            message = f"no progress for {timeout_seconds} s on {description}; {self._last_status}"
             raise RecoveryError(message) from None
 
     async def purge_user(self) -> None:
@@ -184,6 +195,7 @@ class Workload:
         schedules = [
             ("writes", 0.12, self._send_ingest),
             ("writes", 0.35, self._send_lone_erasure),
+            ("writes", 1.0, self._send_superseded_records),
             ("writes", 7.0, self._send_wave),
             ("reads", 0.5, lambda: self._start_task("status", self._read_status())),
             ("reads", 0.05, lambda: self._send_probe(None)),
@@ -290,6 +302,21 @@ class Workload:
             self._erased_indexes.append(late_record.index)
         if records:
             self._start_task("ingests", self._ingest_records(list({item.index: item for item in records}.values())))
+
+    def _send_superseded_records(self) -> None:
+        """Send lower revisions with the opposite label. The history omits them, because they must have no effect."""
+        records = [record for record in self._initial_records if record.revision]
+        rows = [
+            record.get_fields() | {"revision": record.revision - 1, "label": 1 - record.label}
+            for record in self._sample_items(records, 5)
+        ]
+
+        async def ingest_rows() -> None:
+            with suppress(UnavailableError, OverloadedError):
+                await self.clients.sdk.ingest(rows)
+
+        if rows and len(self._pending_tasks["ingests"]) < _MAX_PENDING_INGESTS:
+            self._start_task("ingests", ingest_rows())
 
     async def _ingest_records(self, records: list[Record]) -> None:
         """Give up after two attempts, which leaves records that may or may not be stored."""

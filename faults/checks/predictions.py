@@ -42,12 +42,20 @@ def check_canaries(facts: Facts) -> Iterator[Violation]:
             yield Violation("API", f"the labels do not follow from the scores: {describe_prediction(call)}")
 
 
+def _is_within_lease(facts: Facts, call: PredictCall) -> bool:
+    """A worker outlives the nodes, and answers from the old epoch for one lease after they have stopped."""
+    restores = facts.restores[facts.get_epoch(call.version) :]
+    if not restores or call.replied_at < restores[0].restored_at:
+        return False
+    return call.sent_at < restores[0].stopped_at + facts.config.serving.lease_seconds
+
+
 def check_version_order(facts: Facts) -> Iterator[Violation]:
     """A request without a token follows every earlier reply, and an SDK call follows its client's earlier replies."""
     for call in facts.predictions:
         if call.version < (call.min_version or 0):
             yield Violation("P3", f"a reply is below its token: {describe_prediction(call)}")
-        if facts.get_epoch(call.version) != facts.get_epoch_at(call.replied_at):
+        if facts.get_epoch(call.version) != facts.get_epoch_at(call.replied_at) and not _is_within_lease(facts, call):
             yield Violation("P3", f"a reply is not from the epoch of the last restore: {describe_prediction(call)}")
     sdk_calls = [call for call in facts.predictions if call.client == "sdk"]
     tokenless_calls = [call for call in facts.predictions if call.client == "http" and call.min_version is None]
