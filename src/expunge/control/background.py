@@ -125,10 +125,14 @@ class BackgroundDispatcher:
         if self._wave_start_time is None:
             return min(math.ceil(slot_count * GUARANTEED_SLOT_SHARE), max(0, slot_count - 1))
         wave_seconds = self._now - self._wave_start_time
+        # After a restore, the promoted ensemble may lack records until the others have copied theirs (P7). Those can be
+        # deleted only afterwards, so a cluster that is too small for all of them must still finish the copies.
+        copy_slot_count = int(slot_count > 1 and self._table.pending_copy_counts[self._table.catalog.promoted_id] > 0)
         if wave_seconds < WAVE_PAUSE_SECONDS:
-            return 0
+            return copy_slot_count
         # In a small cluster one slot is a large share, so it is taken only from erasures that never stop.
-        return max(int(slot_count * WAVE_SLOT_SHARE), int(wave_seconds >= self._config.erasure.deadline_seconds))
+        is_overdue = wave_seconds >= self._config.erasure.deadline_seconds
+        return max(int(slot_count * WAVE_SLOT_SHARE), int(is_overdue), copy_slot_count)
 
     def _list_running_jobs(self) -> dict[Shard, Attempt]:
         """Return the jobs of this dispatcher that hold a training slot, oldest first."""
