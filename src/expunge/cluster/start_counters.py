@@ -82,12 +82,9 @@ class StartCounters:
     async def write_counter(self, counter: int, has_rejoined: bool = False) -> None:
         """Store `counter`, creating the file if necessary."""
         async with self._file_lock:
-            content = self.read_file()
-            if has_rejoined and self._node not in self._keeper.quorum.members:
-                # A restore may have founded etcd anew since this node left. The peers' counters then started again,
-                # and the higher ones in this file would declare all their disks old.
-                content = CounterFile()
-            content = replace(content, has_rejoined=content.has_rejoined or has_rejoined)
+            # A restore may have founded etcd anew since this node left, or since its old disk was copied. The peers'
+            # counters then started again, and the higher ones in this file would declare all their disks old.
+            content = CounterFile(has_rejoined=True) if has_rejoined else self.read_file()
             await asyncio.to_thread(
                 write_private_file, self._path, self._encode_file(content, self._node.name, counter)
             )
