@@ -5,9 +5,12 @@ import random
 import pytest
 
 from expunge.catalog import create_founding_catalog
+from expunge.cluster.backup.surviving_disks import SurvivingDisks
+from expunge.data.batches import find_shard_range
 from expunge.data.object_kinds import ObjectKind, get_object_kind
-from expunge.formats import BATCH_GROUP, EPOCH_SHIFT, LedgerHead
+from expunge.formats import BATCH_GROUP, EPOCH_SHIFT, ByteRange, LedgerHead
 from expunge.models.registry import load_model
+from expunge.storage.partial_copies import encode_partial_copy, get_partial_copy_key
 from expunge.training.disk_records import read_stored_batch, read_stored_manifests, read_stored_segment
 from expunge.training.jobs import run_job
 from expunge.training.shard_copy import ShardCopier
@@ -46,7 +49,7 @@ def create_backup(shard):
     return BackupShard(objects, copier.copy_shard(shard.create_snapshot()))
 
 
-def restore_shard(shard, backup=None):
+def restore_shard(shard, backup=None, partial_tables=()):
     """Replace the objects and references of `shard` with the restored ones."""
     disks, head = InMemoryDisks(shard.objects.data), LedgerHead(shard.tombstones.sequence)
     batches = [
@@ -57,7 +60,7 @@ def restore_shard(shard, backup=None):
     )
     shard.objects = InMemoryObjects()
     restored = restorer.restore_shard(
-        0, backup, DiskShard(disks, read_stored_manifests(disks, 0), batches), shard.objects
+        0, backup, DiskShard(disks, read_stored_manifests(disks, 0), batches, partial_tables), shard.objects
     )
     shard.manifest, shard.model = restored.copy.manifest, restored.copy.model
     shard.batches, shard.batch_number = [], FIRST_NUMBER
@@ -174,4 +177,20 @@ def test_damaged_checkpoints_are_left_out():
         shard.objects.data[entry.reference.key] = b""
     restore_shard(shard)
     assert not shard.read_manifest().checkpoints
+    assert shard.train().model.weights_digest == compute_expected_digest(records)
+
+
+def test_partial_copy_of_a_lost_batch_is_merged():
+    shard, records, catalog = InMemoryShard(), create_records(12), create_founding_catalog(ONE_SHARD)
+    shard.ingest(records)
+    key, data = shard.objects.data.popitem()
+    batch = read_stored_batch(InMemoryDisks({key: data}), key, catalog)
+    ranges = [ByteRange(0, batch.index_size, batch.index_digest), find_shard_range(data[: batch.index_size], 0)]
+    copy = encode_partial_copy(memoryview(data), ranges)
+    for size in (0, 7, 20, 60, len(copy) - 1):
+        assert not SurvivingDisks.read_partial_copies(
+            InMemoryDisks({get_partial_copy_key(key): copy[:size]}), catalog, []
+        )
+    tables = SurvivingDisks.read_partial_copies(InMemoryDisks({get_partial_copy_key(key): copy}), catalog, [])
+    restore_shard(shard, partial_tables=tables[0])
     assert shard.train().model.weights_digest == compute_expected_digest(records)

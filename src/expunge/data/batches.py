@@ -188,6 +188,17 @@ def verify_batch(data: bytes | memoryview, key: str, layouts: Layouts, last_ense
     return BatchObject(ObjectReference(key, len(data), blake3(data).digest()), index_size, blake3(index).digest())
 
 
+def decode_listed_ranges(index: memoryview, ranges: list[memoryview], layouts: Layouts) -> dict[int, pa.RecordBatch]:
+    """Return, by shard index, the records of the `ranges` whose digest and shard the unverified `index` confirms."""
+    ranges_by_digest, records_by_shard = {blake3(data).digest(): data for data in ranges}, {}
+    for shard_index, _, _, digest in np.frombuffer(index, _INDEX_ENTRY, offset=len(_HEADER)).tolist():
+        if digest in ranges_by_digest and (layout := layouts.get(get_ensemble_id(shard_index))):
+            records = decode_shard_range(bytes(ranges_by_digest[digest]), layout, has_revision_format(index))
+            if (compute_shard_indexes(records["user_id"], layout) == get_local_index(shard_index)).all():
+                records_by_shard[shard_index] = records
+    return records_by_shard
+
+
 def decode_shard_range(
     data: bytes | memoryview, ensemble: EnsembleConfig, has_revisions: bool = False
 ) -> pa.RecordBatch:

@@ -47,6 +47,8 @@ class DiskShard:
     manifests: Mapping[str, ShardManifest]
     # The verified batches of all shards.
     batches: Sequence[BatchObject]
+    # This shard's records in the partial copies of lost batches.
+    partial_tables: Sequence[pa.Table] = ()
 
 
 @dataclass(frozen=True)
@@ -143,7 +145,7 @@ class ShardRestorer:
             copied_tables = self._read_copied_segments(disks, merged_keys, backup.copy) if backup else []
             ensemble, batches = self.specification.ensemble, [Batch(self.first_number, item) for item in disks.batches]
             batch_records = read_batch_records(batches, shard_index, copier, self.batch_indexes, ensemble)
-            tables = [select_record_columns(batch_records, ensemble)]
+            tables = [select_record_columns(item, ensemble) for item in (batch_records, *disks.partial_tables)]
             markers = read_batch_markers(batches, copier, self.batch_indexes)
             for key in sorted(keys - merged_keys):
                 if (kind := get_object_kind(key)) is ObjectKind.SEGMENT:

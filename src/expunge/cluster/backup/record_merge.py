@@ -94,10 +94,12 @@ class RecordMerge:
         result = MergedRecords(merged_keys={batch.reference.key for batch in batches})
         result.damaged_keys = stored_batches.keys() - result.merged_keys
         result.damaged_keys.update(disks.list_unknown_segments(catalog) if disks else ())
+        partial_tables = disks.read_partial_copies(catalog, result.merged_keys) if disks else {}
 
         def restore_shard(shard_index: int) -> RestoredShard:
             destination = destinations[rank_nodes(get_shard_group(shard_index), destinations)[0]]
-            disk_shard = DiskShard(disks, disks.manifests.get(shard_index, {}), batches) if disks else None
+            tables = partial_tables.get(shard_index, ())
+            disk_shard = DiskShard(disks, disks.manifests.get(shard_index, {}), batches, tables) if disks else None
             with self._open_backup_shard(backup_copies.get(shard_index)) as backup_shard:
                 return restorers[get_ensemble_id(shard_index)].restore_shard(
                     shard_index, backup_shard, disk_shard, destination

@@ -2,18 +2,22 @@
 
 import asyncio
 import contextlib
+import itertools
 from collections import defaultdict
-from collections.abc import Coroutine, Iterator, Mapping, Sequence
+from collections.abc import Coroutine, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import Future
 from typing import Any, TypeVar
 
-from expunge.catalog import Catalog, get_ensemble_id
+import pyarrow as pa
+
+from expunge.catalog import Catalog, get_ensemble_id, get_layouts
 from expunge.config import NodeConfig
 from expunge.control.restore_plan import DiskEvidence
-from expunge.data.object_kinds import get_object_kind
+from expunge.data.batches import decode_listed_ranges
+from expunge.data.object_kinds import PARTIAL_COPY_GROUP, get_object_kind
 from expunge.data.parallel import map_in_threads
 from expunge.data.shard_manifest import ShardManifest
-from expunge.errors import NotFoundError, ObjectUnavailableError
+from expunge.errors import InvariantError, NotFoundError, ObjectUnavailableError
 from expunge.formats import (
     BATCH_GROUP,
     EPOCH_SHIFT,
@@ -30,6 +34,7 @@ from expunge.storage.bucket import Bucket
 from expunge.storage.object_files import KEY_PATTERN
 from expunge.storage.object_protocol import DiskDescription, ListObjects, ObjectRange, ReadUnverifiedObject
 from expunge.storage.objects import compute_digest
+from expunge.storage.partial_copies import get_partial_copy_key, split_partial_copy
 from expunge.training.disk_records import read_stored_batch, read_stored_manifests
 from expunge.training.objects import Data
 from expunge.transport.frames import MAX_BODY_BYTES
@@ -105,6 +110,17 @@ class SurvivingDisks:
         """Return every batch by key, or None for one without a valid copy."""
         keys = self.list_keys(BATCH_GROUP)
         return dict(zip(keys, map_in_threads(lambda key: read_stored_batch(self, key, catalog), keys), strict=True))
+
+    def read_partial_copies(self, catalog: Catalog, batch_keys: Iterable[str]) -> dict[int, list[pa.Table]]:
+        """Return, by shard index, the records in the partial copies of all batches other than `batch_keys`."""
+        tables, layouts = defaultdict(list), get_layouts(catalog.ensembles)
+        keys = set(self.list_keys(PARTIAL_COPY_GROUP)) - set(map(get_partial_copy_key, batch_keys))
+        for data in itertools.chain.from_iterable(map(self.iterate_copies, sorted(keys))):
+            with contextlib.suppress(InvariantError, ValueError):  # A partial copy has no fsync, so it may be torn.
+                index, *ranges = split_partial_copy(data)
+                for shard_index, records in decode_listed_ranges(index, ranges, layouts).items():
+                    tables[shard_index].append(pa.table(records))
+        return tables
 
     def list_keys(self, group: str) -> list[str]:
         return sorted(self._holders.get(group, ()))
