@@ -151,6 +151,8 @@ async def recover_across_change(change: Injection, target: Target) -> AsyncItera
     """The snapshot or the backup from which the operator recovers precedes `change`."""
     name = target.generator.choice(list(_RECOVERIES))
     has_snapshot = name in ("lost ledger", "lost metadata", "rollback")
+    # Old etcd directories beside that of a new member are a loss of etcd's majority, which `lose_disks` covers.
+    has_snapshot &= (name, change) != ("lost metadata", change_quorum)
 
     async def apply_change() -> None:
         async with change(target):
@@ -160,7 +162,7 @@ async def recover_across_change(change: Injection, target: Target) -> AsyncItera
     if not has_snapshot:
         await create_backup(target)
         await apply_change()
-    async with _RECOVERIES[name](target._replace(after_snapshot=apply_change)) as detail:
+    async with _RECOVERIES[name](target._replace(after_snapshot=apply_change if has_snapshot else None)) as detail:
         yield f"{name}, {detail}"
 
 

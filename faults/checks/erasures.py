@@ -141,7 +141,8 @@ def _check_times(facts: Facts, number: int, reports: list[ErasureReport]) -> Ite
 def _check_received_time(facts: Facts, number: int) -> Iterator[Violation]:
     """The deadline runs while a gateway waits for a frozen leader. Other faults can delay the gateway itself."""
     call = facts.erasure_calls[number][0]
-    if call.info and call.client == "http":
+    # A repeated request has the earlier time of the first, whose lower bound `_check_times` verifies.
+    if call.info and call.client == "http" and facts.convert_time(call.info.received_at) > call.sent_at:
         # Of concurrent requests for the same targets, the first to reach a leader sets the time.
         received_at = facts.convert_time(call.info.received_at)
         delay_seconds = min(
