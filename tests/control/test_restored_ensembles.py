@@ -1,5 +1,6 @@
 """After a restore, each ensemble copies its records to the others."""
 
+from expunge.catalog import get_ensemble_id
 from tests.control.test_ensembles import create_ensemble, finish_jobs
 from tests.support.control import TICK_SECONDS, ControlDriver
 
@@ -15,4 +16,4 @@ def test_copies_into_the_promoted_ensemble_keep_a_slot_during_a_wave():
     driver.replace_leader()
     driver.advance_time(TICK_SECONDS)
     driver.erase(*range(8))
-    assert sorted(job.kind for job in driver.list_jobs()) == ["copy", "train"]
+    assert {get_ensemble_id(job.snapshot.shard_index) for job in driver.list_jobs()} == {0, 1}
