@@ -27,7 +27,6 @@ from expunge.models.registry import load_model
 from expunge.services import object_access
 from expunge.services.trainer.segment_patches import SegmentPatcher
 from expunge.storage.local_objects import LocalObjects
-from expunge.storage.mapped_files import MappedFiles
 from expunge.storage.objects import compute_digest
 from expunge.training.jobs import run_job
 from expunge.training.objects import create_completed_future
@@ -85,7 +84,6 @@ def measure_cases(_: int) -> list[float]:
         for key, data in shard.objects.data.items():
             (access.directory / key).parent.mkdir(parents=True, exist_ok=True)
             (access.directory / key).write_bytes(data)
-            os.utime(access.directory / key, (0, 0))
         # In a fixed order, the position of a case changed its time by a tenth.
         cases = arguments.cases * arguments.repeats
         for case in random.Random(0).sample(cases, len(cases)):
@@ -95,7 +93,6 @@ def measure_cases(_: int) -> list[float]:
                     patches.enter_context(mock.patch(f"expunge.{target}", value))
                 if kind != "kernel":
                     job = type(jobs[kind])(10**6, jobs[kind].kind, jobs[kind].snapshot, 2)
-                    access._mapped_files = MappedFiles() if job.kind == "train" else None
                     access._patcher = SegmentPatcher() if job.kind == "rewrite" else None
                     context = shard.create_context(job, model=model)
                     object.__setattr__(context, "objects", access)

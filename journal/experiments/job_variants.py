@@ -39,7 +39,6 @@ VARIANTS = {
     "unaligned": {"services.object_access._PACK_ALIGNMENT_BYTES": 1},
     "large_blocks": {"training.checkpoint_packs.MIN_BLOCK_BYTES": 4 * 1024**2},
     "preallocate": {"storage.local_objects.LocalObjects.append_reserved": append_preallocated},
-    "pread": {"storage.mapped_files.MIN_MAPPED_BYTES": 2**40},
     "read_singly": {
         "training.shard_records.read_objects": lambda access, references: (
             read.result() for read in objects.read_ahead(map(access.start_get, references))

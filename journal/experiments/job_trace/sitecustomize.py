@@ -29,8 +29,6 @@ if any("/trainer" in argument for argument in sys.orig_argv):
             with open(os.environ["JOB_TRACE_FILE"], "a") as file:
                 file.write(json.dumps(trace | {"report": time.monotonic()}) + "\n")
 
-    if os.environ.get("NO_MAPPING"):
-        server.is_incremental = lambda model: False
     trace_function(server, "run_job", "start", "check")
     trace_function(jobs, "_train_slices", "update", "train")
     trace_function(jobs, "_write_manifest", "model", "write")

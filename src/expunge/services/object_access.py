@@ -11,7 +11,6 @@ from expunge.errors import ExpungeError
 from expunge.formats import ByteRange, ObjectReference
 from expunge.services.trainer.segment_patches import SegmentPatcher
 from expunge.storage.local_objects import LocalObjects
-from expunge.storage.mapped_files import MappedFiles
 from expunge.storage.object_protocol import ObjectRange, get_whole_range
 from expunge.storage.objects import ObjectStore
 from expunge.storage.replicated import ReplicatedObjectStore
@@ -167,7 +166,6 @@ class LocalObjectAccess(BlockingObjectAccess):
     """Reads this node's copies on `executor`, and appends packs to reserved files. The object store serves the rest.
 
     With `is_inline`, the calling thread does so. That takes less CPU time, and so less time when no core is idle.
-    With `mapped_files`, large objects are mapped, and the caller must check them there.
     With `patcher`, a new segment is replicated as a patch of those that were read.
     """
 
@@ -178,14 +176,12 @@ class LocalObjectAccess(BlockingObjectAccess):
         local_objects: LocalObjects,
         executor: ThreadPoolExecutor,
         is_inline: bool,
-        mapped_files: MappedFiles | None = None,
         patcher: SegmentPatcher | None = None,
     ) -> None:
         super().__init__(object_store, loop)
         self._local_objects = local_objects
         self._executor = executor
         self._is_inline = is_inline
-        self._mapped_files = mapped_files
         self._patcher = patcher
 
     def start_get(self, reference: ObjectReference) -> Future[Data]:
@@ -221,9 +217,7 @@ class LocalObjectAccess(BlockingObjectAccess):
         )
 
     def _read_object(self, reference: ObjectReference) -> Data:
-        path = self._local_objects.get_path(reference.key)
-        mapping = self._mapped_files.map_file(path, reference) if self._mapped_files else None
-        data = mapping or self._local_objects.read_range(get_whole_range(reference))
+        data: Data | None = self._local_objects.read_range(get_whole_range(reference))
         data = super().start_get(reference).result() if data is None else data
         if self._patcher:
             self._patcher.add_base(reference, data)

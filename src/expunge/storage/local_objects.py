@@ -27,13 +27,10 @@ class LocalObjects:
         self._node = node
         self._directory = get_objects_directory(node_directory)
 
-    def get_path(self, key: str) -> str:
-        return get_object_path(self._directory, key)
-
     def prefetch_file(self, key: str) -> bool:
         """Start to read the file of `key` into the page cache. Return False if it cannot be opened."""
         try:
-            descriptor = os.open(self.get_path(key), os.O_RDONLY)
+            descriptor = os.open(get_object_path(self._directory, key), os.O_RDONLY)
         except OSError:
             return False
         try:
@@ -62,7 +59,7 @@ class LocalObjects:
         """Append to a recomputable object, once `reserve_keys` has returned for `key`."""
         try:
             # No descriptor stays open between calls, because it would keep the blocks of a swept file allocated.
-            descriptor = os.open(self.get_path(key), os.O_WRONLY | os.O_APPEND)
+            descriptor = os.open(get_object_path(self._directory, key), os.O_WRONLY | os.O_APPEND)
             try:
                 if (written_size := os.writev(descriptor, parts)) < sum(map(len, parts)):
                     write_all(descriptor, b"".join(parts)[written_size:])

@@ -15,7 +15,6 @@ from expunge.config import ProcessSettings
 from expunge.errors import AttemptClosedError, ExpungeError, InvariantError, UnavailableError
 from expunge.formats import ObjectReference
 from expunge.models.base import Model
-from expunge.models.incremental import is_incremental
 from expunge.protocol import (
     MAX_ENDING_JOBS,
     AnnounceJobEnd,
@@ -33,7 +32,6 @@ from expunge.services.object_access import BlockingObjectAccess, LocalObjectAcce
 from expunge.services.tombstone_follower import TombstoneFollower, TombstoneSource
 from expunge.services.trainer.segment_patches import SegmentPatcher
 from expunge.storage.local_objects import LocalObjects
-from expunge.storage.mapped_files import MappedFiles
 from expunge.storage.object_backends import open_object_store
 from expunge.storage.objects import ObjectStore
 from expunge.storage.quorum_view import open_quorum_view
@@ -145,22 +143,18 @@ class Trainer:
         model = self._models.get(ensemble.id) or await asyncio.to_thread(self._load_model, ensemble)
         # A second job means a backlog, during which the other trainers occupy the cores too.
         is_inline = len(self._attempts) > 1 or job.is_pipelined
-        objects, mapped_files = BlockingObjectAccess(self._object_store, loop), MappedFiles()
+        objects = BlockingObjectAccess(self._object_store, loop)
         if self._local_objects:
-            # Only such a job uses its records without copying them, and is short enough to notice the cost of a read.
-            should_map = job.kind == "train" and is_incremental(model)
             objects = LocalObjectAccess(
                 self._object_store,
                 loop,
                 self._local_objects,
                 self._file_executor,
                 is_inline,
-                mapped_files if should_map else None,
                 SegmentPatcher() if job.kind == "rewrite" else None,
             )
 
         def commit_checkpoints(manifest: ObjectReference) -> None:
-            mapped_files.check_files()
             request = CommitCheckpoints(job.attempt_id, manifest)
             objects.start_operation(self._leader.call(request, _COMMIT_TIMEOUT_SECONDS)).result()
 
@@ -184,15 +178,13 @@ class Trainer:
             min_slice_seconds=self._settings.config.training.min_slice_seconds,
         )
 
-        def run_checked_job() -> Request[None]:
+        def run_in_thread() -> Request[None]:
             with objects.hold_compute_lock(self._compute_lock) if job.is_pipelined else contextlib.nullcontext():
-                report = run_job(context)
-            mapped_files.check_files()
-            return report
+                return run_job(context)
 
         executor = self._rewrite_executor if job.kind == "rewrite" else self._training_executor
         try:
-            return await loop.run_in_executor(executor, run_checked_job)
+            return await loop.run_in_executor(executor, run_in_thread)
         finally:
             context.cancellation.set()
             objects.cancel_operations()
