@@ -137,10 +137,12 @@ def test_unfinished_erasures_complete_after_a_restore(start_cluster, metadata, d
         first, second = (client.get_erasure(erasure.id) for erasure in (acknowledged, queued))
         assert (first.acknowledged_at, first.received_at) == (acknowledged.acknowledged_at, acknowledged.received_at)
         assert (first.first_clean_version, second.first_clean_version) == (acknowledged.first_clean_version, version)
-        assert first.wait_until("purged", WAIT_SECONDS).matched_records == 7
-        second.wait_until("purged", WAIT_SECONDS)
-        assert second.matched_records == len(records) - len(remove_users(records, wave_ids))
-        assert second.unmatched_count == 0
+        for erasure in (first, second):
+            erasure.wait_until("purged", WAIT_SECONDS)
+        wave_record_count = len(records) - len(remove_users(records, wave_ids))
+        # Lost metadata may have held the results of a job that removed more records, so the counts are then unknown.
+        expected_counts = (7, wave_record_count, 0) if damage == "none" else (None, None, None)
+        assert (first.matched_records, second.matched_records, second.unmatched_count) == expected_counts
         check_cluster(client, records, ["u0", *wave_ids])
     assert find_canary(cluster.data_directory, "u0") == find_canary(cluster.data_directory, "u1") == []
 
