@@ -142,3 +142,13 @@ async def test_small_announcement_is_loaded_beside_an_earlier_group(tmp_path, pl
         await wait_until_async(lambda: loaded_voter_counts)
         del plane.objects[plane.voters[6].key]
         await check_version(running, {6: models[6]})
+
+
+@pytest.mark.parametrize("is_intact", [True, False])
+async def test_fence_uses_the_file_on_its_own_node_only_if_that_is_intact(tmp_path, plane, is_intact):
+    key = plane.voters[3].key
+    (tmp_path / "objects" / key).parent.mkdir(parents=True)
+    (tmp_path / "objects" / key).write_bytes(plane.objects[key] if is_intact else plane.objects[key][:-1] + b"\x55")
+    async with start_predictor(tmp_path, plane=plane) as running:
+        await check_version(running, {3: None})
+        assert plane.mapped_keys == ([] if is_intact else [key])

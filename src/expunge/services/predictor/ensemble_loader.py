@@ -34,6 +34,7 @@ MODEL_RETRY_SECONDS = 5
 
 class LoaderResources(NamedTuple):
     node_name: str
+    objects_directory: str
     object_store: ObjectStore
     sum_peers: SumPeers
     tasks: asyncio.TaskGroup
@@ -132,10 +133,12 @@ class EnsembleLoader:
         self._load_latest_version()
 
     def _create_loaders(self, ensemble: Ensemble) -> None:
-        node_name, object_store, sum_peers, tasks = self._resources
+        node_name, objects_directory, object_store, sum_peers, tasks = self._resources
         self._loader = ModelLoader(ensemble, object_store, self._listener, tasks)
         if isinstance(ensemble, FusedEnsemble):
-            self._sum_loader = SumLoader(ensemble.fusion, node_name, object_store, sum_peers, self._listener, tasks)
+            self._sum_loader = SumLoader(
+                ensemble.fusion, node_name, objects_directory, object_store, sum_peers, self._listener, tasks
+            )
 
     def _load_latest_version(self) -> None:
         if self._loader is None:

@@ -31,6 +31,7 @@ from expunge.services.sums.peers import SumPeers
 from expunge.storage.metadata import MetadataReader
 from expunge.storage.metadata_backends import open_metadata_store
 from expunge.storage.object_backends import open_object_store
+from expunge.storage.object_files import get_objects_directory
 from expunge.storage.objects import ObjectStore
 from expunge.transport.rpc import RpcPool
 from expunge.transport.tls import create_server_context
@@ -100,7 +101,11 @@ class Predictor:
         self._tasks = asyncio.TaskGroup()
         self._lease = lease = Lease(config.serving.lease_seconds)
         self._loader = loader = VersionLoader(
-            config, lease, LoaderResources(node.name, object_store, self._sum_peers, self._tasks)
+            config,
+            lease,
+            LoaderResources(
+                node.name, get_objects_directory(settings.node_directory), object_store, self._sum_peers, self._tasks
+            ),
         )
         self._synchronizer = synchronizer = Synchronizer(lease, loader, metadata_store, self._tasks)
         self._checker = VersionChecker(lease, leader)

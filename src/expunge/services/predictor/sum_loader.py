@@ -20,8 +20,9 @@ from expunge.control.lease import NO_VERSION
 from expunge.control.sum_tree import VoterSet
 from expunge.errors import ExpungeError, UnavailableError
 from expunge.formats import ObjectReference, Voter
-from expunge.models.fused_ensemble import Fusion, SummedEnsemble
-from expunge.models.weights import Buffer
+from expunge.models.checksums import compute_checksum
+from expunge.models.fused_ensemble import Fusion, SummedEnsemble, copy_accumulators
+from expunge.models.weights import Buffer, decode_weights
 from expunge.protocol import VersionUpdate
 from expunge.services.clock import read_lease_clock
 from expunge.services.predictor.committed_versions import (
@@ -35,11 +36,12 @@ from expunge.services.sums.voter_sums import (
     VoterSum,
     count_bytes,
     create_empty_sum,
-    find_nearest_sum,
     read_verified_model,
     run_arithmetic,
     update_sum,
 )
+from expunge.storage.object_files import CorruptCopyError, read_file_range
+from expunge.storage.object_protocol import get_whole_range
 from expunge.storage.objects import ObjectStore
 from expunge.transport.quorum import gather_quorum
 
@@ -53,6 +55,7 @@ MODEL_HEDGE_SECONDS = 0.1
 # If no reducer has answered for this long, the predictor sums the models itself. A restart of one takes less.
 MAX_REDUCER_OUTAGE_SECONDS = 2.0
 MAX_SOURCE_COUNT = 3
+MAX_INLINE_SUM_BYTES = 4 * 1024**2
 MAX_RECENT_SUM_COUNT = 4
 # A newer version waits this long for the load of the preceding one, from which it can usually be derived.
 MAX_VERSION_WAIT_SECONDS = 0.25
@@ -69,6 +72,7 @@ class SumLoader:
         self,
         fusion: Fusion,
         node_name: str,
+        objects_directory: str,
         object_store: ObjectStore,
         peers: SumPeers,
         listener: LoadListener,
@@ -76,6 +80,7 @@ class SumLoader:
     ) -> None:
         self._fusion = fusion
         self._node_name = node_name
+        self._objects_directory = objects_directory
         self._object_store = object_store
         self._peers = peers
         self._listener = listener
@@ -102,7 +107,9 @@ class SumLoader:
     def add_version(self, version: CommittedVersion) -> None:
         self._latest_voters |= version.find_changes(self._latest)
         self._latest = version
-        if not self._is_loading_versions:
+        if loaded := self._derive_sum_inline(_collect_voters(self._latest_voters)):
+            self._apply_version(version, loaded)
+        elif not self._is_loading_versions:
             self._is_loading_versions = True
             self._tasks.create_task(self._load_versions())
 
@@ -124,6 +131,32 @@ class SumLoader:
             self._prefetched.popleft()
         if not self._is_prefetching and not self._is_loading_versions:
             self._recent_models.clear()
+
+    def _apply_version(self, version: CommittedVersion, loaded: LoadedSum) -> None:
+        if version.version > self._applied_version:
+            self._applied_version, self._applied = version.version, loaded
+            self._listener.apply_version(version, loaded.ensemble)
+
+    def _find_nearest_sum(self, voters: VoterSet) -> LoadedSum:
+        known = [self._applied, *self._prefetched, self._empty]
+        return min(known, key=lambda loaded: len(loaded.voter_sum.voters ^ voters))
+
+    def _derive_sum_inline(self, voters: VoterSet) -> LoadedSum | None:
+        """Return the sum of `voters` if it is loaded, or differs from a loaded one by one model that this node stores.
+
+        A load takes about 20 iterations of the event loop, and each takes tens of milliseconds under overload.
+        """
+        base = self._find_nearest_sum(voters)
+        if not (changes := base.voter_sum.list_changes(voters)):
+            return base
+        if len(changes) == 1 and self._sum_bytes <= MAX_INLINE_SUM_BYTES:
+            with contextlib.suppress(CorruptCopyError):
+                if data := read_file_range(self._objects_directory, get_whole_range(changes[0].reference)):
+                    accumulators = copy_accumulators(base.voter_sum.accumulators)
+                    self._fusion.add_terms(accumulators, decode_weights(data), changes[0].sign)
+                    voter_sum = VoterSum(voters, accumulators, compute_checksum(accumulators))
+                    return LoadedSum(voter_sum, SummedEnsemble(self._fusion, accumulators, len(voters)))
+        return None
 
     async def _load_versions(self) -> None:
         while self._applied_version < (version := self._latest).version:
@@ -148,9 +181,7 @@ class SumLoader:
                 if version is not self._latest:
                     return
             else:
-                if version.version > self._applied_version:
-                    self._applied_version, self._applied = version.version, loaded
-                    self._listener.apply_version(version, loaded.ensemble)
+                self._apply_version(version, loaded)
                 return
 
     async def _load_announcements(self) -> None:
@@ -167,12 +198,9 @@ class SumLoader:
             self._prefetched.append(loaded._replace(load_time=read_lease_clock()))
 
     async def _load_sum(self, voters: VoterSet) -> LoadedSum:
-        known = [self._applied, *self._prefetched, self._empty]
-        for loaded in known:
-            if loaded.voter_sum.voters == voters:
-                return loaded
-        base = find_nearest_sum((loaded.voter_sum for loaded in known), voters)
-        return await self._loads.run_task(voters, lambda: self._create_ensemble(base, voters))
+        if (nearest := self._find_nearest_sum(voters)).voter_sum.voters == voters:
+            return nearest
+        return await self._loads.run_task(voters, lambda: self._create_ensemble(nearest.voter_sum, voters))
 
     async def _create_ensemble(self, base: VoterSum, voters: VoterSet) -> LoadedSum:
         routes: list[Callable[[], Coroutine[Any, Any, VoterSum]]] = [
