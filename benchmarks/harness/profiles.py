@@ -73,6 +73,7 @@ class Profile:
     messages_per_request: int = define_option(1, "messages in each prediction request")
     message_count: int = define_option(100_000, "distinct messages that the predictions draw from")
     connections: int = define_option(1024, "connections of the load generator")
+    load_threads: int = define_option(0, "threads of the load generator; 0: one for each 20,000 requests a second")
     version_token: bool = define_option(True, "send the version token")
     hedge_seconds: float = define_option(0, "above 0, retry on another predictor, and hedge after this silence")
 
@@ -98,7 +99,7 @@ class Profile:
 _MEDIUM = Profile(
     scale=0.1, shards=128, nodes=4, slots_per_node=4, wave_size=50_000, ingest_rate=5000, verify_each_wave=False
 )
-_FULL = dataclasses.replace(_MEDIUM, scale=1, shards=1024, nodes=16, timeout_seconds=3600)
+_FULL = dataclasses.replace(_MEDIUM, scale=1, shards=1024, nodes=16, load_threads=4, timeout_seconds=3600)
 PROFILES = {
     "tiny": Profile(
         scale=0.0001,

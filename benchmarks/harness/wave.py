@@ -67,6 +67,7 @@ def create_prediction_load(
         rate=profile.rate,
         max_seconds=max_seconds,
         seed=profile.seed,
+        thread_count=profile.load_threads,
         connection_count=profile.connections,
         has_version_token=profile.version_token,
         hedge_seconds=profile.hedge_seconds,
