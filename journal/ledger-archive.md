@@ -75,3 +75,11 @@ archive on one disk. The two clusters got erasures alternately.
 
 The append could start with the ledger's, before the commit, and hide completely. An archive that is ahead would then no
 longer prove a rollback, so it does not. A remote bucket was not measured; its PUT will set the latency.
+
+## A backup from before the archive
+
+A backup names its cluster's archive, but one of release 0.1.0 cannot. Restored into a new directory, it brought back three
+users whose erasures were in the archive at the same location. Reading every archive there would apply a rehearsal's erasures
+to the recovered original. A restored copy starts 32 epochs after its backup, so the restore now reads the archives that start
+within 16 epochs of the backup, if the nodes have no record of the backup and no archive of their own has an entry. A copied
+data directory from before the archive cannot be told from its original, so the erasures of both apply.

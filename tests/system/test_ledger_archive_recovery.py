@@ -118,6 +118,31 @@ def test_rolled_back_directory_recovers_by_itself_and_a_copy_only_reads_the_arch
     assert read_files(original_archive, "*_entries_*/*") == original_entries
 
 
+def test_backup_from_before_the_archive_gets_the_erasures_of_the_original_in_a_new_directory(start_cluster, tmp_path):
+    cluster = start_cluster(create_archive_config("none"), node_count=1)
+    ingest_records(cluster)
+    get_json_output("backup", "--output", tmp_path / "backup", "--data-directory", cluster.data_directory)
+    cluster.config_text = create_archive_config(tmp_path / "archive")
+    (tmp_path / "copy.toml").write_text(cluster.config_text)
+    cluster.start()
+    purge_user(cluster, "u0")
+    base_port = cluster.read_description().gateway_urls[0].rpartition(":")[2]
+    cluster.stop()
+    # The second copy also finds the archive of the first, whose erasure it must not apply.
+    for copy_index in (1, 2):
+        (data_directory := tmp_path / f"cluster-{copy_index}").mkdir()
+        shutil.copy(cluster.data_directory / "secrets.json", data_directory)
+        get_json_output(
+            *("restore", "--backup", tmp_path / "backup", "--allow-lost-ledger", "--config", tmp_path / "copy.toml"),
+            *("--data-directory", data_directory, "--nodes", "1", "--base-port", base_port),
+        )
+        copy = start_cluster(cluster.config_text, node_count=1)
+        assert copy.data_directory == data_directory
+        purge_user(copy, f"u{copy_index}")
+        check_erased_users(copy, ["u0", f"u{copy_index}"])
+        copy.stop()
+
+
 def test_snapshots_of_three_machines_recover_from_a_bucket(tmp_path, garage):
     table = "[cluster.ledger_archive]" + format_s3_config(garage.config).partition("[cluster.s3]")[2]
     with MachineCluster(tmp_path, extra_tables=table) as cluster:

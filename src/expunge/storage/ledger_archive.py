@@ -121,6 +121,10 @@ class LedgerArchive:
 
     # Reading
 
+    async def read_first_version(self) -> int:
+        """Return the lowest version that was archived with an entry, or `version` if there is no entry."""
+        return min((file.version for file in await self._list_entry_files(0)), default=self.version)
+
     async def iterate_entries(self, after_sequence: int, head: LedgerHead) -> AsyncIterator[list[LedgerItem]]:
         """Yield pages of the chain that ends with `head`, in descending order, down to `after_sequence` + 1."""
         while head.sequence > after_sequence:
@@ -292,6 +296,16 @@ class ArchiveLocation:
             await self._write_owner(archive.id, owner)
         return archive
 
+    async def list_archives(self, first_version_limit: int) -> list[LedgerArchive]:
+        """Return the archives of any owner whose first version is below `first_version_limit`."""
+        archives = []
+        for archive_id in sorted(await self._files.list_names(_OWNERS_DIRECTORY)):
+            archive = LedgerArchive(self._files, archive_id, is_writable=False)
+            await archive.load_position()
+            if await archive.read_first_version() < first_version_limit:
+                archives.append(archive)
+        return archives
+
     async def create_archive(self, owner: Owner) -> LedgerArchive:
         """Several controllers may call this at once, and get the same archive."""
         existing_ids = await self._files.list_names(_OWNERS_DIRECTORY)
@@ -331,13 +345,18 @@ def open_archive_location(settings: ProcessSettings) -> ArchiveLocation | None:
     )
 
 
-async def find_ledger_archives(settings: ProcessSettings, items: Iterable[LedgerItem]) -> list[LedgerArchive]:
+async def find_ledger_archives(
+    settings: ProcessSettings, items: Iterable[LedgerItem], first_version_limit: int | None
+) -> list[LedgerArchive]:
     """Return the archives that a restore reads: the cluster's own, and those that ARCHIVE_KEY names in `items`.
 
     The archives of other copies are left out, because an erasure in a rehearsal must not reach the original.
+    If those archives have no entry, `first_version_limit` selects the original's, which no item names.
     """
     if (location := open_archive_location(settings)) is None:
         return []
     owners = [msgpack.decode(item.value, type=ArchiveRecord).owner for item in items if item.key == ARCHIVE_KEY]
     archives = [await location.find_archive(owner) for owner in dict.fromkeys([get_owner(settings), *owners])]
+    if first_version_limit is not None and not any(archive and archive.head.sequence for archive in archives):
+        archives += await location.list_archives(first_version_limit)
     return list({archive.id: archive for archive in archives if archive}.values())

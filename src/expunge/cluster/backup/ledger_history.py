@@ -8,7 +8,7 @@ from msgspec import msgpack
 
 from expunge.cluster.backup.directory import Backup
 from expunge.config import ProcessSettings
-from expunge.control.restore_plan import LedgerContents, RestorePlan
+from expunge.control.restore_plan import SKIPPED_EPOCH_COUNT, LedgerContents, RestorePlan
 from expunge.errors import InvalidInputError, UnavailableError
 from expunge.formats import EPOCH_SHIFT, ErasureDetails, LedgerEntry, LedgerHead
 from expunge.storage.ledger import (
@@ -81,13 +81,22 @@ def read_backup_ledger(backup: Backup) -> LedgerSource:
     return source
 
 
-async def read_archived_ledgers(settings: ProcessSettings, sources: list[LedgerSource]) -> list[LedgerSource]:
-    """Return the cluster's own archive, and those of the clusters that wrote `sources`."""
+async def read_archived_ledgers(
+    settings: ProcessSettings, sources: list[LedgerSource], unknown_backup: LedgerSource | None
+) -> list[LedgerSource]:
+    """Return the cluster's own archive, and those of the clusters that wrote `sources`.
+
+    `unknown_backup` is the ledger of a backup of which the nodes have no record.
+    """
+    first_version_limit = None
+    if unknown_backup and not unknown_backup.archive_items:
+        # The backup predates its cluster's archive. A restored copy starts SKIPPED_EPOCH_COUNT epochs after its
+        # backup, so an archive that starts in the first half of that range is the original's.
+        first_version_limit = unknown_backup.contents.commit_number + (SKIPPED_EPOCH_COUNT << EPOCH_SHIFT) // 2
+    archive_items = [item for source in sources for item in source.archive_items]
     archived_sources = []
     try:
-        for archive in await find_ledger_archives(
-            settings, [item for source in sources for item in source.archive_items]
-        ):
+        for archive in await find_ledger_archives(settings, archive_items, first_version_limit):
             # A version is at most the number of its commit, and is in the same epoch.
             contents = LedgerContents(commit_number=archive.version, head=archive.head)
             archived_sources.append(LedgerSource(sources[0].key_fingerprint, contents))

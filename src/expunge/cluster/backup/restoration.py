@@ -130,14 +130,18 @@ class Restoration:
         self._other_ledgers = [read_backup_ledger(self._backup)] if self._backup else []
         self._evidence = self._disks.collect_evidence()
         self._check_specifications(stored_specification)
-        self._other_ledgers += await read_archived_ledgers(self._settings, [self._node_ledger, *self._other_ledgers])
+        is_backup_unknown = self._backup and self._backup.ledger.marker_key not in self._node_ledger.plain_items
+        self._other_ledgers += await read_archived_ledgers(
+            self._settings,
+            [self._node_ledger, *self._other_ledgers],
+            self._other_ledgers[0] if is_backup_unknown else None,
+        )
         if (
             self._backup is None
             and self._evidence.last_attempt_id == 0
             and not self._node_ledger.contents.commit_number
         ):
             raise InvalidInputError("the disks hold nothing to restore from: pass --backup")
-        is_backup_unknown = self._backup and self._backup.ledger.marker_key not in self._node_ledger.plain_items
         if is_backup_unknown and self._options.accepted_loss != "all_nodes":
             raise InvalidInputError(
                 f"the ledger has no record of this backup, so it was lost or rolled back, and {LOST_LEDGER_ADVICE}"
