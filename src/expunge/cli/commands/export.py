@@ -18,9 +18,12 @@ from expunge.cli.user_results import write_csv
 from expunge.client.sync_client import Client
 from expunge.data.parallel import map_in_threads
 from expunge.data.records import REVISION_FIELD, add_revision_column, get_record_schema
+from expunge.errors import InvalidInputError
 
 DOWNLOAD_THREAD_COUNT = 3
 ROW_GROUP_BYTES = 32 * 1024**2
+USER_TEXT_SUFFIXES = (".json", ".jsonl", ".csv")
+UNSUPPORTED_SUFFIXES = (".tsv", ".txt", ".ndjson", ".xlsx", ".xls", ".html", ".pdf", ".gz", ".zip")
 
 
 def download_shard(client: Client, directory: Path, shard_index: int) -> BinaryIO:
@@ -98,6 +101,11 @@ def run_export(
     json
         Print the result as JSON.
     """
+    suffix = output.suffix.lower()
+    if suffix in UNSUPPORTED_SUFFIXES or (user_id is None and suffix in USER_TEXT_SUFFIXES):
+        raise InvalidInputError(
+            f"cannot write {suffix}: --output must end in .parquet or, with --user-id, {', '.join(USER_TEXT_SUFFIXES)}"
+        )
     client = open_ensemble_client(connection, ensemble) if user_id is None else open_client(connection)
     with client, create_private_file(output) as path:
         if user_id is None:
@@ -106,6 +114,6 @@ def run_export(
             stream = io.BytesIO()
             client.export_user(user_id, stream, verbatim_ids=verbatim_ids)
             table = pa.ipc.open_stream(stream.getvalue()).read_all()
-            write_user_records(table, path, output.suffix.lower())
+            write_user_records(table, path, suffix)
             record_count = len(table)
     print_result({"output": output, "record_count": record_count}, f"Wrote {record_count:,} records to {output}.", json)
