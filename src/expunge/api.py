@@ -159,7 +159,7 @@ class QuorumStatus(Struct, frozen=True):
 
 
 class EnsembleBody(Struct, frozen=True, forbid_unknown_fields=True):
-    """The `[ensemble]` and `[model]` tables of a configuration file. Omitted keys get the defaults of a new cluster."""
+    """The `[ensemble]` and `[model]` tables of a configuration file. Omitted layout keys keep the served values."""
 
     ensemble: dict[str, Any] = {}
     model: dict[str, Any] = {}

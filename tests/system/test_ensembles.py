@@ -97,6 +97,8 @@ def test_cluster_moves_to_a_new_ensemble_and_keeps_its_erasures(start_cluster, t
             ("default", 4),
             ("next", 7),
         ]
+        comparison = run_expunge("evaluate", export_path, "--ensemble", "default", "--ensemble", "next", *flags)
+        assert "next: The shards are too small" in comparison.stdout
         assert {audit.ensemble for audit in client.get_erasure_report().audits} == {"default", "next"}
 
         for name in ("next", "default", "next"):
@@ -104,6 +106,9 @@ def test_cluster_moves_to_a_new_ensemble_and_keeps_its_erasures(start_cluster, t
             assert get_json_output("ensemble", "promote", name, *flags)["version"] == version + 1
             assert get_json_output("predict", "text", *flags)["ensemble"] == name
         assert client.promote_ensemble("next").version == client.get_status().version == version + 1
+        # This is the request of `backup` in release 0.1.0.
+        with pytest.raises(InvalidInputError, match="upgrade the package"):
+            client.download_backup_archive(0, io.BytesIO())
         get_json_output("ensemble", "delete", "default", *flags)
         wait_until(lambda: not list(cluster.data_directory.glob("node-*/objects/shard-?/*")))
         assert "promoted" in run_expunge("status", *flags).stdout
@@ -128,6 +133,8 @@ def test_cluster_moves_to_a_new_ensemble_and_keeps_its_erasures(start_cluster, t
         assert '"ensemble": "next"' in json.dumps(verified)
         client.ingest([late_record := create_record("late", 5)])
         check_ensembles(client, [*remove_users(records, ["u3"]), late_record], ["next"])
+        layout = client.create_ensemble("third", {"model": {"name": "logistic"}}).specification.ensemble
+        assert (layout.shard_count, layout.seed, layout.get_aggregation()) == (7, 5, "mean_logit")
 
 
 def test_changes_of_the_catalog_lose_nothing_under_traffic_and_crashes(start_cluster):

@@ -38,7 +38,7 @@ COMMANDS = (
     ("check-model", "check_model", "Run the conformance suite on a model."),
     ("plan", "plan", "Recommend a configuration, and simulate waves of erasures on it."),
     ("backup", "backup", "Write the records, models and ledger to a directory."),
-    ("restore", "restore", "Restore a stopped cluster from a backup, and keep its erasures."),
+    ("restore", "restore", "Rebuild a stopped cluster from its disks or a backup, and keep its erasures."),
     ("adopt-prefix", "adopt_prefix", "Transfer a prefix of the S3 bucket to a cluster that has moved."),
     ("remove-node", "remove_node", "Declare a node's disk destroyed."),
     ("quorum", "quorum", "Add or remove a member of the quorum, or resume it with one absent."),

@@ -46,9 +46,11 @@ def read_tables(path: Path) -> dict[str, Any]:
 def wait_for_build(client: Client, name: str) -> EnsembleStatus:
     with create_progress() as progress:
         task = progress.add_task("Building", total=100)
-        return client.wait_until_built(
+        built_status = client.wait_until_built(
             name, report_progress=lambda status: progress.update(task, completed=int(100 * status.build_progress))
         )
+        progress.update(task, completed=100)
+    return built_status
 
 
 @run_ensemble.command(name="create")
@@ -68,7 +70,8 @@ def create_ensemble(
     name
         The new ensemble's name. Repeating the command with the same configuration changes nothing.
     config
-        A TOML file with the tables `ensemble` and `model`. Omitted keys get the defaults of a new cluster.
+        A TOML file with the tables `ensemble` and `model`. An omitted model or aggregation gets the default of a new
+        cluster, and any other key the value of the promoted ensemble.
     wait
         Return only when the ensemble answers predictions. The build continues if this command is interrupted.
     json

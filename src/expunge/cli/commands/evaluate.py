@@ -86,7 +86,9 @@ def format_comparison(results: Sequence[dict[str, Any]]) -> str:
         ("Recall at the served threshold", "recall", ".4f"),
         ("F1 at the served threshold", "f1", ".4f"),
     ]
-    return format_table([(title, *(format(result[key], spec) for result in results)) for title, key, spec in rows])
+    table = format_table([(title, *(format(result[key], spec) for result in results)) for title, key, spec in rows])
+    warnings = [f"{result['ensemble']}: {warning}" for result in results if (warning := result["small_shards_warning"])]
+    return "\n\n".join([table, *warnings])
 
 
 def format_share(value: float, reference: float) -> str:

@@ -11,9 +11,9 @@ import msgspec
 from starlette.requests import Request
 from starlette.responses import Response, StreamingResponse
 
-from expunge.catalog import EnsembleDefinition, get_local_index
+from expunge.catalog import FOUNDING_ENSEMBLE_ID, EnsembleDefinition, get_local_index
 from expunge.control.purge import PIN_TIMEOUT_SECONDS
-from expunge.errors import ExpungeError, ObjectUnavailableError
+from expunge.errors import ExpungeError, InvalidInputError, ObjectUnavailableError
 from expunge.formats import ShardCopy
 from expunge.models.base import Model
 from expunge.services.ensemble_models import load_ensemble_model
@@ -60,7 +60,14 @@ class BackupRoutes:
 
     async def back_up_shard(self, request: Request) -> Response:
         """Return an archive of a shard's remaining records, clean checkpoints and model."""
-        producer = functools.partial(self._copy_shard, *await fetch_requested_shard(self._context, request))
+        ensemble, shard_index = await fetch_requested_shard(self._context, request)
+        # Release 0.1.0 names no ensemble, and would store this shard as the founding ensemble's and report success.
+        if ensemble.id != FOUNDING_ENSEMBLE_ID and "ensemble" not in request.query_params:
+            raise InvalidInputError(
+                f"a backup must request ?ensemble={ensemble.name}, or it cannot be restored: upgrade the package that"
+                " runs `expunge backup`"
+            )
+        producer = functools.partial(self._copy_shard, ensemble, shard_index)
         return StreamingResponse(self._stream_archive(producer), media_type=ARCHIVE_CONTENT_TYPE)
 
     async def back_up_ledger(self, request: Request) -> Response:

@@ -10,7 +10,7 @@ from starlette.requests import Request
 from starlette.responses import Response
 
 from expunge import api, protocol
-from expunge.catalog import CLUSTER_WIDE_KEYS, Catalog, EnsembleDefinition, check_ensemble_name
+from expunge.catalog import Catalog, EnsembleDefinition, check_ensemble_name
 from expunge.config import TrainingSpecification
 from expunge.errors import ConflictError, EnsembleBusyError, InvalidInputError, NotFoundError
 from expunge.services.gateway.context import GatewayContext
@@ -77,8 +77,7 @@ class EnsembleRoutes:
         name = request.path_params["name"]
         check_ensemble_name(name)
         body = decode_body(await read_body(request, MAX_BODY_BYTES), api.EnsembleBody)
-        inherited_values = {key: getattr(self._context.ensemble, key) for key in CLUSTER_WIDE_KEYS}
-        tables = {"ensemble": inherited_values | body.ensemble, "model": body.model}
+        tables = {"ensemble": await self._fetch_inherited_values(name) | body.ensemble, "model": body.model}
         try:
             msgspec.convert(tables, TrainingSpecification)
         except msgspec.ValidationError as error:
@@ -101,6 +100,15 @@ class EnsembleRoutes:
         ensemble = await self._context.fetch_ensemble(request.path_params["name"])
         await self._change_catalog(protocol.DeleteEnsemble(ensemble.id))
         return create_json_response(api.DeletedEnsemble(ensemble.name))
+
+    async def _fetch_inherited_values(self, name: str) -> dict[str, object]:
+        """Return the values of the `[ensemble]` keys that the creation of `name` omits."""
+        catalog = await self._context.fetch_catalog()
+        # A repeated request must give the same specification, also after another ensemble was promoted.
+        source = next((item for item in catalog.ensembles if item.name == name), catalog.get_ensemble(None))
+        values = msgspec.structs.asdict(source.specification.ensemble)
+        del values["aggregation"]  # Its default depends on the new model.
+        return values
 
     async def _fetch_statuses(self) -> list[api.EnsembleStatus]:
         status = msgspec.json.decode(await self._context.leader.call(protocol.GetClusterStatus()), type=_StatusFields)
