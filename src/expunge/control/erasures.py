@@ -4,10 +4,8 @@ import math
 from collections import deque
 from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass
-from operator import attrgetter
 from typing import Any
 
-from msgspec.msgpack import Decoder
 from msgspec.structs import replace
 
 from expunge.catalog import FOUNDING_ENSEMBLE_ID, Routes
@@ -25,6 +23,7 @@ from expunge.control.state import (
     get_erasure_key,
     get_result_key,
 )
+from expunge.control.stored_erasures import StoredErasure
 from expunge.control.wave import WaveCounters
 from expunge.data.sealing import RouteCipher
 from expunge.formats import ErasureDetails, ErasureStatus, LedgerEntry, ShardResult
@@ -109,23 +108,24 @@ class ErasureTracker:
         self.untrained_shards = {shard.record.index: shard for shard in promoted if shard.untrained}
         self._admitted = [erasure for erasure in self.unfinished.values() if erasure.unclean_count]
 
-    def load_erasures(
-        self, erasure_values: list[bytes], result_values: list[bytes], now: float, unix_time: float
-    ) -> None:
-        """Track the stored ErasureRecord and ShardResult values of an earlier leader."""
-        for record in sorted(map(Decoder(ErasureRecord).decode, erasure_values), key=attrgetter("status.sequence")):
+    def load_erasures(self, stored_erasures: Iterable[StoredErasure], now: float, unix_time: float) -> None:
+        """Track the erasures of an earlier leader. This changes none of `stored_erasures`, so it can be repeated."""
+        for stored in sorted(stored_erasures, key=StoredErasure.get_sequence):
+            record = stored.get_record()
             if record.status.deadline_seconds is None:  # A restore or release 0.1.0 created the record.
-                record.status = replace(record.status, deadline_seconds=self._deadline_seconds)
+                record = replace(record, status=replace(record.status, deadline_seconds=self._deadline_seconds))
             if self._ensembles and not record.status.ensembles and record.status.retrained_at is None:
-                record.status = replace(record.status, ensembles=self._ensembles)
-            routes = self._cipher.open_routes(record.sealed_routes, record.status.id)
-            self._track_erasure(record, routes, now, unix_time, is_lone=False)
-        for result in map(Decoder(ShardResult).decode, result_values):
-            erasure = self.unfinished[result.erasure_id]
+                record = replace(record, status=replace(record.status, ensembles=self._ensembles))
+            erasure = self._track_erasure(record, stored.routes, now, unix_time, is_lone=False)
+            erasure.results += stored.results.values()
+            if erasure.unclean_count and erasure.results:
+                self._index_restored_results(erasure)
+
+    def _index_restored_results(self, erasure: Erasure) -> None:
+        for index, result in enumerate(erasure.results):
             shard = self._shards.find_shard(result.shard_index)  # None for a sealed result.
-            if erasure.unclean_count and (shard is None or shard.record.trained_sequence < erasure.sequence):
-                self._restored_indexes[result.erasure_id, result.shard_index] = len(erasure.results)
-            erasure.results.append(result)
+            if shard is None or shard.record.trained_sequence < erasure.sequence:
+                self._restored_indexes[result.erasure_id, result.shard_index] = index
 
     def admit_entry(
         self,
@@ -159,7 +159,7 @@ class ErasureTracker:
 
     def _track_erasure(
         self, record: ErasureRecord, routes: Routes, now: float, unix_time: float, is_lone: bool
-    ) -> None:
+    ) -> Erasure:
         status = record.status
         shards = self._single_shard_lists.get(record.shard_indexes)
         if shards is None:
@@ -208,6 +208,7 @@ class ErasureTracker:
             self._awaiting_results.append(erasure)
         else:
             self._advance_erasure(erasure, unix_time)
+        return erasure
 
     def take_admitted_erasures(self) -> list[Erasure]:
         """Return the erasures that were admitted or loaded since the last call, and that need a fence or a job."""
@@ -387,6 +388,8 @@ class ErasureTracker:
 def _sum_results(status: ErasureStatus, results: list[ShardResult]) -> tuple[int, int]:
     """Return the matched records and the unmatched ids. Each ensemble counts the same records, so the highest holds."""
     if not status.ensembles:
+        # An ensemble that was created after the admission never held the records, and reports their ids as unmatched.
+        results = [result for result in results if result.ensemble_id == FOUNDING_ENSEMBLE_ID]
         return sum(result.matched_records for result in results), sum(result.unmatched_count for result in results)
     totals: dict[int, tuple[int, int]] = {}
     for result in results:

@@ -1,8 +1,9 @@
 """Decides when a shard is dropped from the vote: rules 1, 2 and 4 of `scheduler.py`."""
 
 import heapq
-from collections.abc import Callable, Iterable
-from typing import NamedTuple
+from collections.abc import Callable, Iterable, Iterator
+
+from msgspec import Struct
 
 from expunge.config import Config
 from expunge.control import scheduler
@@ -12,7 +13,7 @@ from expunge.control.state import Erasure, Shard
 from expunge.control.versions import VersionTracker
 
 
-class _Deadline(NamedTuple):
+class _Deadline(Struct, frozen=True, order=True, gc=False):
     time: float
     erasure_id: str
 
@@ -71,11 +72,11 @@ class FencePolicy:
         """`remaining_seconds` is the expected time until every pending erasure is retrained."""
         lone_minimum, wave_minimum = self._compute_minimum_voter_counts()
         self._apply_early_fences((erasure for erasure in erasures if erasure.is_lone), lone_minimum)
-        erasures = [erasure for erasure in erasures if not erasure.is_lone]
+        wave_erasures: Iterator[Erasure] = (erasure for erasure in erasures if not erasure.is_lone)
         # A wave that has more shards than may be dropped is acknowledged by its retrains, with or without fences.
         if len(self._erasures.untrained_shards) > len(self._shards) - wave_minimum:
-            erasures = self._exclude_imminent_swaps(erasures, remaining_seconds)
-        self._apply_early_fences(erasures, wave_minimum)
+            wave_erasures = self._exclude_imminent_swaps(wave_erasures, remaining_seconds)
+        self._apply_early_fences(wave_erasures, wave_minimum)
 
     def fence_waiting_erasures(self, remaining_seconds: float) -> None:
         """Try each shard's newest erasure if it is an individual one, then each shard's oldest."""
@@ -90,8 +91,8 @@ class FencePolicy:
             erasures = dict.fromkeys([queue[0] for queue in queues if queue])
             self._apply_early_fences(self._exclude_imminent_swaps(erasures, remaining_seconds), wave_minimum)
 
-    def _exclude_imminent_swaps(self, erasures: Iterable[Erasure], remaining_seconds: float) -> list[Erasure]:
-        return [item for item in erasures if not scheduler.is_swap_imminent(item, remaining_seconds, self._now)]
+    def _exclude_imminent_swaps(self, erasures: Iterable[Erasure], remaining_seconds: float) -> Iterator[Erasure]:
+        return (item for item in erasures if not scheduler.is_swap_imminent(item, remaining_seconds, self._now))
 
     def _apply_early_fences(self, erasures: Iterable[Erasure], minimum_voter_count: int) -> None:
         for erasure in erasures:

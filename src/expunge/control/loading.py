@@ -1,8 +1,8 @@
-"""Decodes the part of the control state whose size depends on the backlog: the unfinished erasures.
+"""Turns the stored control state into the input of a leader.
 
 That takes seconds when the admission queue is full, and a leader that commits nothing for that long is deposed. A
-standby therefore does it before its takeover, which succeeds only if the state is still the same
-(journal/failover-backlog.md).
+standby therefore decodes each change as it follows the log, and links the erasures to their shards while it waits for
+the leader's timeout. Its takeover succeeds only if the state is still the same (journal/failover-backlog.md).
 """
 
 from collections.abc import Mapping
@@ -14,6 +14,7 @@ from expunge.control.journal import Journal, load_values
 from expunge.control.shard_table import ShardTable
 from expunge.control.shards import load_shards
 from expunge.control.state import ERASURE_PREFIX, HEADER_KEY, RESULT_PREFIX, HeaderRecord
+from expunge.control.stored_erasures import StoredErasures
 from expunge.data.sealing import RouteCipher
 from expunge.format_versions import PROTOCOL
 
@@ -31,21 +32,44 @@ class LoadedState:
     other_values: dict[str, bytes]
 
 
+class StateLoader:
+    def __init__(self, config: Config, tombstone_key: bytes) -> None:
+        self._config = config
+        self._cipher = RouteCipher(tombstone_key)
+        self._erasures = StoredErasures(self._cipher)
+        self._other_values: dict[str, bytes] = {}
+
+    def apply_changes(self, changes: Mapping[str, bytes | None]) -> None:
+        """A value of None deletes its key."""
+        for key, value in changes.items():
+            if key.startswith(ERASURE_PREFIX):
+                self._erasures.apply_record(key, value)
+            elif key.startswith(RESULT_PREFIX):
+                self._erasures.apply_result(key, value)
+            elif value is None:
+                self._other_values.pop(key, None)
+            else:
+                self._other_values[key] = value
+
+    def clear_state(self) -> None:
+        self._erasures.by_id.clear()
+        self._other_values.clear()
+
+    def create_state(self, now: float, unix_time: float) -> LoadedState:
+        """The result shares its erasure records with this loader, which is invalid once a leader changes them."""
+        config, values = self._config, dict(self._other_values)
+        header = next(load_values(values, HEADER_KEY, HeaderRecord), HeaderRecord())
+        PROTOCOL.check_version(header.protocol_version, "the control state")
+        journal, shards = Journal(), load_shards(values, config, now)
+        erasures = ErasureTracker(journal, values, shards, self._cipher, config.erasure.deadline_seconds, now)
+        # A leader whose clock is behind its predecessor's must not extend the deadlines.
+        erasures.load_erasures(self._erasures.by_id.values(), now, max(unix_time, header.saved_at))
+        return LoadedState(journal, header, shards, self._cipher, erasures, values)
+
+
 def load_state(
     config: Config, stored: Mapping[str, bytes], now: float, unix_time: float, tombstone_key: bytes
 ) -> LoadedState:
-    erasure_values, result_values, other_values = [], [], {}
-    for key, value in stored.items():
-        if key.startswith(ERASURE_PREFIX):
-            erasure_values.append(value)
-        elif key.startswith(RESULT_PREFIX):
-            result_values.append(value)
-        else:
-            other_values[key] = value
-    header = next(load_values(other_values, HEADER_KEY, HeaderRecord), HeaderRecord())
-    PROTOCOL.check_version(header.protocol_version, "the control state")
-    journal, shards, cipher = Journal(), load_shards(other_values, config, now), RouteCipher(tombstone_key)
-    erasures = ErasureTracker(journal, other_values, shards, cipher, config.erasure.deadline_seconds, now)
-    # A leader whose clock is behind its predecessor's must not extend the deadlines.
-    erasures.load_erasures(erasure_values, result_values, now, max(unix_time, header.saved_at))
-    return LoadedState(journal, header, shards, cipher, erasures, other_values)
+    loader = StateLoader(config, tombstone_key)
+    loader.apply_changes(stored)
+    return loader.create_state(now, unix_time)

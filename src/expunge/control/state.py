@@ -9,6 +9,7 @@ from array import array
 from collections import deque
 from dataclasses import dataclass, field
 
+import msgspec
 from msgspec import Struct
 
 from expunge.format_versions import PROTOCOL
@@ -94,8 +95,9 @@ class BatchRecord(Struct, array_like=True):
     sealed_routes: bytes = b""
 
 
-@dataclass(slots=True, eq=False)
-class Erasure:
+class Erasure(Struct, eq=False):
+    """A Struct is created several times faster than a dataclass, and a failover creates one for each erasure."""
+
     record: ErasureRecord
     # Erasures of the same single shard share one list.
     shards: list["Shard"]
@@ -106,7 +108,7 @@ class Erasure:
     unenforced_count: int = 0
     untrained_count: int = 0
     unclean_count: int = 0
-    results: list[ShardResult] = field(default_factory=list)
+    results: list[ShardResult] = msgspec.field(default_factory=list)
 
     @property
     def sequence(self) -> int:

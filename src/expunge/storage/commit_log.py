@@ -102,21 +102,24 @@ class CommitLog:
         deleted_ranges = [(_get_entry_key(number, 1), LOG_END_KEY)]
         await self._write({_get_entry_key(number): _EMPTY_ENTRY}, deleted_ranges, Position(leader_id, number))
 
-    async def read_state(self) -> None:
-        """Bring `state` up to `position`, without leading. A later call reads only the new entries.
+    async def read_state(self) -> list[dict[str, bytes | None]]:
+        """Bring `state` up to `position`, without leading, and return the changes that were applied to it, in order.
 
-        The result is exact only if the store is still at `position`. Otherwise a compaction may have moved keys to
-        later entries, which the next call applies.
+        A later call reads only the new entries. `state` is exact only if the store is still at `position`. Otherwise a
+        compaction may have moved keys to later entries, which the next call applies.
         """
         self._read_position, end_key = None, _get_entry_key(self.position.commit_number + 1)
         items = await self.store.read_range(self._last_read_part[0], end_key) if self._last_read_part else []
         if items and items[0] == self._last_read_part:
             # Only the start of the log is ever deleted, so no entry after that part is missing.
-            self._apply_entries(items[1:])
+            changes = self._apply_entries(items[1:])
         else:
+            items = await self.store.read_range(LOG_START_KEY, end_key)
+            deletions: dict[str, bytes | None] = dict.fromkeys(self.state)
             self.state, self._state_bytes, self._log_bytes, self._last_read_part = {}, 0, 0, None
-            self._apply_entries(await self.store.read_range(LOG_START_KEY, end_key))
+            changes = [deletions, *self._apply_entries(items)]
         self._read_position = self.position
+        return changes
 
     async def stop_serving(self) -> None:
         """Depose the leader, and remove the version and every registration, so that no predictor renews its lease.
@@ -136,18 +139,21 @@ class CommitLog:
         deleted_ranges = [(LOG_START_KEY, _get_entry_key(commit_number))]
         await self._write(changes.serving | entry, deleted_ranges, Position(None, commit_number))
 
-    def _apply_entries(self, items: list[tuple[str, bytes]]) -> None:
+    def _apply_entries(self, items: list[tuple[str, bytes]]) -> list[dict[str, bytes | None]]:
+        entries = []
         for _, group in itertools.groupby(items, key=lambda item: item[0].rpartition("/")[0]):
             parts = list(group)
             data = b"".join(value for _, value in parts)
             try:
-                self._apply_changes(_entry_decoder.decode(data))
+                entries.append(_entry_decoder.decode(data))
             except msgspec.DecodeError as error:
                 raise InvariantError(f"the control state is corrupt: {error}") from error
+            self._apply_changes(entries[-1])
             self._log_bytes += len(data) + ENTRY_OVERHEAD_BYTES
             # A takeover's entry is the same in every history, so it could not reveal that the store was rolled back.
             if data != _EMPTY_ENTRY:
                 self._last_read_part = parts[-1]
+        return entries
 
     async def commit(self, changes: Changes) -> None:
         """Apply `changes` atomically. Without changes, the commit proves that this controller still leads."""

@@ -42,6 +42,7 @@ class Controller:
         self._leader_prefix = f"{settings.node.name}/".encode()
         self.probe = QuorumProbe(settings)
         self._is_first_election = True
+        self._standby = self._create_standby()
         self._log: CommitLog | None = None
         self._leadership: Leadership | None = None
         self._guard = RollbackGuard(settings, pool, self._store, self._ledger)
@@ -88,11 +89,14 @@ class Controller:
                 self._leadership = None
             await asyncio.sleep(POLL_SECONDS)
 
+    def _create_standby(self) -> Standby:
+        return Standby(self._settings.config, self._store, bytes.fromhex(self._settings.secrets.tombstone_key))
+
     async def _run_term(self) -> None:
-        standby = Standby(self._settings.config, self._store, bytes.fromhex(self._settings.secrets.tombstone_key))
+        standby = self._standby
         position = await self._check_state(await self._wait_for_vacancy(standby))
         state = await standby.take_over(position, self._create_leader_id())
-        self._log = standby.log
+        self._log, self._standby = standby.log, self._create_standby()
         self._leadership = Leadership(
             self._settings, self._log, state, self._ledger, self.probe, self._guard, self._quorum_driver
         )

@@ -4,32 +4,32 @@ Whatever depends on the size of the state is done before the takeover, so a new 
 """
 
 import asyncio
+import gc
 import time
 from collections.abc import Callable
 
 from expunge.config import Config
-from expunge.control.loading import LoadedState, load_state
+from expunge.control.loading import LoadedState, StateLoader
 from expunge.storage.commit_log import CommitLog, Position, read_heartbeat
 from expunge.storage.metadata import MetadataStore
 
 # A standby takes over after it has seen no commit for this long. It must be at least MIN_TAKEOVER_SECONDS.
 TAKEOVER_SECONDS = 2
-# After two missed heartbeats, it starts to decode the state, in parallel with the rest of that wait.
+# After two missed heartbeats, it starts to load the state, in parallel with the rest of that wait.
 PRELOAD_SECONDS = 0.6
 POLL_SECONDS = 0.2
 LOG_READ_INTERVAL_SECONDS = 1
 
 
 class Standby:
-    """Serves for one election."""
+    """Serves until it wins an election. After a lost one, it still has the state, and is ready for the next."""
 
     def __init__(self, config: Config, store: MetadataStore, tombstone_key: bytes) -> None:
-        self._tombstone_key = tombstone_key
-        self._config = config
+        self._loader = StateLoader(config, tombstone_key)
         self._store = store
         self.log = CommitLog(store, Position(None, 0))
         self._log_read_time = time.monotonic()
-        # Decodes `log.state` in a thread. The state must not change until the task is done.
+        # Reads `_loader` in a thread, so no change may be applied until the task is done.
         self._loading: asyncio.Task[LoadedState] | None = None
 
     async def wait_for_vacancy(self, on_leader_commit: Callable[[], None]) -> Position:
@@ -55,19 +55,37 @@ class Standby:
         loading = await self._start_loading(position)
         state = await loading
         await self.log.take_over(leader_id)
+        self._loader.clear_state()  # It would keep the backlog in memory for the whole term.
         return state
 
     async def _start_loading(self, position: Position) -> asyncio.Task[LoadedState]:
         if self._loading is None or self.log.position != position:
             await self._read_log(position)
-            arguments = (self._config, self.log.state, time.monotonic(), time.time(), self._tombstone_key)
-            self._loading = asyncio.create_task(asyncio.to_thread(load_state, *arguments))
+            self._loading = asyncio.create_task(asyncio.to_thread(self._create_state))
         return self._loading
+
+    def _create_state(self) -> LoadedState:
+        """All the new objects stay alive, so the garbage collector would only traverse them again and again."""
+        gc.disable()
+        try:
+            return self._loader.create_state(time.monotonic(), time.time())
+        finally:
+            # These two calls move the objects to the oldest generation without a traversal.
+            gc.freeze()
+            gc.unfreeze()
+            gc.enable()
 
     async def _read_log(self, position: Position) -> None:
         if self._loading is not None:
             # The leader has committed since, so the state was outdated, or even incomplete: an error means nothing.
             await asyncio.gather(self._loading, return_exceptions=True)
-        self._loading, self.log.position = None, position
-        await self.log.read_state()
+            self._loading = None
+            # Its shards and erasures form cycles, and no automatic collection of the oldest generation may be due.
+            await asyncio.to_thread(gc.collect)
+        self.log.position = position
+        await asyncio.to_thread(self._decode_entries, await self.log.read_state())
         self._log_read_time = time.monotonic()
+
+    def _decode_entries(self, entries: list[dict[str, bytes | None]]) -> None:
+        for changes in entries:
+            self._loader.apply_changes(changes)
