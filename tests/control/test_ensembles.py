@@ -8,6 +8,7 @@ from expunge import formats, protocol
 from expunge.catalog import MAX_ENSEMBLE_COUNT, MAX_SHARD_COUNT, get_ensemble_id
 from expunge.config import EnsembleConfig, TrainingSpecification
 from expunge.control import ensembles, ingest
+from expunge.data.sealing import ResultCipher
 from expunge.errors import ConflictError, EnsembleBusyError, InvalidInputError
 from tests.support.control import TICK_SECONDS, ControlDriver, create_reference
 
@@ -156,3 +157,17 @@ def test_result_of_a_building_ensemble_is_ignored_once_the_counts_are_final():
     assert driver.get_state(erasure_id) == "retrained"
     driver.machine.erasures.add_results([formats.ShardResult(erasure_id, -1, 1, 0, bytes(4), ensemble_id=1)], b"")
     assert driver.machine.erasures.unfinished[erasure_id].results == []
+
+
+def test_later_ensemble_does_not_change_the_counts_of_an_earlier_erasure():
+    driver = ControlDriver()
+    erasure_id = driver.erase(5)
+    create_ensemble(driver)
+    # A shard that matches a user reports on every erasure that names one of the user's records, however old.
+    unmatched_result = formats.ShardResult(erasure_id, MAX_SHARD_COUNT, 0, array("I", [0]).tobytes(), 1)
+    matched_result = formats.ShardResult(erasure_id, 5, 1, array("I", [1]).tobytes(), 0)
+    driver.machine.erasures.add_results([ResultCipher(b"").seal_result(unmatched_result, b""), matched_result], b"")
+    for _ in range(5):
+        finish_jobs(driver)
+    status = driver.machine.erasures.unfinished[erasure_id].record.status
+    assert (status.get_state(), status.matched_records, status.unmatched_count) == ("retrained", 1, 0)

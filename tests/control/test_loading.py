@@ -1,4 +1,4 @@
-"""A standby that decodes each change as it arrives takes over with the same state as one that decodes all at the end."""
+"""Decoding each change as it arrives gives a standby the same state as decoding all of them at the end."""
 
 import random
 
