@@ -49,3 +49,8 @@ QUORUM_FILE_FORMAT = Format(1)
 # The summary of a backup, and the archive files beside it.
 BACKUP_FORMAT = Format(1)
 BACKUP_ARCHIVE_FORMAT = Format(1)
+
+
+def is_legacy_protocol(protocol_version: int) -> bool:
+    """Return whether a cluster with `protocol_version` may still have a node of release 0.1.0."""
+    return protocol_version < 2

@@ -119,5 +119,5 @@ def test_node_without_a_store_serves_predictions_and_delays_no_purge(driver):
         )
     )
     membership = driver.machine.membership
-    assert membership.list_serving_node_names() == ["worker"]
+    assert [item.record.node_name for item in driver.machine.predictors.list_registered()] == ["worker"]
     assert [member.record.node for member in membership.list_required_sweepers()] == list(NODES)

@@ -28,10 +28,10 @@ from expunge.control.shards import ShardTransitions
 from expunge.control.state import Shard
 from expunge.control.versions import VersionTracker
 from expunge.errors import ConflictError, EnsembleBusyError, InvalidInputError
+from expunge.format_versions import is_legacy_protocol
 from expunge.formats import EPOCH_SHIFT
 from expunge.protocol import CreateEnsemble
 
-MIN_PROTOCOL_VERSION = 2
 # A restore may forget ensembles whose objects still exist, so each epoch has its own range of ids.
 IDS_PER_EPOCH = 10**6
 # An unpromoted ensemble that is this many batches behind is built again, so that it never makes ingest fail.
@@ -67,10 +67,10 @@ class EnsembleManager:
         """A repeat with the same specification succeeds, and changes nothing."""
         catalog = self._shards.catalog
         check_ensemble_name(request.name)
-        if self._header.protocol_version < MIN_PROTOCOL_VERSION:
+        if is_legacy_protocol(self._header.protocol_version):
             raise ConflictError(
                 f"the cluster has protocol_version={self._header.protocol_version}, and a second ensemble needs"
-                f" {MIN_PROTOCOL_VERSION}: upgrade and start every node first"
+                " 2: upgrade and start every node first"
             )
         for key in CLUSTER_WIDE_KEYS:
             if getattr(request.specification.ensemble, key) != (value := getattr(self._config.ensemble, key)):

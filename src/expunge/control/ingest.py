@@ -13,7 +13,7 @@ from itertools import islice
 
 from expunge.control.journal import Journal, load_values
 from expunge.control.shard_table import ShardTable
-from expunge.control.state import BatchRecord, Shard, UnfoldedBatch
+from expunge.control.state import BATCH_PREFIX, BatchRecord, Shard, UnfoldedBatch, get_batch_key
 from expunge.data.sealing import RouteCipher
 from expunge.errors import AttemptClosedError, OverloadedError
 from expunge.formats import TOMBSTONE_BYTES, Batch, BatchObject, LedgerEntry
@@ -59,7 +59,7 @@ class IngestTracker:
         self._prefix_count = 0
         # Until then, another batch of the current bulk import is to be expected.
         self.bulk_end_time = -math.inf
-        for record in sorted(load_values(stored, "batch/", BatchRecord), key=lambda record: record.batch.number):
+        for record in sorted(load_values(stored, BATCH_PREFIX, BatchRecord), key=lambda record: record.batch.number):
             self._track_batch(record, now)
 
     def check_capacity(self) -> None:
@@ -96,7 +96,7 @@ class IngestTracker:
             Batch(batch_number, batch_object), attempt.filtered_sequence, request.shard_indexes, request.is_bulk
         )
         record.sealed_routes = self._cipher.seal_routes(request.routes, batch_object.reference.key)
-        self._journal.save(f"batch/{batch_number}", record)
+        self._journal.save(get_batch_key(batch_number), record)
         shards = self._track_batch(record, now)
         if not shards:  # A copy job wrote the batch for an ensemble that was deleted meanwhile.
             self._release_batch(self.batches[batch_number])
@@ -152,7 +152,7 @@ class IngestTracker:
     def _release_batch(self, batch: UnfoldedBatch) -> None:
         del self.batches[batch.record.batch.number]
         self._forget_prefixes(batch)
-        self._journal.save(f"batch/{batch.record.batch.number}", None)
+        self._journal.save(get_batch_key(batch.record.batch.number), None)
 
     def close_expired_attempts(self, now: float) -> None:
         self.attempts = {key: attempt for key, attempt in self.attempts.items() if now < attempt.expiry_time}

@@ -31,7 +31,7 @@ from expunge.control.state import HEADER_KEY, UNREAD_DATA_KEY, Shard
 from expunge.control.trainers import TrainerPool
 from expunge.control.versions import VersionTracker
 from expunge.errors import InvariantError, NotFoundError
-from expunge.format_versions import PROTOCOL
+from expunge.format_versions import PROTOCOL, is_legacy_protocol
 from expunge.formats import LedgerEntry, LedgerHead
 from expunge.protocol import JobKind, ShardReferences, SweepView
 
@@ -72,7 +72,7 @@ class ControlMachine:
         self.versions = VersionTracker(self.journal, stored, self.shards, config.serving.threshold)
         self.ingest = IngestTracker(self.journal, stored, self.shards, state.cipher, now)
         self.predictors = PredictorRegistry(self.journal, stored, config.serving.lease_seconds, now)
-        self.membership = Membership(self.journal, stored, config.cluster, self.predictors, now)
+        self.membership = Membership(self.journal, stored, config.cluster, now)
         self.purge = PurgeTracker(self.membership, leader_term)
         self.unread_data = next(load_values(stored, UNREAD_DATA_KEY, protocol.UnreadData), None)
         self.archive = ArchiveProgress(has_archive, config.erasure.deadline_seconds)
@@ -310,7 +310,7 @@ class ControlMachine:
         self.transitions.fail_hung_jobs(self.now)
         self.predictors.remove_silent_predictors(self.now)
         # A predictor of protocol version 1 stops answering when its key is missing.
-        if self.erasures.unacknowledged and self.header.protocol_version > 1:
+        if self.erasures.unacknowledged and not is_legacy_protocol(self.header.protocol_version):
             self.predictors.suspend_unresponsive_predictors()
         self.ingest.close_expired_attempts(self.now)
         self.ensembles.review_ensembles(self.unix_time)

@@ -4,7 +4,7 @@
 |----------------------|------------------------------------------------------------------------------------|
 | Holds copies         | The members: each node whose store has joined, until `remove-node`.                |
 | Must sweep           | The members, the draining stores and the previous directories.                     |
-| Serves predictions   | The nodes with a registered predictor, whether or not they are members.            |
+| Serves predictions   | Those with a predictor in `control/acknowledgment.py`, members or not.             |
 | Forms the quorum     | Those of `control/quorum.py`. `remove-node` does not change them.                  |
 
 A *draining* store runs on a removed disk. It hands its copies over and deletes them, and sweeps until it has none.
@@ -19,7 +19,6 @@ from dataclasses import dataclass
 from msgspec import Struct
 
 from expunge.config import ClusterConfig, NodeConfig
-from expunge.control.acknowledgment import PredictorRegistry
 from expunge.control.journal import Journal, load_values
 from expunge.errors import ForbiddenError, InvalidInputError, NotFoundError
 from expunge.protocol import PollSweep
@@ -80,16 +79,8 @@ def save_restored_members(
 
 
 class Membership:
-    def __init__(
-        self,
-        journal: Journal,
-        stored: Mapping[str, bytes],
-        cluster: ClusterConfig,
-        predictors: PredictorRegistry,
-        now: float,
-    ) -> None:
+    def __init__(self, journal: Journal, stored: Mapping[str, bytes], cluster: ClusterConfig, now: float) -> None:
         self._journal = journal
-        self._predictors = predictors
         self._start_time = now
         self._removed_disk_ids = set(load_values(stored, _REMOVED_DISK_PREFIX, str))
         self._known_names = {node.name for node in cluster.nodes}
@@ -112,9 +103,6 @@ class Membership:
         """Return the disks for which a purge waits. A previous directory never confirms a round."""
         previous_directories = map(Member, self.previous_directories.values())
         return [*self.members.values(), *self.draining_stores.values(), *previous_directories]
-
-    def list_serving_node_names(self) -> list[str]:
-        return sorted({registration.record.node_name for registration in self._predictors.list_registered()})
 
     def list_local_previous_directories(self, node: NodeConfig) -> list[MemberRecord]:
         """Return the previous directories that the store of `node` can inspect."""

@@ -4,6 +4,7 @@ from typing import Any
 
 from expunge import protocol
 from expunge.control.machine import ControlMachine
+from expunge.format_versions import is_legacy_protocol
 
 POLL_TYPES = (
     protocol.PollJobs,
@@ -76,7 +77,7 @@ def _answer_predictor(
         return None
     machine.predictors.record_reply(request, now)
     # Only a predictor of release 0.1.0 needs this besides `voters`.
-    has_released_nodes = header.protocol_version < 2
+    has_released_nodes = is_legacy_protocol(header.protocol_version)
     prefetch = machine.publisher.list_announced_models(request.known_prefetch_number) if has_released_nodes else []
     deltas = machine.versions.find_page_deltas(request.known_version)
     pages = machine.versions.get_changed_pages(request.known_version) if deltas is None else {}

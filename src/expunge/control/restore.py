@@ -10,9 +10,11 @@ from expunge.config import Config, NodeConfig
 from expunge.control.journal import Changes, Journal, load_values
 from expunge.control.membership import MemberRecord, load_members, load_previous_directories, save_restored_members
 from expunge.control.retention import RETENTION_KEY, AcceptedRetention
+from expunge.control.rollback import load_header
 from expunge.control.shard_table import CATALOG_KEY, ShardTable
 from expunge.control.shards import load_shards
 from expunge.control.state import (
+    BATCH_PREFIX,
     ERASURE_PREFIX,
     HEADER_KEY,
     RESULT_PREFIX,
@@ -87,7 +89,7 @@ def load_version_history(stored: Mapping[str, bytes], config: Config) -> Version
 def load_old_state(stored: Mapping[str, bytes], commit_number: int, config: Config) -> OldState:
     if not stored:
         return OldState(commit_number)
-    shards, header = load_shards(stored, config, 0), next(load_values(stored, HEADER_KEY, HeaderRecord), HeaderRecord())
+    shards, header = load_shards(stored, config, 0), load_header(stored)
     # A cluster without records accepts any retention setting, which must not count as confirmed for a backup's records.
     retention = next(load_values(stored, RETENTION_KEY, AcceptedRetention), None) if header.last_batch_number else None
     return OldState(
@@ -98,7 +100,7 @@ def load_old_state(stored: Mapping[str, bytes], commit_number: int, config: Conf
         previous_directories=load_previous_directories(stored),
         version_history=load_version_history(stored, config),
         manifest_keys=[shard.record.manifest.key for shard in shards if shard.record.manifest],
-        batch_keys=[record.batch.object.reference.key for record in load_values(stored, "batch/", BatchRecord)],
+        batch_keys=[record.batch.object.reference.key for record in load_values(stored, BATCH_PREFIX, BatchRecord)],
         unread_data=next(load_values(stored, UNREAD_DATA_KEY, UnreadData), None),
         catalog=shards.catalog,
         retention=retention,

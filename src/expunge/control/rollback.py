@@ -15,6 +15,7 @@ from expunge.config import Config
 from expunge.control.journal import Changes, Journal, load_values
 from expunge.control.shards import fence_stored_shard, load_shards
 from expunge.control.state import (
+    BATCH_PREFIX,
     ERASURE_PREFIX,
     HEADER_KEY,
     SHARD_PREFIX,
@@ -66,7 +67,7 @@ def load_header(stored: Mapping[str, bytes]) -> HeaderRecord:
 def list_root_keys(stored: Mapping[str, bytes]) -> list[str]:
     """Return the keys of the manifests and batches, through which the control state reaches every record."""
     keys = [record.manifest.key for record in load_values(stored, SHARD_PREFIX, ShardRecord) if record.manifest]
-    return keys + [record.batch.object.reference.key for record in load_values(stored, "batch/", BatchRecord)]
+    return keys + [record.batch.object.reference.key for record in load_values(stored, BATCH_PREFIX, BatchRecord)]
 
 
 @dataclass(frozen=True)

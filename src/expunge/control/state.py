@@ -27,6 +27,7 @@ from expunge.protocol import AuditOutcome, FinishShardJob, Job
 
 HEADER_KEY = "header"
 SHARD_PREFIX = "shard/"
+BATCH_PREFIX = "batch/"
 ERASURE_PREFIX = "erasure/"
 RESULT_PREFIX = "result/"
 # Only a restore writes this key.
@@ -222,6 +223,10 @@ class Shard:
 
 def get_shard_key(shard_index: int) -> str:
     return f"{SHARD_PREFIX}{shard_index}"
+
+
+def get_batch_key(batch_number: int) -> str:
+    return f"{BATCH_PREFIX}{batch_number}"
 
 
 def get_erasure_key(erasure_id: str) -> str:

@@ -11,6 +11,7 @@ from expunge.control.deltas import DeltaLog, create_page_deltas
 from expunge.control.journal import Journal, load_values
 from expunge.control.shard_table import ShardTable
 from expunge.control.state import Shard
+from expunge.format_versions import is_legacy_protocol
 from expunge.formats import (
     VERSION_KEY,
     Countdown,
@@ -133,7 +134,9 @@ class VersionTracker:
 
     def find_page_deltas(self, known_version: int) -> dict[int, PageDelta] | None:
         """Return None if `known_version` is not recent, or a predictor of release 0.1.0 may be running."""
-        return self._recent_pages.find_delta(known_version) if self.header.protocol_version >= 2 else None
+        if is_legacy_protocol(self.header.protocol_version):
+            return None
+        return self._recent_pages.find_delta(known_version)
 
     def has_history_to_archive(self) -> bool:
         return len(self._steps) >= HISTORY_PART_SIZE

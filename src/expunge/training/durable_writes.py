@@ -8,7 +8,7 @@ from typing import Any
 from blake3 import blake3
 
 from expunge.data.shard_manifest import ShardManifest
-from expunge.format_versions import PROTOCOL
+from expunge.format_versions import is_legacy_protocol
 from expunge.formats import ObjectReference
 from expunge.training.context import JobContext
 from expunge.training.manifests import encode_manifest
@@ -53,11 +53,10 @@ class DurableWrites:
     def _start_group(self) -> None:
         if self._group:
             self._wait_for_writes(self._max_pending_count - 1)
-            objects, is_upgraded = self._context.objects, self._context.job.protocol_version > PROTOCOL.oldest_version
-            writes = (
-                [objects.start_put_group(self._group)] if is_upgraded else start_separate_puts(objects, self._group)
-            )
-            self._pending_writes.append(writes)
+            if is_legacy_protocol(self._context.job.protocol_version):
+                self._pending_writes.append(start_separate_puts(self._context.objects, self._group))
+            else:
+                self._pending_writes.append([self._context.objects.start_put_group(self._group)])
             self._group = []
 
     def _wait_for_writes(self, max_pending_count: int) -> None:

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from expunge.data.shard_manifest import CheckpointEntry, ShardManifest
 from expunge.errors import ExpungeError, InvalidInputError, InvariantError
-from expunge.format_versions import MANIFEST_FORMAT, PROTOCOL
+from expunge.format_versions import MANIFEST_FORMAT, is_legacy_protocol
 from expunge.formats import ModelReference
 from expunge.models.base import State
 from expunge.models.checksums import compute_voter_checksum
@@ -44,7 +44,7 @@ def run_job(context: JobContext) -> FinishShardJob | FinishAudit | FinishCopy:
     if context.job.kind == "copy":
         return copy_records(context)
     manifest = read_manifest(context.job.snapshot, context.objects)
-    if context.job.protocol_version > PROTOCOL.oldest_version:
+    if not is_legacy_protocol(context.job.protocol_version):
         manifest = replace(manifest, format_version=MANIFEST_FORMAT.version)
     if context.job.snapshot.ignores_checkpoints:
         manifest = replace(manifest, checkpoints=[])

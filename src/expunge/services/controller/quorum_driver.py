@@ -16,6 +16,7 @@ from expunge.config import FIRST_QUORUM_GENERATION, NodeConfig, ProcessSettings,
 from expunge.control.machine import ControlMachine
 from expunge.control.quorum import advance_change, find_ledger_blocker, plan_request
 from expunge.errors import ExpungeError, InvalidInputError, UnavailableError
+from expunge.format_versions import is_legacy_protocol
 from expunge.protocol import ChangeQuorum, QuorumProgress, Reply, Request
 from expunge.storage.ledger_protocol import GetLedgerReport
 from expunge.storage.metadata import MetadataStore
@@ -28,8 +29,6 @@ if TYPE_CHECKING:
 
 logger = logging.getLogger(__name__)
 
-# The first protocol version whose processes follow the quorum record.
-QUORUM_PROTOCOL_VERSION = 2
 CALL_TIMEOUT_SECONDS = 2
 STEP_INTERVAL_SECONDS = 0.1
 IDLE_INTERVAL_SECONDS = 5
@@ -56,7 +55,7 @@ class QuorumDriver:
         return QuorumProgress(quorum, self._wait_reason if quorum.change else None)
 
     async def handle_request(self, request: ChangeQuorum, machine: ControlMachine) -> QuorumProgress:
-        if machine.header.protocol_version < QUORUM_PROTOCOL_VERSION:
+        if is_legacy_protocol(machine.header.protocol_version):
             raise InvalidInputError(
                 "the quorum can change only after every node runs this release: upgrade the others, and run"
                 " `expunge remove-node` for any that is lost"

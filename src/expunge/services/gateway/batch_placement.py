@@ -11,13 +11,12 @@ from collections import defaultdict
 from expunge.control.replicas import get_placement_group, select_owners
 from expunge.data.batches import EncodedBatch
 from expunge.errors import ExpungeError
+from expunge.format_versions import is_legacy_protocol
 from expunge.formats import ByteRange, get_shard_group
 from expunge.protocol import IngestAttempt
 from expunge.storage.objects import ObjectStore
 from expunge.storage.partial_copies import encode_partial_copy, get_partial_copy_key
 
-# A store of an earlier protocol version would sweep a partial copy at once.
-MIN_PROTOCOL_VERSION = 2
 # A node runs the jobs of a third of the shards that it owns, so with fewer ranges a copy saves no call.
 MIN_RANGE_COUNT = 4
 # The ranges of a larger batch are worth a call each, and its copies would double the writes of a bulk import.
@@ -45,7 +44,8 @@ class BatchPlacement:
 
     def start_writes(self, objects: ObjectStore, batch: EncodedBatch, key: str, attempt: IngestAttempt) -> None:
         """Nothing waits for the writes, so a slow or dead node does not delay ingest."""
-        if attempt.protocol_version < MIN_PROTOCOL_VERSION or len(batch.data) > MAX_BATCH_BYTES:
+        # A store of release 0.1.0 would sweep a partial copy at once.
+        if is_legacy_protocol(attempt.protocol_version) or len(batch.data) > MAX_BATCH_BYTES:
             return
 
         async def write_copy(node_name: str, ranges: list[ByteRange]) -> None:

@@ -13,7 +13,7 @@ from expunge.data.batches import EncodedBatch, encode_batch
 from expunge.data.json_records import decode_json_bodies, decode_json_records
 from expunge.data.records import concatenate_records
 from expunge.errors import AttemptClosedError, ConflictError, ExpungeError, UnavailableError
-from expunge.format_versions import PROTOCOL
+from expunge.format_versions import is_legacy_protocol
 from expunge.formats import BATCH_GROUP, BatchObject, create_object_key
 from expunge.protocol import CommitBatch, IngestAttempt, OpenIngest
 from expunge.services.gateway.batch_placement import BatchPlacement
@@ -94,7 +94,7 @@ class Ingestor:
 
     async def _write_batch(self, table: pa.Table, attempt: IngestAttempt) -> tuple[EncodedBatch, BatchObject | None]:
         context = self._context
-        self._accepts_revisions = attempt.protocol_version > PROTOCOL.oldest_version
+        self._accepts_revisions = not is_legacy_protocol(attempt.protocol_version)
         if not self._accepts_revisions and "revision" in table.schema.names:
             raise ConflictError(
                 f"the cluster has protocol_version={attempt.protocol_version}, which has no revisions: upgrade and"
