@@ -139,7 +139,7 @@ class Controller:
         if commit_number < marked_number:
             raise RolledBackError(
                 f"the metadata store was rolled back: it is at commit {commit_number}, and the ledger has seen commit"
-                f" {marked_number}. Stop the cluster and run `expunge restore`."
+                f" {marked_number}. Stop the cluster and run `expunge restore --from-disks`."
             )
         self._is_first_election = False
 

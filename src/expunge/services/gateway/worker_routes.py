@@ -69,6 +69,8 @@ class WorkerRoutes:
         """Return the caller's own token, so that retiring it ends the worker. The admin gets the current one."""
         tokens = self._settings.secrets.list_accepted_values("worker_token")
         if not tokens:
-            raise ForbiddenError("the cluster has no worker_token; create one with `expunge rotate-secrets`")
+            raise ForbiddenError(
+                "the cluster has no worker_token; create one with `expunge rotate-secrets`, and restart the nodes"
+            )
         token = parse_bearer_token(request.headers["authorization"].encode()).decode()
         return token if token in tokens else tokens[0]
