@@ -1,6 +1,7 @@
 """Lets the processes of a node share their reads of new ledger entries, through a cache in the node's reducer.
 
-Every trainer needs a wave's entry before its first job. At 1.7 MB each, their reads would fill the ledger nodes' links.
+Every trainer needs a wave's entry before its first job. At 1.7 MB each, their reads would fill the ledger nodes' links,
+which also carry the commits. So each reducer asks its parent in the broadcast tree, and only the root the ledger.
 """
 
 import asyncio
@@ -56,15 +57,17 @@ class EntryCache:
 
 
 class NodeLedger(Ledger):
-    def __init__(self, pool: RpcPool, view: QuorumView, node: NodeConfig) -> None:
+    def __init__(self, pool: RpcPool, view: QuorumView, cache_node: NodeConfig | None) -> None:
+        """Entries are read through the reducer of `cache_node`, or from the ledger nodes if that fails."""
         super().__init__(pool, view)
-        self._node = node
+        self.cache_node = cache_node
         self._avoidance_end_time = -math.inf
 
     async def read_ancestors(self, after_sequence: int, head: LedgerHead) -> list[LedgerItem]:
         # A rebuild of the whole index reads far more than the cache should hold, and only one process performs it.
-        if time.monotonic() >= self._avoidance_end_time and head.sequence - after_sequence <= MAX_CACHED_READ_ENTRIES:
-            node, request = self._node, ReadCachedAncestors(after_sequence, head)
+        is_recent = head.sequence - after_sequence <= MAX_CACHED_READ_ENTRIES
+        if (node := self.cache_node) and is_recent and time.monotonic() >= self._avoidance_end_time:
+            request = ReadCachedAncestors(after_sequence, head)
             try:
                 return await self._pool.call(node.host, node.get_port("reducer"), request, CACHE_TIMEOUT_SECONDS)
             except ExpungeError:

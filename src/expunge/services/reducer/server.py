@@ -18,14 +18,13 @@ from expunge.models.ensemble import create_fusion
 from expunge.models.fused_ensemble import Fusion
 from expunge.models.registry import load_model
 from expunge.protocol import Request
-from expunge.services.node_ledger import EntryCache, ReadCachedAncestors
+from expunge.services.node_ledger import EntryCache, NodeLedger, ReadCachedAncestors
 from expunge.services.reducer.model_cache import ModelCache
 from expunge.services.reducer.sum_service import SumService
 from expunge.services.store.concurrency import repeat_forever
 from expunge.services.sums.peers import SharedTasks, SumPeers
 from expunge.services.sums.protocol import EncodedSum, GetClusterLayout, GetSum, ProbeReducer, ReadModel, ReduceModels
 from expunge.services.worker.relay import list_relay_tokens
-from expunge.storage.ledger import Ledger
 from expunge.storage.object_backends import open_object_store
 from expunge.storage.object_files import get_objects_directory
 from expunge.storage.quorum_view import open_quorum_view
@@ -43,7 +42,8 @@ class Reducer:
         self._catalog = resolve_catalog(None, settings.config)
         self._objects = open_object_store(settings, pool)
         self._models = ModelCache(get_objects_directory(settings.node_directory), self._objects)
-        self._entries = EntryCache(Ledger(pool, open_quorum_view(settings)))
+        self._ledger = NodeLedger(pool, open_quorum_view(settings), None)
+        self._entries = EntryCache(self._ledger)
         self._peers = SumPeers(pool, cluster.nodes)
         # By ensemble id. A plug-in may import large libraries, so it is loaded only once a request needs it.
         self._services: dict[int, SumService] = {}
@@ -79,6 +79,7 @@ class Reducer:
 
     async def _run_maintenance(self) -> None:
         await self._update_layout()
+        self._ledger.cache_node = self._peers.find_parent(self._settings.node.name)
         for ensemble_id, service in list(self._services.items()):
             if self._catalog.find_ensemble(ensemble_id) is None:
                 self._services.pop(ensemble_id).close()

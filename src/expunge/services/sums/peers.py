@@ -73,6 +73,11 @@ class SumPeers:
             self._nodes = {node.name: node for node in nodes}
             self.tree = SumTree(self._nodes)
 
+    def find_parent(self, node_name: str) -> NodeConfig | None:
+        """Return the nearest ancestor of `node_name` in the broadcast tree that is not avoided."""
+        names = self.tree.list_ancestors(node_name)
+        return next((self._nodes[name] for name in names if name not in self.avoided_names), None)
+
     def has_several_hosts(self) -> bool:
         return len({node.host for node in self._nodes.values()}) > 1
 
