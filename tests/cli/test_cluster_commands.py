@@ -51,7 +51,8 @@ def test_import_erase_export_audit_and_evaluate(cluster: TemporaryCluster, tmp_p
 
     export_path = tmp_path / "export.parquet"
     assert run_on_cluster(cluster, "export", "--output", export_path)["record_count"] == len(remaining)
-    assert pq.read_table(export_path).sort_by(SORT_KEYS).to_pydict() == remaining.sort_by(SORT_KEYS).to_pydict()
+    expected_columns = remaining.sort_by(SORT_KEYS).to_pydict() | {"revision": [0] * len(remaining)}
+    assert pq.read_table(export_path).sort_by(SORT_KEYS).to_pydict() == expected_columns
     assert export_path.stat().st_mode & 0o777 == 0o600
 
     assert run_on_cluster(cluster, "audit")["is_match"]
