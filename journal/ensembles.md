@@ -26,4 +26,20 @@ whoever reads the metadata store can link the shards of a lone erasure by timing
 | `python -m tests.simulation.run --first-seed 1000100 --seed-count 600` | No violation. 1,485 creations and 1,012 deletions met an unfinished erasure. |
 | Three planted bugs: tombstones selected by the ledger's shard indexes, ingests left open across a creation, and an erasure without routes that covers no shard | The simulation finds each within 4 s. The fault harness finds the first too. |
 | `python -m faults --ensembles`: 14 mixed faults; and 6 replacements among 6 operator faults (`--seed 3`) | Every promise held. |
-| The same on S3, with 6 replacements among 4 restores (`--seed 5`) | 3 of 1,271 receipts listed a shard with more matches than the erasure's total. Each shard belonged to a build and reported after the total was final, probably on a batch that raced with the erasure. The leader now ignores such results. |
+| The same on S3, with 6 replacements among 4 restores (`--seed 5`) | 3 of 1,271 receipts listed a shard with more matches than the erasure's total. Each shard belonged to a build and reported after the total was final, probably on a batch that raced with the erasure. The leader now ignores such results, and a repeat had no false receipt. |
+
+## Speed
+
+[The manual](../docs/ensembles.md#priority) has the one run at medium. Smaller runs of `benchmarks/ensemble_build.py`, on a shared machine:
+
+| Records, shards | Import | Build | Ingest to vote, p99 | Slowest acknowledgment |
+|---|---|---|---|---|
+| 3 million, 32 | 11.9 s | 11.0 s | 2.5 s | 0.22 s |
+| 7.5 million, 128 | 15.0 s | 11.4 s | 4.5 s | 0.23 s |
+
+Medium's 24 s to the vote and its 7.9 s acknowledgment are unexplained. A first guess was that copy jobs take each slot while
+ingest jobs wait for their rate limit. In simulated time the longest wait was 5.06 s with and without reserved slots, so that change
+was dropped. A [stalled disk](disk-contention.md) is the next suspect, and was not measured.
+
+With one ensemble, `benchmarks/peers/serving.py` gave 54,500-56,900 requests a second on one core, against 57,200-60,200 for release
+0.1.0, in three alternating runs; without the token, both gave about 25,800. That compares all changes since the release, not this one alone.
