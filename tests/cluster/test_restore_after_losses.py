@@ -68,7 +68,9 @@ def test_lost_metadata_is_rebuilt_from_the_disks(start_cluster):
     with cluster.create_client() as client:
         check_cluster(client, records, ["u0", "u1"])
         assert client.get_erasure(purged.id).info == purged.info
-        assert client.get_erasure(acknowledged.id).matched_records == 6
+        # The lost metadata may have held the results of a job that removed more records, so the count is unknown.
+        restored = client.get_erasure(acknowledged.id)
+        assert (restored.state, restored.matched_records) == ("purged", None)
     assert find_canary(cluster.data_directory, "u0") == find_canary(cluster.data_directory, "u1") == []
 
 
