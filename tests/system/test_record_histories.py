@@ -6,6 +6,7 @@ Set EXPUNGE_HISTORY_SEEDS, such as to "1,2,3", to run other histories.
 import os
 import re
 import shutil
+import signal
 import time
 from datetime import timedelta
 
@@ -17,11 +18,12 @@ from expunge.cluster.archive_location import TEMPORARY_ARCHIVE_NAME
 from expunge.errors import ConflictError
 from tests.support.commands import get_json_output
 from tests.support.disks import read_files, replace_directory
-from tests.support.ensembles import check_ensembles
+from tests.support.ensembles import TEXTS, check_ensembles
 from tests.support.record_history import EPOCH, RecordHistory, get_token
 from tests.support.restores import run_backup, run_restore
-from tests.support.system import create_config
+from tests.support.system import create_config, send_request
 from tests.support.waiting import WAIT_SECONDS, wait_until
+from tests.support.workers import run_worker
 
 SEEDS = [int(seed) for seed in os.environ.get("EXPUNGE_HISTORY_SEEDS", "0").split(",")]
 INITIAL_MAX_AGE_DAYS = 400
@@ -185,3 +187,35 @@ def test_any_history_equals_a_new_cluster(seed, start_cluster, tmp_path):
             client.create_ensemble(name, config)
         client.ingest(remaining_records)
         assert {name: get_digests(client, name) for name in names} == digests
+
+
+def test_worker_alone_applies_a_history_to_several_ensembles(start_cluster, tmp_path):
+    cluster = start_cluster(create_retention_config(INITIAL_MAX_AGE_DAYS), node_count=2)
+    driver, description = HistoryDriver(cluster, 0, tmp_path), cluster.read_description()
+    variables = {"EXPUNGE_GATEWAY_URLS": ",".join(description.gateway_urls), "EXPUNGE_TOKEN": description.worker_token}
+    with (
+        run_worker(tmp_path / "worker", variables, "--slots=2", "--predictors=1") as worker,
+        cluster.create_client() as client,
+    ):
+        worker_url = worker.read_announcement()["predictor_url"]
+        client.ingest(driver.history.create_records(200) + driver.history.create_corrections(60))
+        driver.update_cutoff(client)
+        driver.create_ensemble(client)
+        driver.change_records(client)
+        driver.promote_ensemble(client)
+        # From here on the worker runs every job. The build's copy jobs needed a node.
+        cluster.signal_processes(signal.SIGSTOP, role="trainer")
+        try:
+            driver.update_cutoff(client)
+            driver.change_records(client)
+            cluster.signal_processes(signal.SIGKILL, client.get_status().leader_node, "controller")
+            check_ensembles(client, driver.history.list_remaining_records(), ["default", "ensemble-0"])
+            client.delete_ensemble("default")
+            driver.change_records(client)
+            check_ensembles(client, driver.history.list_remaining_records(), ["ensemble-0"])
+            wait_until(lambda: not client.get_status().unpurged_erasures and not driver.find_removed_tokens())
+        finally:
+            cluster.signal_processes(signal.SIGCONT, role="trainer")
+        reply = send_request(worker_url, "POST", "/v1/predict", description.predict_token, {"texts": TEXTS})
+        assert reply.body["scores"] == client.predict(TEXTS).scores
+    assert driver.run_command("audit")["is_match"]
