@@ -109,7 +109,10 @@ class Controller:
         if self._is_first_election and (position.leader_id or b"").startswith(self._leader_prefix):
             # The wait covers a replaced machine whose predecessor still runs.
             await asyncio.sleep(MIN_TAKEOVER_SECONDS)
-            return position
+            # Another controller usually takes over while a large state is read. This one is then a ready standby.
+            await standby.start_loading(position)
+            if await read_position(self._store) == position:
+                return position
         self._is_first_election = False
         return await standby.wait_for_vacancy(self._record_leader_commit)
 

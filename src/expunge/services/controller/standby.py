@@ -47,18 +47,18 @@ class Standby:
                 if time.monotonic() >= self._log_read_time + LOG_READ_INTERVAL_SECONDS:
                     await self._read_log(position)
             elif unchanged_poll_count * POLL_SECONDS >= PRELOAD_SECONDS:
-                await self._start_loading(position)
+                await self.start_loading(position)
         return heartbeat.position
 
     async def take_over(self, position: Position, leader_id: bytes) -> LoadedState:
         """Become the leader, or raise LeadershipLostError if anything was committed after `position`."""
-        loading = await self._start_loading(position)
+        loading = await self.start_loading(position)
         state = await loading
         await self.log.take_over(leader_id)
         self._loader.clear_state()  # It would keep the backlog in memory for the whole term.
         return state
 
-    async def _start_loading(self, position: Position) -> asyncio.Task[LoadedState]:
+    async def start_loading(self, position: Position) -> asyncio.Task[LoadedState]:
         if self._loading is None or self.log.position != position:
             await self._read_log(position)
             self._loading = asyncio.create_task(asyncio.to_thread(self._create_state))
