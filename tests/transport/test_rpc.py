@@ -10,7 +10,7 @@ import pytest
 from expunge.cluster.credentials import write_certificates
 from expunge.cluster.ports import reserve_ports
 from expunge.config import NodeConfig, TlsConfig
-from expunge.errors import ExpungeError, InvalidInputError, NotLeaderError, UnauthorizedError, UnavailableError
+from expunge.errors import ExpungeError, InvalidInputError, NotLeaderError, UnavailableError
 from expunge.protocol import GetLedgerHead, JobAssignment, PollJobs, ReleasePin, RemoveNode, RequestAudit
 from expunge.transport.frames import FrameProtocol, encode_body
 from expunge.transport.rpc import BulkRequest, RpcPool, RpcServer
@@ -126,7 +126,8 @@ async def test_pool_reconnects_after_a_restart(service: Service) -> None:
 
 async def test_wrong_token_is_refused(service: Service, tls: TlsConfig | None) -> None:
     pool = RpcPool("other", tls)
-    with pytest.raises(UnauthorizedError):
+    # Callers retry an UnavailableError at another peer. Any other error stops their process.
+    with pytest.raises(UnavailableError, match="token differs"):
         await pool.call(HOST, service.port, PollJobs("trainer", "a", []), 30)
     await pool.close()
 

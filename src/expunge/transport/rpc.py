@@ -40,6 +40,10 @@ _MAX_PENDING_BYTES = 128 * 1024**2
 _CALL_OVERHEAD_BYTES = 4096
 
 
+class TokenRefusedError(UnavailableError, UnauthorizedError):
+    """A peer with other secrets counts as down, so that it cannot stop the processes of the nodes that call it."""
+
+
 class BulkRequest(Request[Reply], frozen=True):
     """A call with a large request or reply. It uses a second connection, so that it does not delay small calls."""
 
@@ -227,7 +231,7 @@ class _ClientConnection(FrameProtocol):
 
     def handle_frame(self, call_id: int, label: str, body: memoryview) -> None:
         if call_id == _HANDSHAKE_CALL_ID:
-            self._fail_calls(create_error(label, f"{self._address}: {str(body, 'utf-8', 'replace')}"))
+            self._fail_calls(TokenRefusedError(f"{self._address}: {str(body, 'utf-8', 'replace')}"))
         elif (reply := self._replies.get(call_id)) is not None and not reply.done():
             reply.set_result((label, body))
 
