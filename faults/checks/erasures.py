@@ -51,8 +51,10 @@ class MatchBounds:
         return int(is_certain[record_indexes].sum()), int(self._is_possible[record_indexes].sum())
 
 
-def can_lack_counts(facts: Facts, number: int, replied_at: float) -> bool:
+def can_lack_counts(facts: Facts, erasure_id: str, replied_at: float) -> bool:
     """Return whether a restore may have met the unpurged erasure without the metadata or the objects that count it."""
+    # A repeated request is the same erasure as the first.
+    number = min(facts.erasure_numbers[erasure_id])
     for restore in facts.list_restores(facts.get_send_time(number), replied_at):
         states = {item.info.state for item in facts.erasure_reports[number] if item.replied_at < restore.restored_at}
         if "purged" not in states and (restore.has_lost_metadata or restore.has_lost_ledger or not states):
@@ -160,7 +162,7 @@ def _check_matched_count(
 ) -> Iterator[Violation]:
     for report in reports:
         has_no_counts = report.info.retrained_at and report.info.matched_records is None
-        if has_no_counts and not can_lack_counts(facts, number, report.replied_at):
+        if has_no_counts and not can_lack_counts(facts, report.info.id, report.replied_at):
             yield Violation("API", f"matched_records is null, although no recovery can have lost it: {report}")
             return
         if report.has_total_counts and report.info.matched_records is not None:

@@ -115,7 +115,7 @@ class ReceiptChecker:
         if (part.scope, part.id_count) != (scope, len(targets)) or not has_true_shards:
             yield "scope, id_count or shards"
             return
-        has_lost_counts = part.matched_records is None and can_lack_counts(facts, erasure.number, call.replied_at)
+        has_lost_counts = part.matched_records is None and can_lack_counts(facts, part.id, call.replied_at)
         if part.unmatched_count is not None:
             target_bounds = np.array([self._bounds.compute_bounds(indexes, call.replied_at) for _, indexes in targets])
             max_count, min_count = (target_bounds == 0).sum(axis=0)

@@ -1,15 +1,25 @@
 """After a restore, each ensemble copies its records to the others."""
 
-from expunge.catalog import get_ensemble_id
+from msgspec import msgpack
+
+from expunge.catalog import MAX_SHARD_COUNT, get_ensemble_id
+from expunge.control.state import get_result_key
+from expunge.data.sealing import ResultCipher
+from expunge.formats import ShardResult
 from tests.control.test_ensembles import create_ensemble, finish_jobs
 from tests.support.control import TICK_SECONDS, ControlDriver
 
 
-def test_copies_into_the_promoted_ensemble_keep_a_slot_during_a_wave():
+def create_driver():
     driver = ControlDriver()
     create_ensemble(driver)
     for _ in range(100):
         finish_jobs(driver)
+    return driver
+
+
+def test_copies_into_the_promoted_ensemble_keep_a_slot_during_a_wave():
+    driver = create_driver()
     for shard in driver.machine.shards.by_ensemble[1]:
         driver.machine.transitions.add_copy_target(shard, 0)
     driver.advance_time(TICK_SECONDS)
@@ -17,3 +27,17 @@ def test_copies_into_the_promoted_ensemble_keep_a_slot_during_a_wave():
     driver.advance_time(TICK_SECONDS)
     driver.erase(*range(8))
     assert {get_ensemble_id(job.snapshot.shard_index) for job in driver.list_jobs()} == {0, 1}
+
+
+def test_sealed_result_of_a_restore_gets_the_digest_of_the_first_clean_model():
+    driver, cipher = create_driver(), ResultCipher(b"")
+    erasure_id = driver.erase(0)
+    result = cipher.seal_result(ShardResult(erasure_id, MAX_SHARD_COUNT, 1, (1).to_bytes(4, "little"), 0), bytes(8))
+    driver.stored[get_result_key(result)] = msgpack.encode(result)
+    driver.replace_leader()
+    for _ in range(100):
+        finish_jobs(driver)
+    driver.replace_leader()
+    (result,) = (item for item in driver.machine.erasures.get_details(erasure_id).results if item.sealed_fields)
+    expected_digest = driver.machine.shards.by_ensemble[1][0].record.model.weights_digest
+    assert (result.matched_records, cipher.open_result(result).weights_digest) == (1, expected_digest)

@@ -1,5 +1,6 @@
 """Unfinished erasures, from their admission through `acknowledged` and `retrained` to `purged`."""
 
+import itertools
 import math
 from collections import deque
 from collections.abc import Iterable, Iterator, Mapping
@@ -8,7 +9,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from expunge.catalog import FOUNDING_ENSEMBLE_ID, Routes
+from expunge.catalog import FOUNDING_ENSEMBLE_ID, Routes, get_ensemble_id
 from expunge.control.acknowledgment import PredictorRegistry
 from expunge.control.ages import AgeTracker
 from expunge.control.archive_progress import ArchiveProgress
@@ -25,7 +26,7 @@ from expunge.control.state import (
 )
 from expunge.control.stored_erasures import StoredErasure
 from expunge.control.wave import WaveCounters
-from expunge.data.sealing import RouteCipher
+from expunge.data.sealing import ResultCipher, RouteCipher
 from expunge.formats import ErasureDetails, ErasureStatus, LedgerEntry, ShardResult
 
 # An erasure is lone if it and the other small erasures of about the last second name at most this many ids.
@@ -53,14 +54,15 @@ class ErasureTracker:
         journal: Journal,
         stored: Mapping[str, bytes],
         shards: ShardTable,
-        cipher: RouteCipher,
+        tombstone_key: bytes,
         deadline_seconds: float,
         now: float,
     ) -> None:
         self._deadline_seconds = deadline_seconds
         self._journal = journal
         self._shards = shards
-        self._cipher = cipher
+        self._cipher = RouteCipher(tombstone_key)
+        self._result_cipher = ResultCipher(tombstone_key)
         self._admitted: list[Erasure] = []
         self._newly_enforced: list[Erasure] = []
         # Loaded erasures that a recovery has acknowledged after their retrain. Their counts need the loaded results.
@@ -230,6 +232,19 @@ class ErasureTracker:
                 if not erasure.results[index].weights_digest and not result.sealed_fields:
                     erasure.results[index] = replace(erasure.results[index], weights_digest=weights_digest)
                 self._journal.save(get_result_key(result), erasure.results[index])
+
+    def add_restored_digests(self, shard: Shard, weights_digest: bytes) -> None:
+        """Complete the sealed results of a restore. The job that has just trained `shard` matched nothing to report."""
+        if not self._restored_indexes or get_ensemble_id(shard.record.index) == FOUNDING_ENSEMBLE_ID:
+            return
+        for erasure in itertools.takewhile(
+            lambda item: item.sequence <= shard.record.trained_sequence, shard.untrained
+        ):
+            erasure_id, cipher = erasure.record.status.id, self._result_cipher
+            key = erasure_id, cipher.compute_pseudonym(erasure_id, shard.record.index)
+            if (index := self._restored_indexes.get(key)) is not None:
+                result = erasure.results[index] = cipher.add_missing_digest(erasure.results[index], weights_digest)
+                self._journal.save(get_result_key(result), result)
 
     def advance_shard(self, shard: Shard, unix_time: float) -> None:
         """Advance the erasures that the sequences in `shard.record` have reached."""

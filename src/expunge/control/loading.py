@@ -35,6 +35,7 @@ class LoadedState:
 class StateLoader:
     def __init__(self, config: Config, tombstone_key: bytes) -> None:
         self._config = config
+        self._tombstone_key = tombstone_key
         self._cipher = RouteCipher(tombstone_key)
         self._erasures = StoredErasures(self._cipher)
         self._other_values: dict[str, bytes] = {}
@@ -61,7 +62,7 @@ class StateLoader:
         header = next(load_values(values, HEADER_KEY, HeaderRecord), HeaderRecord())
         PROTOCOL.check_version(header.protocol_version, "the control state")
         journal, shards = Journal(), load_shards(values, config, now)
-        erasures = ErasureTracker(journal, values, shards, self._cipher, config.erasure.deadline_seconds, now)
+        erasures = ErasureTracker(journal, values, shards, self._tombstone_key, config.erasure.deadline_seconds, now)
         # A leader whose clock is behind its predecessor's must not extend the deadlines.
         erasures.load_erasures(self._erasures.by_id.values(), now, max(unix_time, header.saved_at))
         return LoadedState(journal, header, shards, self._cipher, erasures, values)

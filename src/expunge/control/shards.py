@@ -222,7 +222,10 @@ class ShardTransitions:
         record.last_trained_slice_count = result.trained_slice_count
         record.audited_at = record.audited_at or unix_time
         self._replace_model(shard, result.model if is_publishable else None)
-        self._erasures.add_results(result.results, result.model.weights_digest if result.model else b"")
+        weights_digest = result.model.weights_digest if result.model else b""
+        if shard.is_ready:  # A build has only some of the records, so a receipt must not state its counts or models.
+            self._erasures.add_restored_digests(shard, weights_digest)
+            self._erasures.add_results(result.results, weights_digest)
         self._commit_manifest(shard, attempt, result, now, unix_time)
         shard.untrained_time = shard.batches[0].commit_time if shard.batches else None
         shard.last_training_time = attempt.start_time

@@ -53,11 +53,9 @@ class ResultCipher:
     def seal_result(self, result: ShardResult, tombstone_fingerprints: bytes) -> ShardResult:
         """Return `result` with a negative pseudonym as its `shard_index`, which is stable for one erasure and shard."""
         fields = SealedFields(result.shard_index, result.weights_digest, tombstone_fingerprints)
-        name = f"{result.erasure_id}/{result.shard_index}".encode()
-        pseudonym = blake3(name, key=derive_key(self._key, "pseudonym", 32)).digest(_PSEUDONYM_BYTES)
         return replace(
             result,
-            shard_index=-1 - int.from_bytes(pseudonym),
+            shard_index=self.compute_pseudonym(result.erasure_id, result.shard_index),
             weights_digest=b"",
             ensemble_id=get_ensemble_id(result.shard_index),
             sealed_fields=self._cipher.encrypt(msgpack.encode(fields), [result.erasure_id.encode()]),
@@ -66,3 +64,12 @@ class ResultCipher:
     def open_result(self, result: ShardResult) -> SealedFields:
         data = self._cipher.decrypt(result.sealed_fields, [result.erasure_id.encode()])
         return msgpack.decode(data, type=SealedFields)
+
+    def compute_pseudonym(self, erasure_id: str, shard_index: int) -> int:
+        name = f"{erasure_id}/{shard_index}".encode()
+        return -1 - int.from_bytes(blake3(name, key=derive_key(self._key, "pseudonym", 32)).digest(_PSEUDONYM_BYTES))
+
+    def add_missing_digest(self, result: ShardResult, weights_digest: bytes) -> ShardResult:
+        fields = self.open_result(result)
+        result = replace(result, shard_index=fields.shard_index, weights_digest=fields.weights_digest or weights_digest)
+        return self.seal_result(result, fields.tombstone_fingerprints)
