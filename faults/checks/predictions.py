@@ -43,9 +43,9 @@ def check_canaries(facts: Facts) -> Iterator[Violation]:
 
 
 def _is_within_lease(facts: Facts, call: PredictCall) -> bool:
-    """A worker outlives the nodes, and answers from the old epoch for one lease after they have stopped."""
+    """The harness rolls disks back within a lease, in which a worker still answers from the old epoch."""
     restores = facts.restores[facts.get_epoch(call.version) :]
-    if not restores or call.replied_at < restores[0].restored_at:
+    if not restores or restores[0].disks_rolled_back_to is None or call.replied_at < restores[0].restored_at:
         return False
     return call.sent_at < restores[0].stopped_at + facts.config.serving.lease_seconds
 

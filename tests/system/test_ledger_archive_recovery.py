@@ -5,6 +5,7 @@ import shutil
 import signal
 import time
 
+import pytest
 from msgspec.structs import replace
 
 from expunge import Client
@@ -278,7 +279,8 @@ def test_restore_from_old_disks_purges_again(start_cluster, tmp_path):
     assert recovered.purged_at > erasure.purged_at and replace(recovered, purged_at=erasure.purged_at) == erasure
 
 
-def test_recovery_outwaits_the_lease_of_a_worker_that_the_snapshot_does_not_list(start_cluster, tmp_path):
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_recovery_outwaits_the_lease_of_a_worker_that_the_snapshot_does_not_list(start_cluster, tmp_path, is_restored):
     lease_seconds = 15
     cluster = start_cluster(create_archive_config(tmp_path / "archive", lease_seconds))
     ingest_records(cluster)
@@ -287,7 +289,10 @@ def test_recovery_outwaits_the_lease_of_a_worker_that_the_snapshot_does_not_list
     last_renewal_time = time.monotonic()
     cluster.stop()
     replace_directory(cluster.data_directory, tmp_path / "snapshot")
-    cluster.start()
-    with cluster.create_client() as client:
-        client.erase(["u2"])
+    if is_restored:
+        get_json_output("restore", "--from-disks", "--data-directory", cluster.data_directory)
+    else:
+        cluster.start()
+        with cluster.create_client() as client:
+            client.erase(["u2"])
     assert time.monotonic() > last_renewal_time + lease_seconds

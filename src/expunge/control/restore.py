@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from expunge.catalog import FOUNDING_ENSEMBLE_ID, Catalog, get_ensemble_id
 from expunge.config import Config, NodeConfig
+from expunge.control.acknowledgment import PredictorRegistry
 from expunge.control.journal import Changes, Journal, load_values
 from expunge.control.membership import MemberRecord, load_members, load_previous_directories, save_restored_members
 from expunge.control.retention import RETENTION_KEY, AcceptedRetention
@@ -40,7 +41,7 @@ from expunge.formats import (
     ShardResult,
     VersionHistory,
 )
-from expunge.protocol import UnreadData
+from expunge.protocol import UnreadData, is_worker_name
 
 # Versions stay below 2^53.
 MAX_EPOCH = 2 ** (53 - EPOCH_SHIFT) - 1
@@ -71,6 +72,8 @@ class OldState:
     unread_data: UnreadData | None = None
     catalog: Catalog | None = None
     retention: AcceptedRetention | None = None
+    # Whether the predictor of a worker is registered.
+    has_workers: bool = False
 
 
 def load_erasures(stored: Mapping[str, bytes]) -> list[ErasureDetails]:
@@ -92,6 +95,7 @@ def load_old_state(stored: Mapping[str, bytes], commit_number: int, config: Conf
     shards, header = load_shards(stored, config, 0), load_header(stored)
     # A cluster without records accepts any retention setting, which must not count as confirmed for a backup's records.
     retention = next(load_values(stored, RETENTION_KEY, AcceptedRetention), None) if header.last_batch_number else None
+    predictors = PredictorRegistry(Journal(), stored, config.serving.lease_seconds, 0)
     return OldState(
         commit_number,
         ledger_head=header.ledger_head,
@@ -103,6 +107,7 @@ def load_old_state(stored: Mapping[str, bytes], commit_number: int, config: Conf
         batch_keys=[record.batch.object.reference.key for record in load_values(stored, BATCH_PREFIX, BatchRecord)],
         unread_data=next(load_values(stored, UNREAD_DATA_KEY, UnreadData), None),
         catalog=shards.catalog,
+        has_workers=any(is_worker_name(item.record.node_name) for item in predictors.registrations.values()),
         retention=retention,
     )
 

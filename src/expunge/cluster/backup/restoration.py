@@ -149,9 +149,9 @@ class Restoration:
         self._create_plan(LedgerContents())
 
     async def restore_cluster(
-        self, store: MetadataStore, lease_seconds: float, report_progress: ReportProgress
+        self, store: MetadataStore, report_progress: ReportProgress, *, holds_directory_lock: bool
     ) -> RestoreResult:
-        """`lease_seconds` is 0 if no predictor can be running."""
+        """With `holds_directory_lock`, no node's predictor can be running. That of a worker still can."""
         log = CommitLog(store, await read_position(store))
         # The ledger is read again, because only now is it known that no leader appends to it.
         self._node_ledger, _ = await asyncio.gather(self._read_node_ledger(), asyncio.sleep(LEADER_SILENCE_SECONDS))
@@ -164,6 +164,8 @@ class Restoration:
 
         await write_merged_ledger(self._ledger, plan, self._node_ledger, self._other_ledgers)
         await log.stop_serving()
+        has_no_predictor = holds_directory_lock and self._is_metadata_current(old_state) and not old_state.has_workers
+        lease_seconds = 0 if has_no_predictor else self._settings.config.serving.lease_seconds
         lease_end_time = time.monotonic() + lease_seconds * (1 + MAX_CLOCK_DRIFT)
         if old_state.version_history:
             await self._ledger.put_versions(old_state.version_history)
@@ -324,19 +326,22 @@ class Restoration:
                 " again"
             ) from error
 
+    def _is_metadata_current(self, old_state: restore.OldState) -> bool:
+        ledgers = [source.contents for source in (self._node_ledger, *self._other_ledgers)]
+        return (
+            old_state.version_history is not None
+            and self._options.accepted_loss != "all_nodes"
+            and old_state.commit_number >= max(ledger.commit_number for ledger in ledgers)
+            and old_state.ledger_head.sequence >= max(ledger.head.sequence for ledger in ledgers)
+        )
+
     def _find_unread_data(
         self, plan: RestorePlan, catalog: Catalog, old_state: restore.OldState, records: MergedRecords
     ) -> tuple[set[str], UnreadData | None]:
         """Return the keys that are known to be missing from `records`, and what the stores must keep."""
         if self._options.discards_newer_records:
             return set(), None
-        ledgers = [source.contents for source in (self._node_ledger, *self._other_ledgers)]
-        is_metadata_current = (
-            old_state.version_history is not None
-            and self._options.accepted_loss != "all_nodes"
-            and old_state.commit_number >= max(ledger.commit_number for ledger in ledgers)
-            and old_state.ledger_head.sequence >= max(ledger.head.sequence for ledger in ledgers)
-        )
+        is_metadata_current = self._is_metadata_current(old_state)
         if is_metadata_current:
             missing_keys = records.find_missing_keys(self._disks, old_state.manifest_keys, old_state.batch_keys)
         else:

@@ -111,7 +111,7 @@ async def _restore_with_running_processes(
                 " directory of each, and start them again with --restore"
             ) from error
         try:
-            return await restoration.restore_cluster(store, settings.config.serving.lease_seconds, report_progress)
+            return await restoration.restore_cluster(store, report_progress, holds_directory_lock=False)
         except LeadershipLostError as error:
             raise ConflictError(
                 f"this restore did not commit: {error}. If another restore is running, let it finish. Unless the"
@@ -140,7 +140,7 @@ async def _restore_with_own_processes(
         store = await stack.enter_async_context(
             start_local_metadata(deployment, replaces_metadata=options.replaces_metadata)
         )
-        return await restoration.restore_cluster(store, 0, report_progress)
+        return await restoration.restore_cluster(store, report_progress, holds_directory_lock=True)
 
 
 @contextlib.asynccontextmanager
