@@ -2,7 +2,7 @@
 
 from msgspec import msgpack
 
-from expunge.catalog import MAX_SHARD_COUNT, get_ensemble_id
+from expunge.catalog import MAX_SHARD_COUNT
 from expunge.control.state import get_result_key
 from expunge.data.sealing import ResultCipher
 from expunge.formats import ShardResult
@@ -26,7 +26,7 @@ def test_copies_into_the_promoted_ensemble_keep_a_slot_during_a_wave():
     driver.replace_leader()
     driver.advance_time(TICK_SECONDS)
     driver.erase(*range(8))
-    assert {get_ensemble_id(job.snapshot.shard_index) for job in driver.list_jobs()} == {0, 1}
+    assert sorted(job.kind for job in driver.list_jobs()) == ["copy", "train"]
 
 
 def test_sealed_result_of_a_restore_gets_the_digest_of_the_first_clean_model():

@@ -180,7 +180,8 @@ class BackgroundDispatcher:
     def _is_copy_due(self, shard: Shard) -> bool:
         return (
             bool(shard.record.copy_target_ids)
-            and not shard.untrained
+            # Erasures that never stop would starve the copy of an unpromoted shard, whose retrains get few slots.
+            and not (shard.untrained and shard.is_promoted)
             and scheduler.is_ready(shard, self._now)
             and self._now >= shard.copy_retry_time
             and len(self._ingest.batches) < MAX_COPY_BATCH_COUNT

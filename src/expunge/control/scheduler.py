@@ -150,7 +150,7 @@ def should_cancel_job(shard: Shard, now: float) -> bool:
     if attempt.prefetch_number:
         return _has_new_individual_erasure(shard, attempt.job.snapshot.erasure_sequence, now)
     if attempt.job.kind in ("audit", "copy"):
-        return True
+        return attempt.job.kind == "audit" or shard.is_promoted
     if attempt.job.kind == "rewrite":
         return not is_rewrite_overdue(shard, now)
     job_sequence = attempt.job.snapshot.erasure_sequence
