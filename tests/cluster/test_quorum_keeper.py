@@ -32,3 +32,17 @@ async def test_wiped_node_of_a_released_cluster_of_five_adopts_its_quorum_of_thr
         await server.start(nodes[0].host, nodes[0].get_port(service))
         await wait_until_async(keeper.has_changed.is_set)
         assert deployment.read_quorum() == Quorum(1, nodes[:3])
+
+
+@pytest.mark.parametrize("is_restoring", [False, True])
+async def test_restore_founds_no_quorum_before_every_node_has_answered(tmp_path, monkeypatch, is_restoring):
+    nodes = tuple(NodeConfig(name, base_port=20000 + index * PORTS_PER_NODE) for index, name in enumerate("abcd"))
+
+    async def fetch_records(*arguments):
+        return dict.fromkeys(nodes[:3], Quorum(0, nodes[:3]))
+
+    monkeypatch.setattr("expunge.cluster.quorum_keeper.fetch_quorum_records", fetch_records)
+    config = Config(cluster=ClusterConfig(nodes=nodes))
+    keeper = QuorumKeeper(Deployment(tmp_path, config, generate_secrets(), node_name="a", is_restoring=is_restoring))
+    assert await keeper._try_founding() == ["d"] * is_restoring
+    assert keeper.quorum.is_founded() != is_restoring

@@ -86,6 +86,10 @@ class QuorumKeeper:
         proposal = self.quorum
         records = await self.exchange_quorum(self._deployment.config.cluster.nodes)
         missing_names = [node.name for node in proposal.members if records.get(node) != proposal]
+        if self._deployment.is_restoring:
+            # The only disk that survived, and that knows the real members, may be that of any node.
+            absent_nodes = set(self._deployment.config.cluster.nodes) - {*records, *proposal.members}
+            missing_names += sorted(node.name for node in absent_nodes)
         if not missing_names:
             await self.adopt_quorum(Quorum(FIRST_QUORUM_GENERATION, proposal.members))
         return missing_names
