@@ -3,6 +3,8 @@
 import contextlib
 import shutil
 import signal
+import subprocess
+import sys
 import time
 
 import pytest
@@ -11,6 +13,7 @@ from msgspec.structs import replace
 from expunge import Client
 from expunge.errors import ExpungeError
 from expunge.formats import EPOCH_SHIFT
+from tests.cluster.test_restore import CRASHING_COMMAND
 from tests.support.commands import get_json_output
 from tests.support.disks import create_canary, find_canary, read_files, replace_directory
 from tests.support.garage import format_s3_config
@@ -266,14 +269,19 @@ def test_restore_from_old_disks_purges_again(start_cluster, tmp_path):
     ingest_records(cluster)
     first_erasure, _ = purge_user(cluster, "u0")
     take_snapshot(cluster, tmp_path / "snapshot")
-    erasure, version = purge_user(cluster, "u1")
+    erasure, _ = purge_user(cluster, "u1")
     cluster.stop()
     replace_directory(cluster.data_directory, tmp_path / "snapshot")
-    get_json_output("restore", "--from-disks", "--data-directory", cluster.data_directory)
+    arguments = ["restore", "--from-disks", "--data-directory", cluster.data_directory]
+    crash_point = "expunge.storage.commit_log:CommitLog.stop_serving"
+    assert subprocess.run([sys.executable, "-c", CRASHING_COMMAND, crash_point, *arguments]).returncode == 9
+    # Only checkpoints and models are left of u1, as on the disks of a cluster with a bucket.
+    for path in [*cluster.data_directory.rglob("*-segment*"), *cluster.data_directory.rglob("*-batch")]:
+        path.unlink()
+    get_json_output(*arguments)
     cluster.start()
-    check_erased_users(cluster, ["u0", "u1"], version)
-    assert not find_canary(cluster.data_directory, "u1")
     with cluster.create_client() as client:
+        client.get_erasure(erasure.id).wait_until("purged", WAIT_SECONDS)
         assert client.get_erasure(first_erasure.id).info == first_erasure
         recovered = client.get_erasure(erasure.id).info
     assert recovered.purged_at > erasure.purged_at and replace(recovered, purged_at=erasure.purged_at) == erasure

@@ -76,8 +76,9 @@ class RestorePlan:
 
     def find_rolled_back_ids(self, nodes: LedgerContents, old_state: OldState) -> set[str]:
         """If the ledger and the metadata were both rolled back, return the erasures that were purged since."""
-        chain_heads = list(self.ledger.chain)[: len(self.ledger.chain) - len(self.ledger.new_entries)]
-        if all(head in nodes.entries for head in chain_heads) or not (old_state.manifest_keys or old_state.batch_keys):
+        # The nodes' watermark covers every acknowledged erasure, unless they were rolled back.
+        last_sequence = max((self.erasures[key].status.sequence for key in self.find_finished_ids()), default=0)
+        if last_sequence <= nodes.head.sequence or not (old_state.manifest_keys or old_state.batch_keys):
             return set()
         unpurged_ids = {details.status.id for details in old_state.erasures if details.status.purged_at is None}
         return {

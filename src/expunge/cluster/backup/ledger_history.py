@@ -18,6 +18,7 @@ from expunge.storage.ledger import (
     Ledger,
     create_revocation_items,
     get_revocation_epoch,
+    paginate_erasures,
 )
 from expunge.storage.ledger_archive import ARCHIVE_KEY, find_ledger_archives
 from expunge.storage.ledger_protocol import (
@@ -130,6 +131,9 @@ async def write_merged_ledger(
     # epoch could never replace one.
     epoch = plan.epoch_start >> EPOCH_SHIFT
     revocations = [item for status in plan.revoked_statuses for item in create_revocation_items(status, epoch)]
+    # It is also the evidence for the reopened erasures, which a repeated restore must find again.
+    reopened_erasures = [details for details in plan.erasures.values() if details.status.reopened_epoch == epoch]
+    revocations += itertools.chain.from_iterable(paginate_erasures(reopened_erasures))
     await ledger.merge_items([*revocations, create_item(MARK_KEY, plan.epoch_start, msgpack.encode(plan.ledger.head))])
 
     stored_statuses = {details.status for details in nodes.contents.erasures}

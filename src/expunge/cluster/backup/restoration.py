@@ -162,6 +162,7 @@ class Restoration:
         plan = self._create_plan(LedgerContents({}, old_state.commit_number, old_state.ledger_head, old_state.erasures))
         catalog = self._select_catalog(old_state, plan)
 
+        plan.reopen_erasures(plan.find_rolled_back_ids(self._node_ledger.contents, old_state))
         await write_merged_ledger(self._ledger, plan, self._node_ledger, self._other_ledgers)
         await log.stop_serving()
         has_no_predictor = holds_directory_lock and self._is_metadata_current(old_state) and not old_state.has_workers
@@ -185,7 +186,7 @@ class Restoration:
         # An object of the old state that is gone was rewritten by a job whose results that state lacks.
         has_lost_results = records.find_missing_keys(self._disks, old_state.manifest_keys, old_state.batch_keys)
         counted_ids = set() if has_lost_results else {details.status.id for details in old_state.erasures}
-        plan.reopen_erasures(records.erasure_ids | plan.find_rolled_back_ids(self._node_ledger.contents, old_state))
+        plan.reopen_erasures(records.erasure_ids)
         state.add_erasures(plan.ledger.chain.values(), plan.find_finished_ids(), plan.erasures, results, counted_ids)
         state.add_members(members.values(), old_state)
         state.add_unread_data(unread_data)
