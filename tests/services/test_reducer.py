@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from expunge.cluster.ports import is_listening
 from expunge.config import Config, EnsembleConfig
-from expunge.errors import ForbiddenError, ObjectUnavailableError
+from expunge.errors import AttemptClosedError, ForbiddenError, ObjectUnavailableError, OverloadedError
 from expunge.formats import Voter
 from expunge.models.base import pack_texts
 from expunge.models.checksums import compute_checksum, compute_voter_checksum
@@ -197,7 +197,7 @@ async def test_sums_and_models_leave_the_memory_after_their_sweep(shards, monkey
     del shards.voters[0]
     await shards.sweep()
     for node_index in range(STORE_COUNT):
-        with pytest.raises(ObjectUnavailableError):
+        with pytest.raises(AttemptClosedError):
             await request_repeatedly(shards, node_index, tainted_voters)
 
 
@@ -219,3 +219,22 @@ async def test_lost_model_fails_the_sum(shards):
         shards.cluster.get_path(node_index, key).unlink()
     with pytest.raises(ObjectUnavailableError):
         await shards.get_sum(0, shards.voters.values())
+
+
+async def test_requests_for_many_different_sums_are_refused_and_not_rerouted(shards, monkeypatch):
+    disable_timeouts(monkeypatch)
+    update_sum, may_finish = sum_service.update_sum, asyncio.Event()
+
+    async def update_later(*arguments):
+        await may_finish.wait()
+        return await update_sum(*arguments)
+
+    monkeypatch.setattr(sum_service, "update_sum", update_later)
+    voters = list(shards.voters.values())
+    requests = [asyncio.create_task(shards.get_sum(index % STORE_COUNT, voters[index:])) for index in range(12)]
+    refused_count = len(requests) - sum_service.MAX_FETCH_COUNT
+    await wait_until_async(lambda: sum(request.done() for request in requests) == refused_count)
+    may_finish.set()
+    results = await asyncio.gather(*requests, return_exceptions=True)
+    assert Counter(map(type, results)) == {OverloadedError: refused_count, VoterSum: sum_service.MAX_FETCH_COUNT}
+    await shards.check_sums()

@@ -18,7 +18,7 @@ from typing import Any, NamedTuple
 
 from expunge.control.lease import NO_VERSION
 from expunge.control.sum_tree import VoterSet
-from expunge.errors import ExpungeError, UnavailableError
+from expunge.errors import AttemptClosedError, ExpungeError, UnavailableError
 from expunge.formats import ObjectReference, Voter
 from expunge.models.checksums import compute_checksum
 from expunge.models.fused_ensemble import Fusion, SummedEnsemble, copy_accumulators
@@ -59,6 +59,8 @@ MAX_INLINE_SUM_BYTES = 4 * 1024**2
 MAX_RECENT_SUM_COUNT = 4
 # A newer version waits this long for the load of the preceding one, from which it can usually be derived.
 MAX_VERSION_WAIT_SECONDS = 0.25
+# Each version may need a reduction of its own, so more loads would add to the overload that made the first ones slow.
+MAX_CONCURRENT_VERSION_COUNT = 2
 
 
 class LoadedSum(NamedTuple):
@@ -97,6 +99,7 @@ class SumLoader:
         self._announced_voters: Mapping[int, Voter | None] = {}
         self._is_loading_versions = self._is_prefetching = False
         self._outage_start_time = math.inf
+        self._version_loads: set[asyncio.Task[None]] = set()
         self._loads: SharedTasks[LoadedSum] = SharedTasks()
         # A fenced model is subtracted twice: from the applied sum, and from one that was announced before the fence.
         self._recent_models: deque[tuple[str, Buffer]] = deque(maxlen=2 * MAX_DIRECT_CHANGE_COUNT)
@@ -160,7 +163,12 @@ class SumLoader:
 
     async def _load_versions(self) -> None:
         while self._applied_version < (version := self._latest).version:
+            self._version_loads = {load for load in self._version_loads if not load.done()}
+            if len(self._version_loads) >= MAX_CONCURRENT_VERSION_COUNT:
+                await asyncio.wait(self._version_loads, return_when=asyncio.FIRST_COMPLETED)
+                continue
             load = self._tasks.create_task(self._load_version(version, _collect_voters(self._latest_voters)))
+            self._version_loads.add(load)
             while not load.done():
                 await asyncio.wait([load], timeout=MAX_VERSION_WAIT_SECONDS)
                 if version is not self._latest:
@@ -220,10 +228,11 @@ class SumLoader:
 
     async def _fetch_sum(self, base: VoterSum, voters: VoterSet) -> VoterSum:
         sources = self._order_reducers(self._peers.tree.node_names)[:MAX_SOURCE_COUNT]
+        # Any answer ends an outage, even an error.
+        outage_start_time, self._outage_start_time = self._outage_start_time, math.inf
         if voter_sum := await self._peers.fetch_sum(voters, sources):
-            self._outage_start_time = math.inf
             return voter_sum
-        self._outage_start_time = min(self._outage_start_time, read_lease_clock())
+        self._outage_start_time = min(self._outage_start_time, outage_start_time, read_lease_clock())
         if read_lease_clock() < self._outage_start_time + MAX_REDUCER_OUTAGE_SECONDS:
             raise UnavailableError("no reducer answers")
         logger.warning("no reducer answers, so this predictor reads the models itself")
@@ -239,18 +248,23 @@ class SumLoader:
         return sorted(names, key=lambda name: name != self._node_name)
 
     async def _read_model(self, reference: ObjectReference) -> Buffer:
-        async def read_copy(node_name: str | None) -> Buffer:
+        async def read_copy(node_name: str | None) -> Buffer | None:
+            """Return None if the model is swept, so that no other node is asked for it."""
             if node_name is None:
                 return await self._object_store.get(reference)
-            if (copy := await self._peers.request_model(node_name, reference)) is None:
-                raise UnavailableError(f"the reducer of {node_name} failed")
-            return copy
+            with contextlib.suppress(AttemptClosedError):
+                if (copy := await self._peers.request_model(node_name, reference)) is None:
+                    raise UnavailableError(f"the reducer of {node_name} failed")
+                return copy
+            return None
 
         if (data := dict(self._recent_models).get(reference.key)) is None:
             sources = [*self._order_reducers(self._peers.tree.get_owners(reference)), None]
             data, *_ = await gather_quorum(
                 read_copy, sources, required_count=1, initial_count=1, hedge_seconds=MODEL_HEDGE_SECONDS
             )
+            if data is None:
+                raise AttemptClosedError(f"{reference.key} is swept")
             self._recent_models.append((reference.key, data))
         return data
 

@@ -8,11 +8,11 @@ import asyncio
 import contextlib
 import os
 import time
-from collections.abc import Iterable
+from collections.abc import Awaitable, Callable, Iterable
 
+from expunge.errors import UnavailableError
 from expunge.formats import ObjectReference
 from expunge.services.sums.peers import SharedTasks
-from expunge.services.sums.voter_sums import read_verified_model
 from expunge.storage.object_files import CorruptCopyError, get_object_path, read_file_range
 from expunge.storage.object_protocol import get_whole_range
 from expunge.storage.objects import ObjectStore
@@ -22,7 +22,11 @@ RETENTION_SECONDS = 3.0
 
 
 class ModelCache:
-    def __init__(self, objects_directory: str, objects: ObjectStore) -> None:
+    def __init__(
+        self, objects_directory: str, objects: ObjectStore, cache_object: Callable[[ObjectReference], Awaitable[None]]
+    ) -> None:
+        """`cache_object` sends CacheObject to this node's store."""
+        self._cache_object = cache_object
         self._objects_directory = objects_directory
         self._objects = objects
         self._models: dict[ObjectReference, bytes] = {}
@@ -54,4 +58,7 @@ class ModelCache:
             arguments = (self._objects_directory, get_whole_range(reference))
             if data := await asyncio.to_thread(read_file_range, *arguments):
                 return data
-        return await read_verified_model(self._objects, reference)
+        # This raises AttemptClosedError at once for a swept model, and leaves any other on this node's disk.
+        with contextlib.suppress(UnavailableError):
+            await self._cache_object(reference)
+        return bytes(await self._objects.get(reference))

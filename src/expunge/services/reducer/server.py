@@ -13,7 +13,7 @@ from typing import Any
 from expunge.catalog import EnsembleDefinition, get_ensemble_id, resolve_catalog
 from expunge.config import ProcessSettings
 from expunge.errors import ExpungeError, ForbiddenError, InvalidInputError, UnavailableError
-from expunge.formats import Voter, is_model_key, parse_object_key, parse_shard_group
+from expunge.formats import ObjectReference, Voter, is_model_key, parse_object_key, parse_shard_group
 from expunge.models.ensemble import create_fusion
 from expunge.models.fused_ensemble import Fusion
 from expunge.models.registry import load_model
@@ -27,11 +27,12 @@ from expunge.services.sums.protocol import EncodedSum, GetClusterLayout, GetSum,
 from expunge.services.worker.relay import list_relay_tokens
 from expunge.storage.object_backends import open_object_store
 from expunge.storage.object_files import get_objects_directory
+from expunge.storage.object_protocol import CacheObject
 from expunge.storage.quorum_view import open_quorum_view
 from expunge.transport.rpc import Handler, RpcPool, RpcServer
 
 MAINTENANCE_INTERVAL_SECONDS = 1
-LAYOUT_TIMEOUT_SECONDS = 1
+STORE_TIMEOUT_SECONDS = 1
 
 
 class Reducer:
@@ -41,7 +42,7 @@ class Reducer:
         self._pool = pool
         self._catalog = resolve_catalog(None, settings.config)
         self._objects = open_object_store(settings, pool)
-        self._models = ModelCache(get_objects_directory(settings.node_directory), self._objects)
+        self._models = ModelCache(get_objects_directory(settings.node_directory), self._objects, self._cache_object)
         self._ledger = NodeLedger(pool, open_quorum_view(settings), None)
         self._entries = EntryCache(self._ledger)
         self._peers = SumPeers(pool, cluster.nodes)
@@ -92,12 +93,14 @@ class Reducer:
         """While this node's store is down, the last layout stays in use."""
         node = self._settings.node
         with contextlib.suppress(ExpungeError):
-            layout = await self._pool.call(
-                node.host, node.get_port("store"), GetClusterLayout(), LAYOUT_TIMEOUT_SECONDS
-            )
+            layout = await self._pool.call(node.host, node.get_port("store"), GetClusterLayout(), STORE_TIMEOUT_SECONDS)
             self._objects.set_nodes(layout.nodes)
             self._peers.set_nodes(layout.nodes)
             self._catalog = layout.catalog or self._catalog
+
+    async def _cache_object(self, reference: ObjectReference) -> None:
+        node = self._settings.node
+        await self._pool.call(node.host, node.get_port("store"), CacheObject(reference), STORE_TIMEOUT_SECONDS)
 
     async def _answer_probe(self, request: ProbeReducer) -> None:
         pass

@@ -9,7 +9,7 @@ import logging
 import time
 
 from expunge.control.sum_tree import Assignments, VoterSet
-from expunge.errors import ObjectUnavailableError, UnavailableError
+from expunge.errors import ObjectUnavailableError, OverloadedError, UnavailableError
 from expunge.models.fused_ensemble import Fusion
 from expunge.services.reducer.model_cache import RETENTION_SECONDS, ModelCache
 from expunge.services.sums.peers import SharedTasks, SumPeers
@@ -29,6 +29,10 @@ logger = logging.getLogger(__name__)
 
 # Enough for every part of two consecutive reductions at the root of 256 nodes.
 MAX_CACHED_SUM_COUNT = 32
+# Predictors that have fallen behind ask for different versions, and failures split a reduction into many parts. Without
+# these limits that work makes calls time out, which causes more of it (journal/sum-distribution.md).
+MAX_FETCH_COUNT = 3
+MAX_REDUCTION_COUNT = 16
 
 
 class SumService:
@@ -43,16 +47,22 @@ class SumService:
         self._sum_bytes = count_bytes(self._empty_sum.accumulators)
         # Sums and the time of their last use, oldest first. A part whose voters have not changed is not called again.
         self._cache: dict[VoterSet, tuple[VoterSum, float]] = {}
+        self._reduction_slots = asyncio.Semaphore(MAX_REDUCTION_COUNT)
         self._fetches: SharedTasks[EncodedSum] = SharedTasks()
 
     def close(self) -> None:
         self._fetches.cancel_tasks()
 
     async def get_sum(self, request: GetSum) -> EncodedSum:
+        if request.voters not in self._cache and self._fetches.count_other_tasks(request.voters) >= MAX_FETCH_COUNT:
+            raise OverloadedError(f"{self._node_name} is fetching {MAX_FETCH_COUNT} other sums")
         return await self._fetches.run_task(request.voters, lambda: self._fetch_sum(request.voters))
 
     async def reduce_models(self, request: ReduceModels) -> EncodedSum:
-        voter_sum = await self._reduce_assignments(request.assignments, request.excluded_names)
+        if self._reduction_slots.locked():
+            raise OverloadedError(f"{self._node_name} has {MAX_REDUCTION_COUNT} reductions in progress")
+        async with self._reduction_slots:
+            voter_sum = await self._reduce_assignments(request.assignments, request.excluded_names)
         return await self._encode_sum(voter_sum)
 
     async def drop_garbage(self) -> None:

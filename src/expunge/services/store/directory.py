@@ -89,6 +89,9 @@ class ObjectDirectory:
             return True
         return False
 
+    def check_key_is_live(self, key: str) -> None:
+        self._references.check_key_is_live(key)
+
     def has_copy(self, reference: ObjectReference) -> bool:
         return self.sizes.get(get_group(reference.key), {}).get(reference.key) == reference.size
 

@@ -84,6 +84,8 @@ class ObjectService:
     async def _cache_object(self, request: CacheObject) -> None:
         await self.is_swept.wait()
         reference = request.reference
+        # Otherwise the request for a swept model would fail only after every other node had been asked.
+        self._directory.check_key_is_live(reference.key)
         # The node's predictors ask for a new model together. The first fetches it, and the others find the file.
         async with self._cache_locks.setdefault(reference.key, asyncio.Lock()):
             await self._directory.wait_for_operations(lambda key: key == reference.key)

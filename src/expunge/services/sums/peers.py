@@ -12,7 +12,7 @@ from typing import Any, Generic, TypeVar
 
 from expunge.config import NodeConfig
 from expunge.control.sum_tree import SumTree, VoterSet, count_levels
-from expunge.errors import ExpungeError, ObjectUnavailableError, UnavailableError
+from expunge.errors import AttemptClosedError, ExpungeError, ObjectUnavailableError, OverloadedError, UnavailableError
 from expunge.formats import ObjectReference
 from expunge.protocol import Request
 from expunge.services.sums.protocol import GetSum, ProbeReducer, ReadModel, ReduceModels
@@ -52,6 +52,9 @@ class SharedTasks(Generic[Result]):
 
     async def run_task(self, key: Hashable, function: Callable[[], Coroutine[Any, Any, Result]]) -> Result:
         return await asyncio.shield(self.start_task(key, function))
+
+    def count_other_tasks(self, key: Hashable) -> int:
+        return len(self._tasks) - (key in self._tasks)
 
     def cancel_tasks(self) -> None:
         for task in self._tasks.values():
@@ -154,8 +157,8 @@ class SumPeers:
     def _avoid_on_failure(self, node_name: str) -> Iterator[None]:
         try:
             yield
-        except ObjectUnavailableError:
-            raise  # This concerns a model, and not the reducer.
+        except (AttemptClosedError, ObjectUnavailableError, OverloadedError):
+            raise  # The reducer itself works.
         except ExpungeError as error:
             if node_name not in self.avoided_names:
                 logger.info("avoiding the reducer of %s: %s", node_name, error)

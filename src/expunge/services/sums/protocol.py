@@ -1,7 +1,8 @@
 """The calls that a reducer answers, from protocol version 2 on.
 
 A request names its voters in full, so it needs no earlier request, and any reducer can answer it. A call raises
-ObjectUnavailableError if no copy of a model can be read, as happens once it is replaced and swept.
+AttemptClosedError if a model is swept, ObjectUnavailableError if no copy of one can be read, and OverloadedError if a
+reducer has too many sums in progress. Another route would fail too, so these end the whole request.
 """
 
 from expunge.catalog import Catalog
