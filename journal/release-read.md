@@ -32,3 +32,38 @@ Most lie where two features meet, and none is in the state machine, which the si
   store can then not reveal ledgers that were all rolled back; `docs/backup.md` says so.
 - `status` briefly showed live stores as down just after a recovery with `--trust-disk`.
 - The simulation has its own copies of the controller's admission and turn drivers. Only tests with real processes run the real ones.
+
+## The second read: where features meet
+
+The features since 37dd66a were built in parallel, and most were tested alone. This read followed an erasure, a record and a
+version through the leader, the jobs, the workers, the sweep, the predictor's loaders, backup and restore. It did not cover the
+CLI, the SDK, the file readers, the kernels or managed etcd.
+
+### Defects
+
+| Combination | Defect | Test |
+|---|---|---|
+| An unfinished erasure, and an ensemble created after it | A new shard reports on every erasure of a user that it matches, so the earlier erasure counted a matched id as unmatched. | `test_later_ensemble_does_not_change_the_counts_of_an_earlier_erasure` |
+| Repeated failovers with a backlog | The loser of an election, and a restarted leader, discarded the state that they had read. | [The failover benchmark](failover-backlog.md) |
+| Feature gates, and a later release | Three features compared the cluster's protocol with the oldest readable one. Raising that would have disabled them. | None can fail yet. They use `is_legacy_protocol`. |
+
+### Suspicions that were wrong
+
+A worker had never run with revisions, retention or a second ensemble. `test_worker_alone_applies_a_history_to_several_ensembles`
+adds a promotion, a failover and the deletion of the founding ensemble, and passed without a change. The others were only read:
+
+| Suspicion | Why it is safe |
+|---|---|
+| A copy job's batch brings back an erased user | The erasure cancels the job, or the batch is filtered below it and delays the purge. Every job matches new records against all tombstones. |
+| A promotion loses the deadline's countdown | The new dispatcher gets every pending erasure as admitted, and the demoted shards are fenced in that iteration. |
+| A backup keeps a model whose records have expired, so a later erasure matches nothing | The copy drops the model once it removes an obsolete record. |
+| A rollback misses shards whose routes were lost | The newest erasure fences every shard outside the founding ensemble. |
+| A partial copy or a pack outlives a purge | A store refuses late writes of garbage, and a stale pack keeps its shard unclean. |
+| A worker gets a job for which it lacks the key | Audits and copies go only to nodes. |
+
+### Left as it is
+
+- `desired_trainer_slots` counts only the promoted ensemble, so an autoscaler starts no worker for a build.
+- A worker's predictor that outlives a rollback keeps the loader of an ensemble that the rollback lost, in memory, until an
+  ensemble with a higher id exists. No request can reach it.
+- No file that was read needed a split. The largest, `protocol.py`, only declares messages.

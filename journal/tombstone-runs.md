@@ -61,3 +61,8 @@ year has records of finished erasures.
 
 The old cluster is faster only because the machine's load differed. The last row is paid once by a new node, and by each node
 at the upgrade. Its predictors serve meanwhile, and its trainers take no job.
+
+No single step dominates those 21 µs for each entry. Timed alone on 100,000 entries, the ledger node's checksum takes 3.1 µs,
+verifying the chain 4.7 µs, decoding 1.8 µs and building the run 2.2 µs. SQLite, the calls and the merges were not timed. A reused
+decoder saves 0.4 µs. Copying a peer's files would help a new node, but not an upgrade, and a run cannot be verified against the
+chain without its entries. Neither was built.
