@@ -97,6 +97,15 @@ async def test_timeout_reports_the_error_of_the_server(cluster: FakeCluster) -> 
             await client.ingest_arrow(b"arrow")
 
 
+async def test_timeout_names_a_frozen_gateway_beside_a_stopped_one(cluster: FakeCluster) -> None:
+    frozen, stopped = cluster.gateways[:2]
+    frozen.is_frozen = True
+    await stopped.stop()
+    async with AsyncClient([frozen.url, stopped.url], TOKEN, timeout_seconds=1) as client:
+        with pytest.raises(UnavailableError, match=f"{frozen.url}.* timed out; {stopped.url}"):
+            await client.get_status()
+
+
 async def test_timeout_names_the_frozen_endpoints(cluster: FakeCluster) -> None:
     predictor = cluster.predictors[0]
     predictor.is_frozen = True

@@ -135,5 +135,6 @@ class FailoverCall(Generic[Result]):
     def _create_timeout_error(self) -> ExpungeError:
         if self._failure and self._failure.reply_error:
             return self._failure.reply_error
-        detail = self._failure or ", ".join(endpoint.url for endpoint in self._attempts.values())
+        pending_urls = ", ".join(endpoint.url for endpoint in self._attempts.values())
+        detail = "; ".join(filter(None, [pending_urls and f"{pending_urls} timed out", str(self._failure or "")]))
         return UnavailableError(f"no {self._pool.role} answered within {self._policy.timeout_seconds:.3g} s: {detail}")
