@@ -28,10 +28,13 @@ from expunge.control.shard_table import CATALOG_KEY, ShardTable
 from expunge.control.state import SHARD_PREFIX, Attempt, HeaderRecord, Shard, ShardRecord, get_shard_key
 from expunge.control.trainers import TRAINER_TIMEOUT_SECONDS, Trainer, TrainerPool
 from expunge.control.versions import VersionTracker
+from expunge.errors import ConflictError
 from expunge.formats import ModelReference, ObjectReference
 from expunge.protocol import AuditOutcome, FinishShardJob, Job, JobKind, ShardSnapshot
 
 RETRY_DELAY_SECONDS = 1
+# A requested audit reports its error after this many attempts, which outlast the restart of a store.
+MAX_FAILED_AUDIT_ATTEMPTS = 8
 HUNG_TRAINER_PENALTY_SECONDS = 86_400
 
 
@@ -103,6 +106,9 @@ class ShardTransitions:
         shard.is_model_lost = True
 
     def request_audit(self, shard: Shard, ticket: int) -> None:
+        """Raise ConflictError if MAX_FAILED_AUDIT_ATTEMPTS attempts have failed since `ticket`."""
+        if sum(attempt_id >= ticket for attempt_id in shard.failed_audit_attempt_ids) == MAX_FAILED_AUDIT_ATTEMPTS:
+            raise ConflictError(f"the audit job failed {MAX_FAILED_AUDIT_ATTEMPTS} times: {shard.error}")
         shard.audit_ticket = max(shard.audit_ticket, ticket)
 
     # Attempts
@@ -303,6 +309,7 @@ class ShardTransitions:
         """A shard that fails is retrained from nothing. The dispatcher decides whether it votes meanwhile."""
         shard.audited_attempt_id = attempt_id
         shard.audit_outcome = outcome
+        shard.failed_audit_attempt_ids = ()
         shard.error = None
         shard.record.audited_at = shard.record.last_audit_at = unix_time
         has_failed = outcome.served_digest != outcome.computed_digest
@@ -321,6 +328,8 @@ class ShardTransitions:
                 shard.rewrite_retry_time = now + RETRY_DELAY_SECONDS
             case "audit":
                 shard.audit_retry_time = now + RETRY_DELAY_SECONDS
+                attempt_ids = (*shard.failed_audit_attempt_ids, attempt.job.attempt_id)
+                shard.failed_audit_attempt_ids = attempt_ids[-MAX_FAILED_AUDIT_ATTEMPTS:]
             case "copy":
                 shard.copy_retry_time = now + RETRY_DELAY_SECONDS
         self._trainers.penalize_trainer(attempt.trainer_id, now)

@@ -179,6 +179,8 @@ class Shard:
     audit_ticket: int = 0
     audited_attempt_id: int = 0
     audit_outcome: AuditOutcome | None = None
+    # The last audit attempts that ended with an error instead of an outcome, oldest first.
+    failed_audit_attempt_ids: tuple[int, ...] = ()
 
     @property
     def full_training_seconds(self) -> float:
