@@ -346,3 +346,22 @@ async def test_pause_that_stopped_the_monotonic_clock_ends_the_lease(
         assert (await running.predict_texts(min_version=0)).status == 200
         monkeypatch.setattr(LEASE_CLOCK, "_read_wall_clock", lambda: time.time() + 31)
         assert (await running.predict_texts(min_version=0)).status == 503
+
+
+async def test_swept_model_of_a_superseded_version_is_not_retried_while_the_newest_loads(tmp_path: Path) -> None:
+    async with start_predictor(tmp_path, create_config(lease_seconds=60)) as running:
+        plane = running.plane
+        swept_model, slow_model = plane.create_model(8), plane.create_model(9)
+        del plane.objects[swept_model.key]
+        plane.map_gates[slow_model.key] = asyncio.Event()
+        map_object, loads = plane.map, {}
+
+        async def record_load(reference: Any) -> memoryview:
+            loads[reference.key] = asyncio.current_task()
+            return await map_object(reference)
+
+        plane.map = record_load
+        plane.commit_version({0: swept_model})
+        await wait_until_async(lambda: swept_model.key in loads)
+        plane.commit_version({0: slow_model})
+        await wait_until_async(loads[swept_model.key].done)

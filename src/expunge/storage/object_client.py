@@ -12,7 +12,7 @@ from typing import TypeVar
 
 from expunge.config import NodeConfig
 from expunge.control.replicas import get_placement_group, rank_nodes
-from expunge.errors import DiskFullError, NotFoundError, ObjectUnavailableError, UnavailableError
+from expunge.errors import AttemptClosedError, DiskFullError, NotFoundError, ObjectUnavailableError, UnavailableError
 from expunge.formats import ObjectReference
 from expunge.protocol import Request
 from expunge.storage.object_files import (
@@ -122,7 +122,10 @@ class ObjectClient(ABC):
         return memoryview(data).toreadonly()
 
     async def _cache_and_map(self, reference: ObjectReference) -> memoryview:
-        await self._call(self._node, CacheObject(reference), reference.size)
+        try:
+            await self._call(self._node, CacheObject(reference), reference.size)
+        except AttemptClosedError as error:
+            raise ObjectUnavailableError(str(error)) from error
         self._slow_until.pop(self._node.name, None)
         data = await self._run_in_thread(map_file, self._directory, reference)
         if data is None:

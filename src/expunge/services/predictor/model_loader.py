@@ -167,6 +167,9 @@ class ModelLoader:
                     logger.warning("cannot load model %s: %s", key, error)
                 self._missing_prefetch_keys.discard(key)
                 self._report_prefetch()
+                # The model is probably swept. Retries for superseded versions would take the slots of the newest one.
+                self._pending[:-1] = [version for version in self._pending[:-1] if key not in version.missing_keys]
+                self._may_hold_unused_models = True
                 self._listener.report_failure()
                 await asyncio.sleep(LOAD_RETRY_SECONDS * min(attempt_count, 10))
         del self._loads[key]
