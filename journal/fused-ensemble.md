@@ -46,3 +46,5 @@ So `id_block` accepts only `confidence_weighted`. The other two rules also give 
 without a measurement of their own. With the campaign in 22 shards, recall is 96% of that under `hash` with `mean_logit`; in 4
 shards it is 87%, short of the 95% target. [confidence-weights.md](confidence-weights.md) replaced this formula, and
 [output-aggregation.md](output-aggregation.md) covers models that are not linear.
+
+Predictors no longer keep the voters of a fused ensemble: see [sum-distribution.md](sum-distribution.md).

@@ -16,7 +16,7 @@ S = 1,024 shards, a model of M = 0.5 MiB, a sum of A = 1 MiB, N machines, and V 
 | All links, 100 machines | 48 GiB | 1.5 GiB |
 | Into one machine while each shard gets a model every 4 s | 128 MiB/s | 2 to 10 MiB/s at a leaf |
 | Arithmetic and hashing, at 0.3 ms a model | 0.3 s or more in every predictor | 0.3 s in the whole cluster |
-| Latency of one version, at 3 ms a round trip and 200 MB/s a machine | Its models' bytes: 2.6 s for all | About 90 ms on 16 machines, 170 ms on 100 |
+| Latency of one version, at 3 ms a round trip and 200 MB/s a machine (assumed; links gave 45 to 110) | Its models' bytes: 2.6 s for all | About 90 ms on 16 machines, 170 ms on 100 |
 
 A sum is twice the size of a model, so reducing gains only if a version changes several models on each node. The rate of
 versions therefore adapts: the next group waits four times as long as the last one took to load, between 0.1 and 0.5 s.
@@ -50,3 +50,52 @@ gains are not separated:
   predictor's version stays available, and a fence's model does not queue at a store. The price is a process and a port.
 - No hedging. A call is given up only if its reducer misses a probe for 0.5 s, or after 1.5 s for each level.
 - A group that no predictor has loaded waits for up to 5 s.
+
+## Compression
+
+A transfer of 1 MiB took 10 to 27 ms, and a version on 16 machines needs about 17 in series. Zigzag encoding, byte planes and
+zstd shrink a sum of 16 full models to 47%, for 2 ms of CPU; LZ4 gave 51%, and zstd without planes 66%. A model shrinks
+only to 77%, so models stay as they are. One wave each, on one cluster:
+
+| | Plain | Compressed |
+|---|---|---|
+| Load of a group before the wave; in it, ms | 217-281; 234-334 | 170-193; 221-303 |
+| Prediction p99 before the wave; in it, ms | 32; 56 | 22; 39 |
+| Individual acknowledgment p50 before the wave, ms | 136 | 90 |
+
+Not built: cutting a sum into stripes with different roots, which would about halve the serial bytes again.
+
+## One level or several
+
+100 machines, 52 of them with 2 cores (the root among those), and 1,024 small shards. Only `FAN_OUT` differs.
+
+| Fan-out | Levels | Load of a group of live ingest: median (range), ms | Load of a wave's group, ms |
+|---|---|---|---|
+| 4 | 4 | 243 (196-459), 38 groups | 250, 330 |
+| 10 | 2 | 220 (159-382), 35 groups | 220, 260 |
+| 100 | 1 | The root missed probes, and the cluster lost its predictors | 930 |
+
+4 stays. These sums compress far better than those of full shards, where the root's link is the limit. A run with every
+predictor loading every model, on the same code, did not get all 100 predictors started within 45 s, and gave no figure.
+
+## A second collapse
+
+The flat tree's failure outlasted its cause, so the real one got a trigger too: a third of the reducers were frozen five
+times for 1.2 s, during a wave. Most predictors were still down 100 s later. The causes below were inferred from the logs
+and the code, and fixed together:
+
+- A request for a swept model failed only after all 100 stores had been asked, twice, for each of three owners. So a lagging
+  predictor's request timed out, and each timeout counted as a failed reducer. A store now refuses a swept model at once.
+- Lagging predictors ask for different versions, and nothing limited the reductions in progress. A predictor now loads two
+  versions at most. A reducer fetches three sums and takes part in 16 reductions, and refuses more without any rerouting.
+
+With the same freezes, no prediction then failed, the wave took 8.1 s, and the next one 1.3 s (one run, 96 predictors). The
+other four still loaded models from the experiment above, and had not caught up in five minutes. The model loader kept retrying
+the swept models of superseded versions; it now drops those versions, which was tested only against fakes.
+
+## What the leader sends
+
+Not measured separately. By their sizes, whole sweep views (170 KB) and voter pages (90 KB) would have needed 80 MB/s or more
+at 100 machines, so both are now deltas (`control/deltas.py`). The leader's machine then sent 17 MB/s, and 60 in a wave.
+
+[The wave at full size](full-scale-wave.md) has the end-to-end figures.
