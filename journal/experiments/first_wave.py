@@ -53,6 +53,7 @@ def print_jobs(start: float, end: float) -> None:
         f"  {len(traces)} of {len(started)} jobs, CPU {1000 * np.mean([trace['cpu'] for trace in traces]):.0f}",
         end="; ",
     )
+    print(f"{np.mean([trace['faults'] for trace in traces]):.0f} page faults", end="; ")
     print(*(f"{phase} {mean:.0f}" for phase, mean in zip(PHASES[1:], np.diff(times).mean(0), strict=True)), end="; ")
     print(
         "quartiles: received {}, written {} ms".format(

@@ -2,6 +2,7 @@
 
 import json
 import os
+import resource
 import sys
 import time
 
@@ -15,7 +16,9 @@ if any("/trainer" in argument for argument in sys.orig_argv):
         def call_function(context, *arguments, function=getattr(module, name)):  # noqa: B008
             trace, cpu_seconds = traces[context.job.attempt_id], time.thread_time()
             trace[phase_before] = time.monotonic()
+            fault_count = resource.getrusage(resource.RUSAGE_THREAD).ru_minflt
             result = function(context, *arguments)
+            trace["faults"] = resource.getrusage(resource.RUSAGE_THREAD).ru_minflt - fault_count
             trace[phase], trace["cpu"] = time.monotonic(), time.thread_time() - cpu_seconds
             return result
 
