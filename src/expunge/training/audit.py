@@ -77,7 +77,7 @@ def audit_shard(context: JobContext) -> AuditOutcome:
             context.check_cancellation()
             yield from _select_training_records(context, served, record_range, markers)
             read_count = record_range.position + 1
-            context.report_progress((time.monotonic() - start_time) / read_count, len(reader.positions) - read_count)
+            context.report_progress((time.monotonic() - start_time) / read_count * (len(reader.positions) - read_count))
 
     state = model.create_state()
     with context.hold_training_lock():

@@ -52,9 +52,9 @@ class JobContext:
         finally:
             self.training_lock.release()
 
-    def report_progress(self, slice_seconds: float, later_slice_count: int) -> None:
-        """Announce the end of the job if its later slices, at `slice_seconds` each, are soon trained."""
-        if slice_seconds * later_slice_count <= _ANNOUNCEMENT_SECONDS:
+    def report_progress(self, remaining_seconds: float) -> None:
+        """Announce the end of the job if the next one needs `remaining_seconds` to become ready to train."""
+        if remaining_seconds <= _ANNOUNCEMENT_SECONDS:
             self.announce_end()
 
     def create_key(self, name: str) -> str:

@@ -98,7 +98,8 @@ def _train_slices(
     training_seconds = 0.0
     state_bytes = sum(array.nbytes for array in state.values())
     durable_slice_seconds = _DURABLE_SLICE_SECONDS * max(1, state_bytes // _DURABLE_STATE_BYTES)
-    last_commit_time = time.monotonic()
+    last_commit_time = first_start_time = time.monotonic()
+    trained_record_count, total_record_count = 0, sum(entry.record_count for entry in entries)
     for trained_count, entry in enumerate(entries, 1):
         index, parts = next(slices, (entry.index, ()))
         start_time = time.monotonic()
@@ -111,7 +112,11 @@ def _train_slices(
         training_seconds += slice_seconds
         context.check_cancellation(wait_seconds=context.min_slice_seconds - slice_seconds)
         later_count = len(entries) - trained_count
-        context.report_progress(max(training_seconds / trained_count, context.min_slice_seconds), later_count)
+        trained_record_count += record_count
+        # Slices differ in size, so the estimate is by records. The elapsed time includes the checkpoints.
+        seconds_per_record = (time.monotonic() - first_start_time) / trained_record_count
+        remaining_seconds = seconds_per_record * (total_record_count - trained_record_count)
+        context.report_progress(max(remaining_seconds, context.min_slice_seconds * later_count))
         should_commit = later_count > 0 and time.monotonic() - last_commit_time >= context.progress_interval_seconds
         is_slow = max(slice_seconds, context.min_slice_seconds) >= durable_slice_seconds
         chain.append_checkpoint(state, is_durable=should_commit or is_slow)
