@@ -15,6 +15,8 @@ from expunge.models.registry import load_model
 from expunge.storage.archives import ArchiveWriter, LedgerCopy
 from expunge.storage.ledger_protocol import create_item
 from expunge.storage.objects import compute_digest
+from expunge.training.checkpoint_packs import read_checkpoints
+from expunge.training.manifests import decode_manifest, encode_manifest
 from expunge.training.shard_copy import ShardCopier
 from tests.support.in_memory_shard import ONE_SHARD, InMemoryShard, create_ledger_entry, create_record
 
@@ -84,6 +86,33 @@ def test_slow_download_keeps_the_model_that_is_swept_after_its_pin(tmp_path):
     gateway = FakeGateway()
     gateway.handle_write = lambda: gateway.shard.objects.data.pop(gateway.shard.model.reference.key, None)
     assert gateway.create_backup(tmp_path).model_count == 1
+
+
+def test_backup_fails_if_a_downloaded_part_is_corrupt(tmp_path):
+    class CorruptingGateway(FakeGateway):
+        def download_backup_archive(self, shard_index, file, ensemble=None):
+            super().download_backup_archive(shard_index, file)
+            if shard_index is not None:
+                file.seek(0)
+                file.write(b"corrupt")
+
+    with pytest.raises(InvalidInputError, match="offset 0"):
+        CorruptingGateway().create_backup(tmp_path)
+    assert list(tmp_path.iterdir()) == []
+
+
+def test_backup_holds_packed_checkpoints_on_both_sides_of_a_durable_one(tmp_path):
+    gateway = FakeGateway()
+    shard, manifest = gateway.shard, gateway.shard.read_manifest()
+    expected = [bytes(data) for _, data in read_checkpoints(shard.objects, manifest.checkpoints)]
+    reference = shard.objects.put("shard-0/99-checkpoint-0", expected[1])
+    manifest.checkpoints[1] = replace(manifest.checkpoints[1], reference=reference, pack_range=None)
+    shard.manifest = shard.objects.put("shard-0/99-manifest", encode_manifest(manifest))
+    gateway.create_backup(tmp_path)
+    with Backup(tmp_path).open_shard(0) as archive:
+        entries = decode_manifest(archive.start_get(archive.contents.manifest).result(), "manifest").checkpoints
+        assert [entry.is_durable for entry in entries] == [False, True, False]
+        assert [bytes(data) for _, data in read_checkpoints(archive, entries)] == expected
 
 
 def test_interrupted_backup_leaves_no_records(tmp_path):

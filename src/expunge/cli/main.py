@@ -1,5 +1,6 @@
 """The `expunge` command: the table of subcommands, and the conversion of errors to one line and an exit status."""
 
+import gc
 import itertools
 import os
 import signal
@@ -102,4 +103,7 @@ def run_command(arguments: Sequence[str]) -> int:
 
 def main() -> None:
     select_kernel_cache()
-    sys.exit(run_command(sys.argv[1:]))
+    exit_status = run_command(sys.argv[1:])
+    # The garbage collections of the interpreter's shutdown take over half a second once Numba is loaded.
+    gc.freeze()
+    sys.exit(exit_status)

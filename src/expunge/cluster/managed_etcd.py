@@ -9,6 +9,7 @@ import asyncio
 import logging
 import re
 import shutil
+import signal
 import socket
 import time
 from collections.abc import Callable, Collection
@@ -68,6 +69,9 @@ class ManagedEtcd(SupervisedProcess):
 
     async def stop(self) -> None:
         was_running = self.get_pid() is not None
+        if self.settings.is_restoring:
+            # A graceful stop takes a second for each member, and hands over to peers that stop next anyway.
+            self.send_signal(signal.SIGKILL)
         await super().stop()
         if was_running:
             await self.counters.advance_counter(self._counter)

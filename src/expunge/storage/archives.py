@@ -11,9 +11,10 @@ from pathlib import Path
 from typing import Any, Generic, Self, TypeVar
 
 import msgspec
+from blake3 import blake3
 
 from expunge.catalog import Catalog
-from expunge.errors import ExpungeError, InvalidInputError, create_error
+from expunge.errors import ExpungeError, InvalidInputError, InvariantError, create_error
 from expunge.format_versions import BACKUP_ARCHIVE_FORMAT
 from expunge.formats import ByteRange, ClusterIdentity, ErasureDetails, Message, ObjectReference
 from expunge.storage.objects import compute_digest
@@ -50,23 +51,53 @@ class ArchiveWriter:
 
     def __init__(self, write: Callable[[bytes | memoryview], None]) -> None:
         self._write = write
-        self._parts: dict[str, ByteRange] = {}
-        self._size = 0
+        self.parts: dict[str, ByteRange] = {}
+        self.size = 0
 
     def start_put(self, key: str, data: bytes | memoryview, *, is_durable: bool = True) -> Future[ObjectReference]:
-        view = memoryview(data).cast("B")
-        part = self._parts[key] = ByteRange(self._size, len(view), compute_digest(view))
-        self._size += part.size
+        part = PartWriter(self, key, is_durable=is_durable)
+        part.append(data)
+        return part.finish()
+
+    def open_pack(self, key: str) -> "PartWriter":
+        """No other part may be written until the result is finished."""
+        return PartWriter(self, key, is_durable=False)
+
+    def write_bytes(self, view: memoryview) -> None:
+        self.size += len(view)
         self._write(view)
-        return create_completed_future(ObjectReference(key, part.size, part.digest, "" if is_durable else _ANY_NODE))
 
     def encode_ending(self, contents: object) -> bytes:
         """Return the last bytes of the archive, which hold `contents`, or the error if it is one."""
-        index: _Index[Any] = _Index(self._parts, contents)
+        index: _Index[Any] = _Index(self.parts, contents)
         if isinstance(contents, ExpungeError):
             index = _Index({}, None, (contents.code, str(contents)))
         data = msgspec.msgpack.encode(index)
         return data + compute_digest(data) + len(data).to_bytes(8, "little") + MAGIC
+
+
+class PartWriter:
+    """Streams one part into `archive`. It copies writable buffers, because `archive` may queue them."""
+
+    def __init__(self, archive: ArchiveWriter, key: str, *, is_durable: bool) -> None:
+        self._archive = archive
+        self._key = key
+        self._node_name = "" if is_durable else _ANY_NODE
+        self._offset = archive.size
+        self._size = 0
+        self._hasher = blake3()
+
+    def append(self, data: bytes | memoryview) -> None:
+        if self._archive.size != self._offset + self._size:
+            raise InvariantError(f"another part of the archive was written within {self._key}")
+        view = memoryview(data).cast("B")
+        self._hasher.update(view)
+        self._size += len(view)
+        self._archive.write_bytes(view if view.readonly else memoryview(bytes(view)))
+
+    def finish(self) -> Future[ObjectReference]:
+        part = self._archive.parts[self._key] = ByteRange(self._offset, self._size, self._hasher.digest())
+        return create_completed_future(ObjectReference(self._key, part.size, part.digest, self._node_name))
 
 
 class ArchiveReader(Generic[Contents]):

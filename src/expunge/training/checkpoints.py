@@ -68,7 +68,8 @@ class CheckpointChain:
     def copy_checkpoints(self) -> None:
         """Replace the valid checkpoints with copies."""
         entries, self._entries = self._list_entries(), {}
-        self._writer.copy_checkpoints(entries)
+        # An archive is written in one pass, so no separate object may interrupt a pack.
+        self._writer.copy_checkpoints(sorted(entries, key=lambda entry: not entry.is_durable))
 
     def append_checkpoint(self, state: State, *, is_durable: bool) -> None:
         """Write `state` as the checkpoint after the next slice.

@@ -20,10 +20,10 @@ _MAX_PENDING_GROUPS = 8
 
 
 class DurableWrites:
-    def __init__(self, context: JobContext) -> None:
+    def __init__(self, context: JobContext, *, is_background: bool = False) -> None:
         self._context = context
         # The rewrites after a wave saturate the disks, and each queued segment delays every model.
-        self._max_pending_count = 1 if context.job.kind == "rewrite" else _MAX_PENDING_GROUPS
+        self._max_pending_count = 1 if is_background else _MAX_PENDING_GROUPS
         self._group: list[tuple[ObjectReference, Data]] = []
         self._pending_writes: deque[Sequence[Future[Any]]] = deque()
 

@@ -52,7 +52,8 @@ def run_job(context: JobContext) -> FinishShardJob | FinishAudit | FinishCopy:
 
 
 def _rewrite_shard(context: JobContext, manifest: ShardManifest) -> FinishShardJob:
-    writes, checkpoint_writer = DurableWrites(context), CheckpointWriter(context, manifest.is_packed)
+    writes = DurableWrites(context, is_background=True)
+    checkpoint_writer = CheckpointWriter(context, manifest.is_packed)
     update = ShardUpdate(context, manifest, writes, keeps_obsolete_records=True)
     # Checkpoints outside the current chain stay: an interrupted train job may have committed them.
     kept_entries = checkpoint_writer.copy_stale_entries(manifest.checkpoints)

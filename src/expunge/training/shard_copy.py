@@ -24,7 +24,7 @@ from expunge.training.checkpoints import CheckpointChain
 from expunge.training.context import JobContext
 from expunge.training.durable_writes import DurableWrites
 from expunge.training.manifests import count_undated_records, read_manifest
-from expunge.training.objects import Data, ObjectAccess, read_objects
+from expunge.training.objects import Data, ObjectAccess, PackWriter, read_objects
 from expunge.training.shard_update import ShardUpdate
 
 logger = logging.getLogger(__name__)
@@ -38,6 +38,8 @@ class ObjectSource(Protocol):
 
 class ObjectDestination(Protocol):
     def start_put(self, key: str, data: Data, *, is_durable: bool = True) -> Future[ObjectReference]: ...
+
+    def open_pack(self, key: str) -> PackWriter: ...
 
 
 @dataclass(frozen=True)
@@ -59,6 +61,9 @@ class ShardCopier(ObjectAccess):
 
     def start_put(self, key: str, data: Data, *, is_durable: bool = True) -> Future[ObjectReference]:
         return self.destination.start_put(key, data, is_durable=is_durable)
+
+    def open_pack(self, key: str) -> PackWriter:
+        return self.destination.open_pack(key)
 
     def copy_shard(self, snapshot: ShardSnapshot) -> ShardCopy:
         """Fold the batches of `snapshot`, apply its tombstones, and copy the result.

@@ -144,7 +144,7 @@ def _download_archives(client: Client, directory: Path, report_progress: Callabl
 def _download_archive(
     download: Callable[[BinaryIO], None], path: Path, contents_type: type[Contents]
 ) -> ArchiveReader[Contents]:
-    """Write and fsync one archive, and verify its index. Return its closed reader."""
+    """Write and fsync one archive, and verify it while other archives download. Return its closed reader."""
     remaining_count = MAX_DOWNLOAD_ATTEMPTS
     while True:
         with open(path, "wb", opener=open_private) as file:
@@ -153,6 +153,7 @@ def _download_archive(
             sync_descriptor(file.fileno())
         try:
             with ArchiveReader(path, contents_type) as archive:
+                archive.verify_parts()
                 return archive
         except (UnavailableError, OverloadedError):
             remaining_count -= 1
@@ -165,8 +166,9 @@ class Backup:
     """A backup whose bytes, references and ledger were verified. The constructor raises InvalidInputError otherwise."""
 
     def __init__(self, directory: Path, summary: BackupSummary | None = None) -> None:
-        """`summary` stands in for the summary file of a backup that is being written."""
+        """`summary` stands in for the summary file of a backup that is being written, and whose parts are verified."""
         self._directory = directory
+        self._are_parts_verified = summary is not None
         self.summary = summary or _read_summary(directory)
         self.ledger = self._verify_archive(LEDGER_FILE_NAME, LedgerCopy)
         self.catalog = self._create_catalog()
@@ -228,7 +230,8 @@ class Backup:
         with ArchiveReader(self._directory / file_name, contents_type) as archive:
             if archive.digest.hex() != self.summary.digests.get(file_name):
                 raise InvalidInputError(f"the backup is damaged: {file_name} is not the file in {SUMMARY_FILE_NAME}")
-            archive.verify_parts()
+            if not self._are_parts_verified:
+                archive.verify_parts()
             return archive.contents
 
 

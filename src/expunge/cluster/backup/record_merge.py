@@ -8,6 +8,7 @@ from dataclasses import dataclass, field
 from msgspec.structs import replace
 
 from expunge.catalog import Catalog, get_ensemble_id
+from expunge.cluster.backup.destinations import open_destinations
 from expunge.cluster.backup.directory import Backup
 from expunge.cluster.backup.surviving_disks import SurvivingDisks
 from expunge.config import NodeConfig, ProcessSettings
@@ -18,9 +19,7 @@ from expunge.data.tombstones import TombstoneIndex
 from expunge.formats import ShardCopy, find_cutoff_day, get_shard_group
 from expunge.services.ensemble_models import load_ensemble_model
 from expunge.services.object_access import BlockingObjectAccess
-from expunge.storage.object_backends import open_object_store
 from expunge.training.shard_restore import BackupShard, DiskShard, RestoredShard, ShardRestorer
-from expunge.transport.rpc import RpcPool
 
 # Gets the numbers of finished and of all shards.
 ReportProgress = Callable[[int, int], None]
@@ -54,21 +53,9 @@ class RecordMerge:
     # None if the records on the disks are discarded.
     disks: SurvivingDisks | None
 
-    async def write_shards(
-        self, pool: RpcPool, nodes: Sequence[NodeConfig], report_progress: ReportProgress
-    ) -> MergedRecords:
-        # An object with one copy goes to the node of the client, which is the node that will train its shard.
-        clients = {node.name: open_object_store(replace(self.settings, node=node), pool) for node in nodes}
-        for client in clients.values():
-            client.set_nodes(nodes)
-        loop = asyncio.get_running_loop()
-        destinations = {name: BlockingObjectAccess(client, loop) for name, client in clients.items()}
-        try:
+    async def write_shards(self, nodes: Sequence[NodeConfig], report_progress: ReportProgress) -> MergedRecords:
+        async with open_destinations(self.settings, nodes) as destinations:
             return await asyncio.to_thread(self._write_all_shards, destinations, report_progress)
-        finally:
-            for name, client in clients.items():
-                destinations[name].cancel_operations()
-                await client.close()
 
     def _write_all_shards(
         self, destinations: dict[str, BlockingObjectAccess], report_progress: ReportProgress

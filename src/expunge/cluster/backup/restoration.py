@@ -320,7 +320,7 @@ class Restoration:
         disks = None if self._options.discards_newer_records else self._disks
         merge = RecordMerge(self._settings, plan, catalog, self._backup, disks)
         try:
-            return await merge.write_shards(self._pool, list(self._disks.descriptions), report_progress)
+            return await merge.write_shards(list(self._disks.descriptions), report_progress)
         except DiskFullError as error:
             raise DiskFullError(
                 f"{error}. A restore needs room for the old and the new objects: free space or add nodes, and run it"
