@@ -30,7 +30,8 @@ pages, and 2.7 GB/s into pages that had just been freed. That cost, about 0.5 s,
 | And a job first drops its old checkpoints from the page cache | 3.46 | 50 | 23; 67 | 103; 312 |
 | The same, with the leader's machine killed | 9.43 | 39 | 22; 51 | 133; 4,209 |
 
-No prediction failed in any of them. An individual erasure was purged in 0.7 to 1.1 s at the median.
+The first row's client timed out in the purge, so it has no checks. No prediction failed in the others.
+An individual erasure was purged in 0.7 to 1.1 s at the median.
 
 - **Kept: earlier backups.** With a factor of 2, the slow machine's last job ended 0.7 s after all the others.
 - **Not kept: more rewrite slots.** The purge still missed 30 s, and the effect on a single shared disk was not measured.

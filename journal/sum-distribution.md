@@ -81,7 +81,7 @@ predictor loading every model, on the same code, did not get all 100 predictors 
 ## A second collapse
 
 The flat tree's failure outlasted its cause, so the real one got a trigger too: a third of the reducers were frozen five
-times for 1.2 s, during a wave. Most predictors were still down 100 s later. The causes below were inferred from the logs
+times for 1.2 s, during a wave. Most predictors were still down 90 s later. The causes below were inferred from the logs
 and the code, and fixed together:
 
 - A request for a swept model failed only after all 100 stores had been asked, twice, for each of three owners. So a lagging
@@ -89,7 +89,8 @@ and the code, and fixed together:
 - Lagging predictors ask for different versions, and nothing limited the reductions in progress. A predictor now loads two
   versions at most. A reducer fetches three sums and takes part in 16 reductions, and refuses more without any rerouting.
 
-With the same freezes, no prediction then failed, the wave took 8.1 s, and the next one 1.3 s (one run, 96 predictors). The
+By accident that run had two load generators. With one and the same freezes,
+no prediction then failed, the wave took 8.1 s, and the next one 1.3 s (one run, 96 predictors). The
 other four still loaded models from the experiment above, and had not caught up in five minutes. The model loader kept retrying
 the swept models of superseded versions; it now drops those versions, which was tested only against fakes.
 
