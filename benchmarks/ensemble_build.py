@@ -82,7 +82,9 @@ class EnsembleBenchmark:
             "predictions": summarize_requests(history.predictions),
             "ingest_to_vote": summarize_ingest_to_vote(history),
             **{
-                f"individual_erasures_{state}": summarize_seconds([trace.get_seconds(state) for trace in history.lone])
+                f"individual_erasures_{state}": summarize_seconds(
+                    [trace.get_seconds(state) for trace in history.individual]
+                )
                 for state in ("acknowledged", "purged")
             },
         }

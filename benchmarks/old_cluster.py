@@ -30,8 +30,8 @@ from expunge import formats
 from expunge.cluster.deployment import resolve_local_deployment
 from expunge.cluster.temporary import TemporaryCluster
 from expunge.config import ProcessSettings
-from expunge.control.journal import Changes
 from expunge.control.state import HEADER_KEY, HeaderRecord, encode_shard_indexes
+from expunge.control.write_batch import Changes
 from expunge.data.keys import compute_key_fingerprint
 from expunge.errors import UnavailableError
 from expunge.format_versions import LEDGER_ENTRY_FORMAT
@@ -144,7 +144,7 @@ async def commit_head(settings: ProcessSettings, head: formats.LedgerHead) -> No
 async def read_last_ledger_node(settings: ProcessSettings) -> None:
     pool = RpcPool(settings.secrets.internal_token, None)
     try:
-        await Ledger(pool, settings.config.cluster.nodes[-1:]).read_mark()
+        await Ledger(pool, settings.config.cluster.nodes[-1:]).read_watermark()
     finally:
         await pool.close()
 

@@ -1,4 +1,4 @@
-"""Measure a day of lone erasures: the share of the remaining records behind the vote, and each acknowledgment.
+"""Measure a day of individual erasures: the share of the remaining records behind the vote, and each acknowledgment.
 
 The erasures arrive as a Poisson process. `--compression` divides the day and the profile's `min_slice_seconds` alike;
 predictions and live ingest keep their rates in real time. The exit status is 1 if a promise or a gate is broken.
@@ -57,7 +57,7 @@ async def measure_day(
                 started_at = time.monotonic()
                 tasks.create_task(repeat_at_rate(sample_voting_share, 1 / STATUS_INTERVAL_SECONDS, stop))
                 tasks.create_task(repeat_at_rate(ingest_record, profile.ingest_rate, stop))
-                traces = await asyncio.gather(*map(erase_user, dataset.lone_user_ids, send_times.tolist()))
+                traces = await asyncio.gather(*map(erase_user, dataset.individual_user_ids, send_times.tolist()))
                 stop.set()
             predictions = load.stop()
         final_scores = await verification.fetch_scores(gateway, predictor_urls[0], dataset.messages)

@@ -1,7 +1,7 @@
 """Run one wave only until its last acknowledgment, which for a slow model is hours before its recovery.
 
-It checks the deadline, the predictions, and recall against the ensemble from before the wave. Lone erasures are sent
-and not followed. The exit status is 1 if a check fails.
+It checks the deadline, the predictions, and recall against the ensemble from before the wave. Individual erasures
+are sent and not followed. The exit status is 1 if a check fails.
 """
 
 import dataclasses
@@ -31,7 +31,7 @@ async def measure_wave(profile: Profile, dataset: Dataset, endpoints: Endpoints,
         predictor_urls = await gateway.list_predictor_urls()
         initial_scores = await verification.fetch_scores(gateway, predictor_urls[0], dataset.messages)
         history = await WaveRun(profile, dataset, gateway, dataset.waves[shape], "acknowledged").run(predictor_urls)
-    history.lone.clear()
+    history.individual.clear()
     threshold = checks.compute_threshold(dataset.labels, initial_scores)
     ratios = checks.compute_recall_ratios(history.predictions, dataset.labels, initial_scores, threshold)
     return {

@@ -1,7 +1,7 @@
 """Measure wave recovery time: from a wave's first request until all of it is acknowledged and retrained.
 
-Each wave shape runs under predictions, live ingest and lone erasures, and the result is the worst of them. The exit
-status is 1 if the clients' history breaks a promise or a gate.
+Each wave shape runs under predictions, live ingest and individual erasures, and the result is the worst of them.
+The exit status is 1 if the clients' history breaks a promise or a gate.
 
 With EXPUNGE_GATEWAY_URLS and EXPUNGE_TOKEN set, the benchmark loads and erases synthetic users in that cluster, which
 must hold no other data. The flags that configure a cluster then have no effect.
@@ -35,7 +35,7 @@ MAX_REGENERATED_RECORDS = 1_000_000
 def check_history(history: WaveHistory) -> list[str]:
     acknowledgments = [
         checks.Acknowledgment(trace.sent_at, trace.reached_at["acknowledged"], trace.info.first_clean_version)
-        for trace in history.wave + history.lone
+        for trace in history.wave + history.individual
     ]
     violations = checks.check_predictions(history.predictions)
     violations += checks.check_clean_versions(history.predictions, acknowledgments)

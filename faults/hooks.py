@@ -32,7 +32,7 @@ CRASH_POINTS = {
     "sweep": CrashPoint("services.store.sweeper:Sweeper.sweep"),
     "ledger_write": CrashPoint("services.ledger.database:LedgerDatabase.write_items"),
     "ledger_append": CrashPoint("storage.ledger:Ledger.append_entry"),
-    "ledger_mark": CrashPoint("storage.ledger:Ledger.write_mark"),
+    "ledger_watermark": CrashPoint("storage.ledger:Ledger.write_watermark"),
     "erasure_archive": CrashPoint("storage.ledger:Ledger.put_erasures"),
     "commit": CrashPoint("storage.commit_log:CommitLog.commit", lambda log, changes: bool(changes.state)),
     "version_commit": CrashPoint("storage.commit_log:CommitLog.commit", lambda log, changes: bool(changes.serving)),

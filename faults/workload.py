@@ -194,7 +194,7 @@ class Workload:
         self._prepare_users()
         schedules = [
             ("writes", 0.12, self._send_ingest),
-            ("writes", 0.35, self._send_lone_erasure),
+            ("writes", 0.35, self._send_individual_erasure),
             ("writes", 1.0, self._send_superseded_records),
             ("writes", 7.0, self._send_wave),
             ("reads", 0.5, lambda: self._start_task("status", self._read_status())),
@@ -342,7 +342,7 @@ class Workload:
             and len(self._pending_tasks["erasures"]) < _MAX_PENDING_ERASURES
         )
 
-    def _send_lone_erasure(self) -> None:
+    def _send_individual_erasure(self) -> None:
         if not self._can_erase():
             return
         if self._random.random() < 0.25:

@@ -10,7 +10,7 @@ import pyarrow.compute as pc
 from benchmarks.harness.profiles import Profile
 from expunge.data.synthetic import SyntheticData
 
-MAX_LONE_ERASURES = 20_000
+MAX_INDIVIDUAL_ERASURES = 20_000
 
 
 def select_waves(synthetic: SyntheticData, profile: Profile) -> dict[str, list[str]]:
@@ -35,11 +35,11 @@ class Dataset:
         self._live_batch_sizes: list[int] = []
         user_count = self.synthetic.user_count // profile.user_stride
         indexes = np.random.default_rng(profile.seed).choice(
-            user_count, min(user_count // 10, MAX_LONE_ERASURES), replace=False
+            user_count, min(user_count // 10, MAX_INDIVIDUAL_ERASURES), replace=False
         )
         wave_user_ids = set().union(*self.waves.values())
         user_ids = map(str, ((indexes + 1) * profile.user_stride).tolist())
-        self.lone_user_ids = (user_id for user_id in user_ids if user_id not in wave_user_ids)
+        self.individual_user_ids = (user_id for user_id in user_ids if user_id not in wave_user_ids)
 
     def iterate_initial_records(self) -> Iterator[pa.Table]:
         if self._user_stride == 1:

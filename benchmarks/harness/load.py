@@ -50,7 +50,7 @@ class LoadOptions:
     is_sequential: bool = False
     has_version_token: bool = True
     timeout_seconds: float = 10
-    # Above 0, a failed request is retried on another URL, and one that is silent for this long is hedged.
+    # Above 0, a failed request is retried on another URL, and one that is unresponsive for this long is hedged.
     hedge_seconds: float = 0
 
 

@@ -56,7 +56,7 @@ class Profile:
     wave_size: int = define_option(5000, "accounts in a wave")
     bulk_requests: int = define_option(10, "number of requests that carry a wave")
     single_rate: float = define_option(0, "above 0, send one request for each account, at this rate a second")
-    lone_rate: float = define_option(2, "lone erasures a second")
+    lone_rate: float = define_option(2, "individual erasures a second")
     ingest_rate: float = define_option(500, "live records a second")
     quiet_seconds: float = define_option(3, "measured time before each wave")
     wave_period_seconds: float = define_option(

@@ -70,9 +70,11 @@ def summarize_wave(history: WaveHistory) -> dict[str, Any]:
         "predictions": {"quiet": summarize_requests(quiet), "during_wave": summarize_requests(during_wave)},
         "slots": summarize_slots(history, started_at, recovered_at),
         "wave_erasures": summarize_erasures(history.wave),
-        "lone_erasures_quiet": summarize_erasures([trace for trace in history.lone if trace.sent_at < started_at]),
+        "lone_erasures_quiet": summarize_erasures(
+            [trace for trace in history.individual if trace.sent_at < started_at]
+        ),
         "lone_erasures_during_wave": summarize_erasures(
-            [trace for trace in history.lone if started_at <= trace.sent_at <= recovered_at]
+            [trace for trace in history.individual if started_at <= trace.sent_at <= recovered_at]
         ),
         "ingest_requests": summarize_seconds(history.ingest_seconds),
         "ingest_to_vote": summarize_ingest_to_vote(history),

@@ -1,4 +1,4 @@
-"""Run one wave under predictions, live ingest and lone erasures, and record what the clients saw.
+"""Run one wave under predictions, live ingest and individual erasures, and record what the clients saw.
 
 While the load runs, this process only sends requests and stores replies. All analysis happens afterwards.
 """
@@ -40,7 +40,7 @@ class WaveHistory:
     """Times are nanoseconds on CLOCK_MONOTONIC."""
 
     wave: list[ErasureTrace] = field(default_factory=list)
-    lone: list[ErasureTrace] = field(default_factory=list)
+    individual: list[ErasureTrace] = field(default_factory=list)
     # The time and the `queued_erasures` of each status reply.
     queue_samples: list[tuple[int, int]] = field(default_factory=list)
     # The time and the `trained_batch_number` of each status reply.
@@ -105,7 +105,7 @@ class WaveRun:
         self._ingest_batch_size = max(round(profile.ingest_rate / INGEST_REQUESTS_PER_SECOND), 1)
 
     async def run(self, predictor_urls: list[str]) -> WaveHistory:
-        """Return once the wave is in `final_state`. For `purged`, also await the lone erasures and a settled state."""
+        """Return once the wave is in `final_state`. For `purged`, also await all erasures and a settled state."""
         profile, history = self._profile, self._history
         send_wave = self._prepare_single_requests() if profile.single_rate else self._prepare_bulk_requests()
         self._dataset.erased_user_ids.update(self._user_ids)
@@ -123,7 +123,7 @@ class WaveRun:
                     sampling.create_task(repeat_at_rate(self._sample_cpu_time, CPU_SAMPLES_PER_SECOND, stop_sampling))
                 async with asyncio.TaskGroup() as tasks:
                     for action, rate in (
-                        (self._erase_lone_user, profile.lone_rate),
+                        (self._erase_individual_user, profile.lone_rate),
                         (self._ingest_records, profile.ingest_rate / self._ingest_batch_size),
                     ):
                         tasks.create_task(repeat_at_rate(action, rate, stop_requests))
@@ -217,13 +217,13 @@ class WaveRun:
         self._history.slot_samples.append((time.monotonic_ns(), *slot_counts))
         return status
 
-    async def _erase_lone_user(self) -> None:
+    async def _erase_individual_user(self) -> None:
         # Without a random phase, every second erasure would wait for this process to generate an ingest request.
         await asyncio.sleep(self._random.uniform(0, 1 / INGEST_REQUESTS_PER_SECOND))
-        if user_id := next(self._dataset.lone_user_ids, None):
+        if user_id := next(self._dataset.individual_user_ids, None):
             self._dataset.erased_user_ids.add(user_id)
             state = "purged" if self._final_state == "purged" else "queued"
-            self._history.lone.append(await self._gateway.erase(encode_erasure([user_id]), state))
+            self._history.individual.append(await self._gateway.erase(encode_erasure([user_id]), state))
 
     async def _ingest_records(self) -> None:
         body = self._dataset.create_live_body(self._ingest_batch_size)

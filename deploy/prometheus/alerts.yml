@@ -146,7 +146,7 @@ groups:
         for: 2m
         labels: { severity: warning }
         annotations:
-          summary: The store on {{ $labels.node }} is silent, which blocks every purge.
+          summary: The store on {{ $labels.node }} is unresponsive, which blocks every purge.
 
       - alert: ExpungeCopiesMissing
         expr: max without (instance) (expunge_node_missing_copies) > 0

@@ -2,7 +2,7 @@
 
 A trial is TREE:STEP,STEP. TREE is a directory in --trees that holds the package `expunge`; the suffix +idle sets
 training.idle_priority. The first trial's tree imports the records. A STEP is a wave shape, `quiet` (no wave), or
-`aligned` (no wave, and lone erasures without a random phase). The other flags are those of wave_recovery.py.
+`aligned` (no wave, and individual erasures without a random phase). The other flags are those of wave_recovery.py.
 
 To create a tree without one commit: cp -a src TREES/NAME; git show COMMIT -- src | patch -R -p2 -d TREES/NAME
 """
@@ -40,7 +40,7 @@ EARLY_ERASURE_COUNT = 8
 async def run_step(profile, dataset, endpoints, step, seed):
     if step in ("quiet", "aligned"):
         profile = dataclasses.replace(profile, quiet_seconds=QUIET_STEP_SECONDS, single_rate=0)
-        user_ids = [next(dataset.lone_user_ids)]
+        user_ids = [next(dataset.individual_user_ids)]
     else:
         # Each wave of new accounts takes the newest that remain.
         user_count = dataset.synthetic.new_user_count if step == "new" else profile.wave_size
@@ -59,18 +59,18 @@ def format_percentiles(traces, state, percentiles=(50, 90, 100), unit_seconds=0.
 
 
 def format_history(history):
-    """Lone erasures: p50/p90/max, `early` of the first 8. Predictions: p50/p99 in ms. Ingest to vote: p50/p99 in s."""
+    """Erasures: p50/p90/max, `early` of the first 8. Predictions: p50/p99 in ms. Ingest to vote: p50/p99 in s."""
     summary = summarize_wave(history)
     started_at, is_wave = min(trace.sent_at for trace in history.wave), len(history.wave) > 1
-    lone = sorted(history.lone, key=lambda trace: trace.sent_at)
-    before = [trace for trace in lone if trace.sent_at < started_at]
+    individual = sorted(history.individual, key=lambda trace: trace.sent_at)
+    before = [trace for trace in individual if trace.sent_at < started_at]
     predictions, ingest = summary["predictions"]["during_wave" if is_wave else "quiet"], summary["ingest_to_vote"]
     fields = [f"pred={predictions['p50_ms']:.1f}/{predictions['p99_ms']:.1f}"]
     fields.append(f"vote={ingest['p50_ms'] / 1000:.1f}/{ingest['p99_ms'] / 1000:.1f}")
     if is_wave:
         fields.append(f"recovery={summary['recovery_seconds']:.2f} purge={summary['purge_seconds']:.1f}")
-        later = [trace for trace in lone if trace.sent_at >= started_at]
-        fields.append(f"lone_purge={format_percentiles(later, 'purged', (50, 100), 1, 1)}")
+        later = [trace for trace in individual if trace.sent_at >= started_at]
+        fields.append(f"individual_purge={format_percentiles(later, 'purged', (50, 100), 1, 1)}")
     else:
         fields.append(f"ack={format_percentiles(before, 'acknowledged')}")
         fields.append(f"retrained={format_percentiles(before, 'retrained')}")

@@ -1,4 +1,4 @@
-"""Measures the control plane with many nodes on one machine: start-up, idle CPU, lone erasures and one wave.
+"""Measures the control plane with many nodes on one machine: start-up, idle CPU, individual erasures and one wave.
 
 PYTHONPATH=src:. python journal/experiments/many_nodes.py COUNT
 Every node caches every model, so 100 nodes and 128 shards write 6.4 GB for each generation of models.
@@ -24,7 +24,7 @@ from benchmarks.harness.profiles import Profile
 from benchmarks.wave_recovery import measure_wave
 from expunge.cluster.temporary import TemporaryCluster
 
-LONE_ERASURE_COUNT = 30
+INDIVIDUAL_ERASURE_COUNT = 30
 PROFILE = Profile(
     nodes=int(sys.argv[1]),
     slots_per_node=1,
@@ -74,9 +74,9 @@ def main() -> None:
         with measure_phase(cluster, "idle"):
             time.sleep(10)
         latencies = []
-        with measure_phase(cluster, "lone erasures"):
-            for _ in range(LONE_ERASURE_COUNT):
-                user_id = next(dataset.lone_user_ids)
+        with measure_phase(cluster, "individual erasures"):
+            for _ in range(INDIVIDUAL_ERASURE_COUNT):
+                user_id = next(dataset.individual_user_ids)
                 dataset.erased_user_ids.add(user_id)
                 sent_at = time.monotonic()
                 client.erase(user_ids=[user_id])

@@ -1,4 +1,4 @@
-"""The simulations behind "A wave of new accounts with lone erasures" in journal/scheduling.md.
+"""The simulations behind "A wave of new accounts with individual erasures" in journal/scheduling.md.
 
 Usage: python journal/experiments/new_wave_with_lone_erasures.py
 """
@@ -25,16 +25,16 @@ from expunge.data.placement import compute_shard_indexes, compute_slice_indexes
 
 TARGET_SECONDS = 210
 LAST_SLICE = 35
-LONE_RATE = 3000 / SECONDS_PER_DAY
-# In the measured runs, the first lone erasure preceded the wave by this time.
+INDIVIDUAL_RATE = 3000 / SECONDS_PER_DAY
+# In the measured runs, the first individual erasure preceded the wave by this time.
 LEAD_SECONDS = 11
 WORKLOAD = Workload(is_paced=True, erasures_per_day=0)
 VARIANTS = ("ours", "longest first", "wave first", "longest first, wave first")
 
 
 class VariantSimulation(Simulation):
-    """`longest first` knows each job's length at no cost. `wave first` holds a lone erasure that follows the wave's
-    arrival until its shard's part of the wave is retrained, and moves that shard to the front of the queue.
+    """`longest first` knows each job's length at no cost. `wave first` holds an individual erasure that follows the
+    wave's arrival until its shard's part of the wave is retrained, and moves that shard to the front of the queue.
     """
 
     def __init__(self, variant, population, requests):
@@ -52,7 +52,7 @@ class VariantSimulation(Simulation):
             return first_slice - LAST_SLICE, *rank[1:]
         return (0, *rank[1:]) if shard.record.index in self.urgent_indexes else rank
 
-    def run_turn(self):
+    def run_iteration(self):
         for request in [request for request in self.held_requests if request.time <= self.now]:
             shard = self.machine.shards[request.targets[0][0]]
             self.urgent_indexes.add(shard.record.index)
@@ -60,12 +60,12 @@ class VariantSimulation(Simulation):
             if not shard.is_in_wave:
                 self.held_requests.remove(request)
                 self._requests.append(request)
-        super().run_turn()
+        super().run_iteration()
 
 
 def draw_requests(population):
     requests, time = population.create_wave("new"), 0
-    while (time := time + population.draw_interval_seconds(LONE_RATE)) < 500:
+    while (time := time + population.draw_interval_seconds(INDIVIDUAL_RATE)) < 500:
         requests.append(Request(time, [population.draw_user()], is_wave=False))
     return requests
 
@@ -79,11 +79,11 @@ def list_benchmark_requests():
         Request(WORKLOAD.wave_seconds * position / len(user_ids), [(shard_index, LAST_SLICE)])
         for position, shard_index in enumerate(compute_shard_indexes(pa.array(user_ids), ensemble).tolist())
     ]
-    for position, user_id in enumerate(itertools.islice(dataset.lone_user_ids, 18)):
+    for position, user_id in enumerate(itertools.islice(dataset.individual_user_ids, 18)):
         table = dataset.synthetic.generate_users({user_id})
         first_slice = int(LAST_SLICE - last_index + compute_slice_indexes(table, ensemble).min())
         target = int(compute_shard_indexes(table["user_id"], ensemble)[0]), first_slice
-        requests.append(Request(max(0, position / LONE_RATE - LEAD_SECONDS), [target], is_wave=False))
+        requests.append(Request(max(0, position / INDIVIDUAL_RATE - LEAD_SECONDS), [target], is_wave=False))
     return requests
 
 

@@ -27,7 +27,7 @@ VARIANTS = {
     "token": (True, 1, 256),
     "no_head_cache": (True, 1, 256),
     "no_batching": (True, 1, 256),
-    "one_accept_per_turn": (True, 1, 256),
+    "one_accept_per_iteration": (True, 1, 256),
     "no_freeze": (True, 1, 256),
     "1024_shards": (True, 1, 256),
     "64_texts": (True, 64, 64),
@@ -57,8 +57,8 @@ http { access_log off; keepalive_requests 100000000; server { listen 127.0.0.1:%
 async def serve_variant(variant: str, directory: Path) -> None:
     if variant == "no_head_cache":
         connections.MAX_CACHED_HEAD_BYTES = 0
-    if variant == "one_accept_per_turn":
-        listener.MAX_ACCEPTS_PER_TURN = 1
+    if variant == "one_accept_per_iteration":
+        listener.MAX_ACCEPTS_PER_ITERATION = 1
     if variant == "no_batching":
         submit_request = batcher.PredictionBatcher.submit_request
         batcher.PredictionBatcher._schedule_flush = lambda self: None

@@ -84,7 +84,7 @@ def main():
     trace_path = directory / f"trace-{run_index}"
     os.environ.update(LEADER_TRACE=str(trace_path), PYTHONPATH=str(Path(__file__).resolve().with_name("leader_trace")))
     dataset = Dataset(profile)
-    dataset.lone_user_ids = itertools.islice(dataset.lone_user_ids, run_index * MAX_REQUESTS_PER_RUN, None)
+    dataset.individual_user_ids = itertools.islice(dataset.individual_user_ids, run_index * MAX_REQUESTS_PER_RUN, None)
     dataset._live_batch_sizes = [0] * (run_index * MAX_REQUESTS_PER_RUN)
     user_ids = dataset.synthetic.select_wave("uniform", profile.wave_size, run_index)
     cluster = TemporaryCluster(directory / "cluster", profile.format_config(), profile.nodes, profile.metadata)
@@ -107,8 +107,10 @@ def main():
         "cores": summary["cores"],
         "leader_quiet": summarize_leader_time(events, start - profile.quiet_seconds, start),
         "leader_wave": summarize_leader_time(events, start, end),
-        "steps_quiet": summarize_steps(events, [trace for trace in history.lone if trace.sent_at / 1e9 < start]),
-        "steps_wave": summarize_steps(events, [trace for trace in history.lone if start < trace.sent_at / 1e9 < end]),
+        "steps_quiet": summarize_steps(events, [trace for trace in history.individual if trace.sent_at / 1e9 < start]),
+        "steps_wave": summarize_steps(
+            events, [trace for trace in history.individual if start < trace.sent_at / 1e9 < end]
+        ),
         "quartile_times": {
             name: np.percentile(times, [0, 25, 50, 75, 100]).round(2).tolist()
             for name in ("EntryAppended", "FinishShardJob")
@@ -117,7 +119,7 @@ def main():
         "version_spreads": summarize_version_spreads(events, start, end),
         "quiet_sweeps": Counter(name for at, _, names in events for name in names if "lag=" in name and at < start),
         "quiet_purges": [
-            round(trace.get_seconds("purged"), 1) for trace in history.lone if trace.sent_at / 1e9 < start
+            round(trace.get_seconds("purged"), 1) for trace in history.individual if trace.sent_at / 1e9 < start
         ],
         "predictions": summary["predictions"]["during_wave"],
         "main": select_main_figures(summary),

@@ -12,24 +12,24 @@ from expunge.control.planning.workload import Layout, Population, Workload
 
 
 class FixedStepSimulation(Simulation):
-    def _get_next_turn_time(self):
+    def _get_next_iteration_time(self):
         return self.now + 0.005
 
 
-def measure_turns(shard_count, request_count):
+def measure_iterations(shard_count, request_count):
     workload = Workload(training_seconds=shard_count * 0.2, wave_seconds=0.5, records_per_second=5000)
     population = Population(workload, Layout(shard_count=shard_count))
     simulation = FixedStepSimulation(population, population.create_wave("uniform", request_count=request_count))
     simulation.run_until(0.6)
     durations = []
 
-    def finish_turn():
+    def finish_iteration():
         start_time = time.thread_time()
-        changes = ControlMachine.finish_turn(simulation.machine)
+        changes = ControlMachine.finish_iteration(simulation.machine)
         durations.append((time.thread_time() - start_time) * 1000)
         return changes
 
-    simulation.machine.finish_turn = finish_turn
+    simulation.machine.finish_iteration = finish_iteration
     simulation.run_until_recovered(10.6)
     percentiles = statistics.quantiles(durations, n=100)
     print(
@@ -41,4 +41,4 @@ def measure_turns(shard_count, request_count):
 if __name__ == "__main__":
     for shards in (128, 1024, 4096):
         for requests in (10, 50_000):
-            measure_turns(shards, requests)
+            measure_iterations(shards, requests)

@@ -80,12 +80,12 @@ def main() -> None:
             )
             print(f"{shape}: recovery {summary['recovery_seconds']} s, purge {summary['purge_seconds']} s")
             for name, traces in (
-                ("before", [trace for trace in history.lone if trace.sent_at < start]),
-                ("later", [trace for trace in history.lone if trace.sent_at >= start]),
+                ("before", [trace for trace in history.individual if trace.sent_at < start]),
+                ("later", [trace for trace in history.individual if trace.sent_at >= start]),
             ):
                 for state in ("acknowledged", "retrained", "purged") if traces else ():
                     times = sorted(round(trace.get_seconds(state) * 1000) for trace in traces)
-                    print(f"  lone {name} {state}: p50 {times[len(times) // 2]} max {times[-1]} ms", end=";")
+                    print(f"  individual {name} {state}: p50 {times[len(times) // 2]} max {times[-1]} ms", end=";")
                 print()
             print("  ingest to vote", summary["ingest_to_vote"])
             print_phase("quiet", start - int(profile.quiet_seconds * 1e9), start)

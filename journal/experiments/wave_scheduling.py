@@ -36,18 +36,18 @@ VARIANTS = {
     "fence at once": [(scheduler, "get_fence_age_seconds", lambda config: 0)],
     "no restart": [(scheduler, "WAVE_RESTART_SHARE", 0), (scheduler, "MIN_RESTART_SECONDS", 0)],
     "restart for a whole job": [(scheduler, "WAVE_RESTART_SHARE", 1)],
-    "restart always": [(scheduler, "WAVE_RESTART_SHARE", 1e6), (scheduler, "LONE_RESTART_SHARE", 1e6)],
+    "restart always": [(scheduler, "WAVE_RESTART_SHARE", 1e6), (scheduler, "INDIVIDUAL_RESTART_SHARE", 1e6)],
     "no minimum restart time": [(scheduler, "MIN_RESTART_SECONDS", 0)],
     "no restart delay": [(scheduler, "RESTART_DELAY_SHARE", 0)],
-    "lone restart 1/3": [(scheduler, "LONE_RESTART_SHARE", 1 / 3)],
-    "lone restart 2": [(scheduler, "LONE_RESTART_SHARE", 2)],
-    "no lone reserve": [(scheduler, "LONE_RESERVE_SHARE", 0)],
+    "individual restart 1/3": [(scheduler, "INDIVIDUAL_RESTART_SHARE", 1 / 3)],
+    "individual restart 2": [(scheduler, "INDIVIDUAL_RESTART_SHARE", 2)],
+    "no individual reserve": [(scheduler, "INDIVIDUAL_RESERVE_SHARE", 0)],
     "no backlog rule": [(state.Shard, "has_backlog", create_constant(False))],
     "no urgent rank": [(scheduler, "get_erasure_job_rank", get_fifo_rank)],
     "dropped first": [(scheduler, "get_erasure_job_rank", get_dropped_first_rank)],
-    "no fresh share": [(dispatcher, "FRESH_SLOT_SHARE", 0)],
-    "fresh share 1/32": [(dispatcher, "FRESH_SLOT_SHARE", 1 / 32)],
-    "fresh jobs in a row": [(trainers.Trainer, "was_last_job_fresh", create_constant(False))],
+    "no fresh share": [(dispatcher, "INGEST_SLOT_SHARE", 0)],
+    "fresh share 1/32": [(dispatcher, "INGEST_SLOT_SHARE", 1 / 32)],
+    "ingest jobs in a row": [(trainers.Trainer, "was_last_job_ingest", create_constant(False))],
     "no excess folding": [(ingest.IngestTracker, "get_excess_batch_number", lambda self: 0)],
 }
 
@@ -57,8 +57,8 @@ class RollbackSimulation(Simulation):
 
     lowest_shard_share = lowest_slice_share = 1.0
 
-    def run_turn(self):
-        super().run_turn()
+    def run_iteration(self):
+        super().run_iteration()
         if self.now < 2 * self.population.workload.wave_seconds:
             counts = [
                 min([shard.valid_slice_count, *(first_slice for _, first_slice in shard.unread_erasures)])
@@ -70,7 +70,7 @@ class RollbackSimulation(Simulation):
 
 
 def summarize_simulation(simulation):
-    lone_seconds = simulation.lone.acknowledgment_seconds
+    individual_seconds = simulation.individual.acknowledgment_seconds
     retrained_times = simulation.wave.retrained_times
     return {
         "recovery": round(simulation.now, 2) if retrained_times and simulation.is_recovered() else None,
@@ -81,13 +81,13 @@ def summarize_simulation(simulation):
         "mean_vote": round(simulation.compute_mean_voting_share(), 4),
         "jobs": simulation.trainers.finished_job_count,
         "cancelled": simulation.trainers.cancelled_job_count,
-        "late_lone": f"{sum(seconds > 5 for seconds in lone_seconds)}/{len(lone_seconds)}",
+        "late_individual": f"{sum(seconds > 5 for seconds in individual_seconds)}/{len(individual_seconds)}",
         "refused": simulation.refused_batch_count,
     }
 
 
 def run_case(variant="ours", shape="uniform", seed=0, seconds=None, request_count=None, layout=(), **options):
-    """Without `shape`, run lone erasures alone for `seconds`."""
+    """Without `shape`, run individual erasures alone for `seconds`."""
     has_hashed_slices, has_rollback = options.pop("has_hashed_slices", False), options.pop("has_rollback", False)
     second_wave_time, has_stream = options.pop("second_wave_time", None), options.pop("has_stream", False)
     population = Population(Workload(**{"is_paced": True} | options), Layout(**dict(layout)), seed)
@@ -143,16 +143,16 @@ def list_tuning_cases():
     quiet = {"records_per_second": 0}
     for variants, options in (
         (["no restart", "restart for a whole job", "no fresh share", "fresh share 1/32"], {}),
-        (["fresh jobs in a row", "dropped first"], {}),
+        (["ingest jobs in a row", "dropped first"], {}),
         (["restart for a whole job"], {"wave_seconds": 150}),
         (["restart for a whole job"], {"wave_seconds": 400}),
         (["restart for a whole job"], {"second_wave_time": 300}),
         (["no restart", "no restart delay"], {"shape": "adjacent", "layout": id_block}),
         (["no restart"], {"shape": "new", "erasures_per_day": 0}),
-        (["no lone reserve"], {"seconds": 800, "erasures_per_day": 30_000}),
-        (["lone restart 1/3", "lone restart 2"], {"shape": None, "seconds": 86_400, **quiet}),
+        (["no individual reserve"], {"seconds": 800, "erasures_per_day": 30_000}),
+        (["individual restart 1/3", "individual restart 2"], {"shape": None, "seconds": 86_400, **quiet}),
         (
-            ["no backlog rule", "restart always", "lone restart 2"],
+            ["no backlog rule", "restart always", "individual restart 2"],
             {"shape": None, "seconds": 4000, "erasures_per_day": 0, "has_stream": True, **quiet}
             | {"training_seconds": 16 * 253, "layout": {"shard_count": 16}},
         ),

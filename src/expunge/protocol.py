@@ -65,8 +65,8 @@ class ShardSnapshot(Message, frozen=True):
 class Job(Message, frozen=True):
     """One attempt on one shard.
 
-    train:   fold the batches, apply the tombstones, and train from the longest valid checkpoint prefix.
-    rewrite: fold the batches and remove erased records from segments, without training.
+    train:   compact the batches, apply the tombstones, and train from the longest valid checkpoint prefix.
+    rewrite: compact the batches and remove erased records from segments, without training.
     audit:   train from nothing on the records that `snapshot.model` states, and compare the weights.
     copy:    write the remaining records as batches for the shards of `copy_targets`.
     """
@@ -324,7 +324,7 @@ class IngestAttempt(Message, frozen=True):
 
 
 class OpenIngest(Request[IngestAttempt], frozen=True):
-    """Raises OverloadedError while too many batches are unfolded."""
+    """Raises OverloadedError while too many batches are uncompacted."""
 
 
 class CommitBatch(Request[int], frozen=True):

@@ -85,19 +85,19 @@ async def test_failures_are_recorded_without_failover() -> None:
     assert set(records["status"].tolist()) == {0, 200, 503}
 
 
-async def test_failover_answers_each_request_once_despite_refusing_and_silent_predictors() -> None:
-    with socket.create_server(("127.0.0.1", 0)) as silent_server:
+async def test_failover_answers_each_request_once_despite_refusing_and_timed_out_predictors() -> None:
+    with socket.create_server(("127.0.0.1", 0)) as unresponsive_server:
         async with serve_handler(answer_prediction) as healthy_url, serve_handler(refuse_prediction) as refusing_url:
-            urls = [refusing_url, f"http://127.0.0.1:{silent_server.getsockname()[1]}", healthy_url]
+            urls = [refusing_url, f"http://127.0.0.1:{unresponsive_server.getsockname()[1]}", healthy_url]
             records = await run_load(urls, is_sequential=True, hedge_seconds=0.05, timeout_seconds=5)
     assert sorted(records["message_index"]) == list(range(len(MESSAGES)))
     assert np.array_equal(records["score"], records["message_index"] / 997)
     assert records["attempt_count"].max() > 1
 
 
-async def test_requests_to_a_silent_predictor_time_out() -> None:
-    with socket.create_server(("127.0.0.1", 0)) as silent_server:
-        records = await run_load([f"http://127.0.0.1:{silent_server.getsockname()[1]}"], timeout_seconds=0.2)
+async def test_requests_to_a_timed_out_predictor_time_out() -> None:
+    with socket.create_server(("127.0.0.1", 0)) as unresponsive_server:
+        records = await run_load([f"http://127.0.0.1:{unresponsive_server.getsockname()[1]}"], timeout_seconds=0.2)
     assert len(records) > 400
     assert not records["status"].any()
 

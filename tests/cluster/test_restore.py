@@ -100,7 +100,7 @@ def test_unfinished_erasures_complete_after_a_restore(start_cluster, metadata, d
         shutil.copytree(directory, tmp_path / f"metadata-{index}")
     cluster.config_text = create_config(min_slice_seconds=600)
     cluster.start()
-    wave_ids, records = [f"u{index}" for index in range(1, 40)], [*RECORDS, create_canary("unfolded")]
+    wave_ids, records = [f"u{index}" for index in range(1, 40)], [*RECORDS, create_canary("uncompacted")]
     with cluster.create_client() as client:
         acknowledged = client.erase(["u0"])
         client.ingest(records[-1:])

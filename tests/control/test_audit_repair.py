@@ -9,7 +9,7 @@ from tests.support.control import TICK_SECONDS, ControlDriver
 def finish_jobs(driver, is_audit_match):
     outcome = protocol.AuditOutcome(b"served", b"served" if is_audit_match else b"computed", 100, 0)
     jobs = driver.list_jobs()
-    driver.run_turn(
+    driver.run_iteration(
         *(
             protocol.FinishAudit(job.attempt_id, outcome) if job.kind == "audit" else driver.create_result(job)
             for job in jobs
@@ -20,7 +20,7 @@ def finish_jobs(driver, is_audit_match):
 
 def test_failed_shard_leaves_the_vote_retrains_from_nothing_and_is_audited_again():
     driver = ControlDriver()
-    driver.run_turn(protocol.RequestAudit(3))
+    driver.run_iteration(protocol.RequestAudit(3))
     driver.advance_time(TICK_SECONDS)
     finish_jobs(driver, is_audit_match=False)
     assert driver.list_dropped_shards() == [3]
@@ -40,7 +40,7 @@ def test_failed_shard_leaves_the_vote_retrains_from_nothing_and_is_audited_again
 @pytest.mark.parametrize(("shard_count", "min_voting_share", "expected_count"), [(8, 0.75, 6), (8, 0, 1), (1, 0, 1)])
 def test_model_that_fails_every_audit_keeps_the_floor_and_settles(shard_count, min_voting_share, expected_count):
     driver = ControlDriver(shard_count, trainer_count=8, min_voting_share=min_voting_share)
-    driver.run_turn(*map(protocol.RequestAudit, range(shard_count)))
+    driver.run_iteration(*map(protocol.RequestAudit, range(shard_count)))
     voter_counts = []
     for _ in range(20):
         finish_jobs(driver, is_audit_match=False)
@@ -52,9 +52,9 @@ def test_model_that_fails_every_audit_keeps_the_floor_and_settles(shard_count, m
 def test_failed_shard_keeps_voting_if_a_deadline_fence_of_the_same_commit_reaches_the_floor():
     driver = ControlDriver(trainer_count=8)
     driver.erase(0, 1, 2)
-    driver.run_turn(protocol.RequestAudit(7))
+    driver.run_iteration(protocol.RequestAudit(7))
     driver.advance_time(TICK_SECONDS)
     driver.now += 850
     attempt_id = driver.machine.shards[7].attempt.job.attempt_id
-    driver.run_turn(protocol.FinishAudit(attempt_id, protocol.AuditOutcome(b"served", b"computed", 100, 0)))
+    driver.run_iteration(protocol.FinishAudit(attempt_id, protocol.AuditOutcome(b"served", b"computed", 100, 0)))
     assert driver.list_dropped_shards() == [0, 1, 2]

@@ -37,9 +37,9 @@ def test_backup_has_the_same_snapshot_on_another_node_and_is_not_swept(driver):
 def test_first_result_is_published_and_the_other_is_refused(driver, winner_index):
     shard, attempts = start_backup(driver)
     result = driver.create_result(attempts.pop(winner_index).job)
-    driver.run_turn(result)
+    driver.run_iteration(result)
     with pytest.raises(AttemptClosedError):
-        driver.run_turn(driver.create_result(attempts[0].job))
+        driver.run_iteration(driver.create_result(attempts[0].job))
     driver.advance_time(TICK_SECONDS)
     assert (shard.record.model, driver.get_state("e0")) == (result.model, "retrained")
 
@@ -48,7 +48,7 @@ def test_first_result_is_published_and_the_other_is_refused(driver, winner_index
 def test_committed_checkpoints_close_the_other_attempt_and_start_the_next_backup(driver, winner_index):
     shard, attempts = start_backup(driver)
     manifest = create_reference("shard-3/1-manifest-1")
-    driver.run_turn(protocol.CommitCheckpoints(attempts[winner_index].job.attempt_id, manifest))
+    driver.run_iteration(protocol.CommitCheckpoints(attempts[winner_index].job.attempt_id, manifest))
     assert driver.list_jobs() == [attempts[winner_index].job]
     start_backup(driver)
     assert shard.backup_attempt.job.snapshot.manifest == manifest
@@ -60,7 +60,7 @@ def test_failure_of_one_attempt_leaves_the_other_running(driver, failed_index, f
     shard, attempts = start_backup(driver)
     failed_attempt = attempts.pop(failed_index)
     if failure == "report":
-        driver.run_turn(protocol.FailJob(failed_attempt.job.attempt_id, "failure"))
+        driver.run_iteration(protocol.FailJob(failed_attempt.job.attempt_id, "failure"))
     else:
         driver.trainer_ids.remove(failed_attempt.trainer_id)
         driver.advance_time(TRAINER_TIMEOUT_SECONDS + 1)

@@ -12,7 +12,7 @@ def purge_shard(driver, shard_index):
     """Finish the jobs of this shard alone, so that the others keep their batches."""
     for _ in range(3):
         jobs = [job for job in driver.list_jobs() if job.snapshot.shard_index == shard_index]
-        driver.run_turn(*map(driver.create_result, jobs))
+        driver.run_iteration(*map(driver.create_result, jobs))
         driver.sweep_nodes()
 
 
@@ -22,7 +22,7 @@ def purge_shard(driver, shard_index):
 )
 def test_purge_waits_only_for_a_batch_that_may_hold_the_user(user_prefixes, expected_state, is_ingest_open):
     driver = ControlDriver(trainer_count=4)
-    (attempt,) = driver.run_turn(protocol.OpenIngest())
+    (attempt,) = driver.run_iteration(protocol.OpenIngest())
     if not is_ingest_open:
         driver.ingest_batch([0, 1], attempt, user_prefixes=user_prefixes)
     driver.erase(0, user_prefix=1)

@@ -18,7 +18,7 @@ ALL_LOCAL_INDEXES = array("H", range(SHARD_COUNT)).tobytes()
 
 
 def create_ensemble(driver, name="second", specification=SPECIFICATION):
-    driver.run_turn(protocol.CreateEnsemble(name, specification, "1"))
+    driver.run_iteration(protocol.CreateEnsemble(name, specification, "1"))
 
 
 def create_batch(attempt_id):
@@ -30,9 +30,9 @@ def finish_jobs(driver, ensemble_ids=(0, 1)):
         if job.kind == "copy":
             routes = {target.id: ALL_LOCAL_INDEXES for target in job.copy_targets}
             batch = protocol.CopiedBatch(create_batch(job.attempt_id), b"", routes)
-            driver.run_turn(protocol.FinishCopy(job.attempt_id, [batch]))
+            driver.run_iteration(protocol.FinishCopy(job.attempt_id, [batch]))
         elif get_ensemble_id(job.snapshot.shard_index) in ensemble_ids:
-            driver.run_turn(driver.create_result(job))
+            driver.run_iteration(driver.create_result(job))
     driver.advance_time(TICK_SECONDS)
 
 
@@ -83,9 +83,9 @@ def test_building_ensemble_cannot_be_promoted_and_the_promoted_one_cannot_be_del
     driver = ControlDriver()
     create_ensemble(driver)
     with pytest.raises(ConflictError, match="still being built"):
-        driver.run_turn(protocol.PromoteEnsemble("second"))
+        driver.run_iteration(protocol.PromoteEnsemble("second"))
     with pytest.raises(ConflictError, match="is promoted"):
-        driver.run_turn(protocol.DeleteEnsemble(0))
+        driver.run_iteration(protocol.DeleteEnsemble(0))
 
 
 def test_wave_takes_every_slot_from_a_build():
@@ -100,7 +100,7 @@ def test_wave_takes_every_slot_from_a_build():
 def test_promotion_and_rollback_are_one_version_each_and_survive_a_failover(driver):
     for name in ("second", "default"):
         version = driver.machine.versions.header.version
-        driver.run_turn(protocol.PromoteEnsemble(name))
+        driver.run_iteration(protocol.PromoteEnsemble(name))
         driver.replace_leader()
         header = driver.machine.versions.header
         assert (header.version, header.catalog.get_ensemble(None).name) == (version + 1, name)
@@ -122,14 +122,14 @@ def test_ensemble_below_the_vote_floor_cannot_be_promoted(driver):
     for local_index in range(SHARD_COUNT):
         erase_user(driver, 0, local_index)
     with pytest.raises(EnsembleBusyError, match="only 0 of the 4 shards"):
-        driver.run_turn(protocol.PromoteEnsemble("second"))
+        driver.run_iteration(protocol.PromoteEnsemble("second"))
 
 
 def ingest_into_all_ensembles(driver):
-    attempt = driver.run_turn(protocol.OpenIngest())[0]
+    attempt = driver.run_iteration(protocol.OpenIngest())[0]
     routes = {ensemble.id: ALL_LOCAL_INDEXES for ensemble in attempt.catalog.ensembles[1:]}
     batch = create_batch(attempt.attempt_id)
-    driver.run_turn(protocol.CommitBatch(attempt.attempt_id, batch, bytes(2), is_bulk=False, routes=routes))
+    driver.run_iteration(protocol.CommitBatch(attempt.attempt_id, batch, bytes(2), is_bulk=False, routes=routes))
 
 
 def test_routes_are_stored_encrypted_and_survive_a_failover(driver):
@@ -140,7 +140,7 @@ def test_routes_are_stored_encrypted_and_survive_a_failover(driver):
 
 
 def test_ensemble_whose_jobs_never_finish_is_rebuilt_and_never_blocks_ingest(driver, monkeypatch):
-    monkeypatch.setattr(ingest, "MAX_UNFOLDED_BATCHES", 40)
+    monkeypatch.setattr(ingest, "MAX_UNCOMPACTED_BATCHES", 40)
     monkeypatch.setattr(ensembles, "MAX_LAGGING_BATCHES", 80)
     for _ in range(85):
         ingest_into_all_ensembles(driver)

@@ -4,13 +4,13 @@ import pytest
 
 from expunge import protocol
 from expunge.control import events
-from expunge.control.erasures import MAX_LONE_ID_COUNT
+from expunge.control.erasures import MAX_INDIVIDUAL_ID_COUNT
 from expunge.control.leader import Leader
 from expunge.formats import TOMBSTONE_BYTES, ErasureDetails, ErasureStatus
 from tests.support.control import TICK_SECONDS, ControlDriver
 
 
-@pytest.mark.parametrize(("id_count", "expected_voters"), [(1, [{0: None}]), (MAX_LONE_ID_COUNT + 1, [])])
+@pytest.mark.parametrize(("id_count", "expected_voters"), [(1, [{0: None}]), (MAX_INDIVIDUAL_ID_COUNT + 1, [])])
 def test_fence_is_announced_on_submission_and_withdrawn_for_a_repeat(id_count, expected_voters):
     driver = ControlDriver()
     driver.checksum = 1

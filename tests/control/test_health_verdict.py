@@ -12,11 +12,11 @@ from tests.support.control import NODES, ControlDriver
 def send_reports(driver, has_predictor=True, nodes=NODES, **report_fields):
     """Let earlier reports time out, then send new ones. `report_fields` go into the PollSweep of node-0."""
     driver.advance_time(CONTACT_TIMEOUT_SECONDS + 0.5)
-    driver.run_turn(
+    driver.run_iteration(
         *(protocol.PollSweep(node, node.name, **report_fields if node == NODES[0] else {}) for node in nodes)
     )
     if has_predictor:
-        driver.run_turn(
+        driver.run_iteration(
             protocol.RegisterPredictor(
                 registration_id=f"p{driver.now}", node_name="node-0", url="", lease_seconds=5, confirmed_version=2**40
             )

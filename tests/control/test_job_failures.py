@@ -12,7 +12,7 @@ def run_jobs(driver, should_fail, seconds):
             for trainer in driver.machine.trainers.trainers.values()
             for job in trainer.slots.values()
         ]
-        driver.run_turn(*reports)
+        driver.run_iteration(*reports)
         driver.advance_time(TICK_SECONDS)
 
 
@@ -26,7 +26,7 @@ def test_job_moves_from_a_failing_trainer_to_another():
 
 def test_failing_audit_does_not_keep_new_records_from_the_vote():
     driver = ControlDriver()
-    driver.run_turn(protocol.RequestAudit(0))
+    driver.run_iteration(protocol.RequestAudit(0))
     driver.advance_time(TICK_SECONDS)
     driver.ingest_batch([0])
     run_jobs(driver, lambda trainer, job: job.kind == "audit", 3)

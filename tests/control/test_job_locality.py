@@ -29,7 +29,7 @@ def run_wave(driver, slow_node_name=None):
                 remote_count += not is_local(driver, trainer, job)
                 results.append(driver.create_result(job))
         driver.now += 0.03
-        driver.run_turn(*results)
+        driver.run_iteration(*results)
     return round_count, remote_count
 
 
@@ -46,7 +46,7 @@ def test_only_free_slot_takes_a_shard_that_its_node_owns(cause):
         driver.advance_time(TICK_SECONDS)
         (job,) = trainer.list_jobs()
         assert is_local(driver, trainer, job)
-        driver.run_turn(driver.create_result(job))
+        driver.run_iteration(driver.create_result(job))
 
 
 @pytest.mark.parametrize(("options", "max_remote_count"), [({}, 25), (LARGE_SHARDS, 0)])
@@ -79,7 +79,7 @@ def test_job_waits_for_an_owner_only_for_a_bounded_time():
     trainer = driver.machine.trainers.trainers["trainer-0"]
     while job := trainer.slots.get(SlotKind.TRAINING):
         assert is_local(driver, trainer, job)
-        driver.run_turn(driver.create_result(job))
+        driver.run_iteration(driver.create_result(job))
     driver.advance_time(MAX_LOCALITY_DELAY_SECONDS)
     assert not is_local(driver, trainer, trainer.slots[SlotKind.TRAINING])
 

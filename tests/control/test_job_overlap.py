@@ -14,7 +14,7 @@ def list_assigned_ids(driver):
 
 def announce_job(driver):
     (job,) = driver.list_jobs()
-    driver.run_turn(*[protocol.AnnounceJobEnd(job.attempt_id)] * 2)
+    driver.run_iteration(*[protocol.AnnounceJobEnd(job.attempt_id)] * 2)
     return job
 
 
@@ -23,13 +23,13 @@ def test_announced_jobs_stay_assigned_and_their_number_is_bounded():
     driver.erase(*range(12))
     jobs = [announce_job(driver) for _ in range(protocol.MAX_ENDING_JOBS + 1)]
     assert list_assigned_ids(driver) == [job.attempt_id for job in jobs]
-    driver.run_turn(driver.create_result(jobs[0]))
+    driver.run_iteration(driver.create_result(jobs[0]))
     assert list_assigned_ids(driver) == [job.attempt_id for job in jobs[1:]]
     driver.advance_time(TICK_SECONDS)
     assert driver.machine.shards[jobs[0].snapshot.shard_index].record.trained_sequence == 1
 
 
-def test_announced_job_of_a_silent_trainer_is_closed():
+def test_announced_job_of_a_timed_out_trainer_is_closed():
     driver = ControlDriver(trainer_count=1)
     driver.erase(0)
     job = announce_job(driver)
@@ -41,7 +41,7 @@ def test_announced_job_of_a_silent_trainer_is_closed():
 
 def test_announced_audit_has_no_slot_for_an_erasure_to_take():
     driver = ControlDriver(trainer_count=1)
-    driver.run_turn(protocol.RequestAudit(7))
+    driver.run_iteration(protocol.RequestAudit(7))
     driver.advance_time(TICK_SECONDS)
     audit_job = announce_job(driver)
     driver.erase(0, 1)

@@ -6,9 +6,9 @@ import msgspec
 import pytest
 
 from expunge.config import Config, EnsembleConfig
-from expunge.control.journal import Changes
 from expunge.control.loading import StateLoader, load_state
 from expunge.control.state import ErasureRecord, encode_shard_indexes, get_erasure_key, get_result_key
+from expunge.control.write_batch import Changes
 from expunge.formats import ErasureStatus, ShardResult
 from expunge.storage import commit_log
 from expunge.storage.commit_log import CommitLog, Position, read_position

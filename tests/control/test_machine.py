@@ -6,26 +6,26 @@ from msgspec.structs import replace
 from expunge import protocol
 from expunge.config import Config, TrainingConfig
 from expunge.control.machine import RESERVED_ATTEMPT_COUNT, ControlMachine
-from expunge.control.scheduler import MIN_FRESH_INTERVAL_SECONDS
+from expunge.control.scheduler import MIN_INGEST_INTERVAL_SECONDS
 from expunge.control.versions import find_voters
 from expunge.errors import AttemptClosedError, ForbiddenError, NotFoundError
 from tests.support.control import NODES, ControlDriver
 
 
 def register_predictor(driver):
-    driver.run_turn(protocol.RegisterPredictor("predictor", "node-0", "", driver.machine.versions.header.version))
+    driver.run_iteration(protocol.RegisterPredictor("predictor", "node-0", "", driver.machine.versions.header.version))
 
 
 def confirm_version(driver, version):
-    driver.run_turn(protocol.PollVersion("predictor", version, version, 0, 0))
+    driver.run_iteration(protocol.PollVersion("predictor", version, version, 0, 0))
 
 
-def test_acknowledgment_waits_for_the_ledger_mark():
+def test_acknowledgment_waits_for_the_ledger_watermark():
     driver = ControlDriver()
-    driver.is_marking = False
+    driver.writes_watermarks = False
     erasure_id = driver.erase(3)
     assert (driver.list_dropped_shards(), driver.get_state(erasure_id)) == ([3], "queued")
-    driver.is_marking = True
+    driver.writes_watermarks = True
     driver.advance_time(0)
     assert driver.get_state(erasure_id) == "acknowledged"
 
@@ -63,7 +63,7 @@ def test_fence_during_the_prefetch_prevents_publication():
     driver.advance_time(29.95)
     register_predictor(driver)
     (job,) = driver.list_jobs()
-    driver.run_turn(driver.create_result(job))
+    driver.run_iteration(driver.create_result(job))
     driver.advance_time(0.06)
     confirm_version(driver, driver.machine.versions.header.version)
     assert driver.get_state(late_id) == "acknowledged"
@@ -78,42 +78,42 @@ def test_result_of_an_earlier_leaders_attempt_is_refused():
     driver.replace_leader()
     assert driver.list_jobs()[0].attempt_id > job.attempt_id
     with pytest.raises(AttemptClosedError):
-        driver.run_turn(driver.create_result(job))
+        driver.run_iteration(driver.create_result(job))
 
 
 def test_purge_waits_for_an_ingest_that_began_before_the_erasure_for_a_pin_and_for_every_node():
     driver = ControlDriver()
-    attempt, pin = driver.run_turn(protocol.OpenIngest(), protocol.PinShard(3))
+    attempt, pin = driver.run_iteration(protocol.OpenIngest(), protocol.PinShard(3))
     erasure_id = driver.erase(3)
     driver.finish_jobs()
     driver.finish_jobs()
     driver.sweep_nodes()
     assert driver.get_state(erasure_id) == "retrained"
-    driver.run_turn(protocol.ReleasePin(pin.id))
+    driver.run_iteration(protocol.ReleasePin(pin.id))
     driver.sweep_nodes()
     assert driver.get_state(erasure_id) == "retrained"
     driver.ingest_batch([3], attempt)
-    driver.advance_time(MIN_FRESH_INTERVAL_SECONDS)
+    driver.advance_time(MIN_INGEST_INTERVAL_SECONDS)
     driver.sweep_nodes()
     assert driver.get_state(erasure_id) == "retrained"
     driver.finish_jobs()
     driver.sweep_nodes(NODES[:2])
     assert (driver.get_state(erasure_id), driver.machine.purge.list_blocking_nodes()) == ("retrained", ["node-2"])
-    driver.run_turn(protocol.RemoveNode("node-2"))
+    driver.run_iteration(protocol.RemoveNode("node-2"))
     driver.sweep_nodes(NODES[:2])
     assert driver.get_state(erasure_id) == "purged"
     with pytest.raises(ForbiddenError):
-        driver.run_turn(protocol.PollSweep(NODES[2], "node-2"))
+        driver.run_iteration(protocol.PollSweep(NODES[2], "node-2"))
 
 
 def test_node_removal_can_be_repeated_after_a_change_of_leader():
     driver = ControlDriver()
-    driver.run_turn(protocol.RemoveNode("node-2"), protocol.RemoveNode("node-2"))
+    driver.run_iteration(protocol.RemoveNode("node-2"), protocol.RemoveNode("node-2"))
     driver.replace_leader()
-    driver.run_turn(protocol.RemoveNode("node-2"))
+    driver.run_iteration(protocol.RemoveNode("node-2"))
     assert driver.machine.membership.list_storage_nodes() == list(NODES[:2])
     with pytest.raises(NotFoundError):
-        driver.run_turn(protocol.RemoveNode("node-9"))
+        driver.run_iteration(protocol.RemoveNode("node-9"))
 
 
 def test_lowering_min_slice_seconds_lowers_the_expected_training_time():
@@ -150,7 +150,7 @@ def test_attempts_start_without_a_commit_and_no_leader_repeats_an_id():
         for _ in range(RESERVED_ATTEMPT_COUNT + 1):
             attempt_ids.append(machine.handle_request(protocol.OpenIngest()).attempt_id)
             machine.ingest.close_attempt(attempt_ids[-1])
-            changes = machine.journal.take_changes()
+            changes = machine.write_batch.take_changes()
             stored |= changes.state
             commit_count += bool(changes)
     assert attempt_ids == sorted(set(attempt_ids))
@@ -161,4 +161,4 @@ def test_pin_requires_a_commit():
     machine = ControlMachine(Config(), {}, 1, 0, 0)
     for _ in range(2):
         machine.handle_request(protocol.PinShard(0))
-        assert machine.journal.take_changes()
+        assert machine.write_batch.take_changes()

@@ -4,7 +4,6 @@ import pytest
 from msgspec.structs import replace
 
 from expunge import protocol
-from expunge.control.journal import Journal
 from expunge.control.membership import (
     DRAINING_TIMEOUT_SECONDS,
     load_members,
@@ -13,6 +12,7 @@ from expunge.control.membership import (
 )
 from expunge.control.polls import answer_poll
 from expunge.control.status import create_status
+from expunge.control.write_batch import WriteBatch
 from expunge.errors import ForbiddenError
 from tests.support.control import NODES, ControlDriver
 
@@ -24,7 +24,7 @@ MOVED_POLL = replace(FIRST_POLL, disk_id="second-disk", directory="/second")
 @pytest.fixture
 def driver():
     driver = ControlDriver()
-    driver.run_turn(FIRST_POLL)
+    driver.run_iteration(FIRST_POLL)
     return driver
 
 
@@ -37,7 +37,7 @@ def erase_and_rewrite(driver):
 
 def sweep_all_nodes(driver, poll):
     driver.sweep_nodes(NODES[:2])
-    driver.run_turn(replace(poll, swept_term=driver.machine.leader_term, swept_round=driver.machine.purge.round))
+    driver.run_iteration(replace(poll, swept_term=driver.machine.leader_term, swept_round=driver.machine.purge.round))
     driver.advance_time(0.1)
 
 
@@ -53,7 +53,7 @@ def sweep_all_nodes(driver, poll):
     ],
 )
 def test_purge_waits_only_for_a_directory_that_was_left_behind(driver, changes, expected_state):
-    driver.run_turn(poll := replace(FIRST_POLL, **changes))
+    driver.run_iteration(poll := replace(FIRST_POLL, **changes))
     driver.replace_leader()
     erasure_id = erase_and_rewrite(driver)
     sweep_all_nodes(driver, poll)
@@ -72,9 +72,9 @@ def test_previous_directory_is_reported_until_it_is_resolved(driver, resolution)
     assert answer_poll(driver.machine, MOVED_POLL, True, driver.now).previous_directories == ("/first",)
     polls = {"returned": FIRST_POLL, "deleted": replace(MOVED_POLL, deleted_directories=("/first",))}
     if resolution == "returned":
-        driver.run_turn(FIRST_POLL, replace(FIRST_POLL, deleted_directories=("/second",)))
+        driver.run_iteration(FIRST_POLL, replace(FIRST_POLL, deleted_directories=("/second",)))
     elif resolution == "declared_destroyed":
-        driver.run_turn(protocol.RemoveNode(directory_id), protocol.RemoveNode(directory_id))
+        driver.run_iteration(protocol.RemoveNode(directory_id), protocol.RemoveNode(directory_id))
     sweep_all_nodes(driver, polls.get(resolution, MOVED_POLL))
     assert driver.get_state(erasure_id) == "purged"
     assert driver.machine.membership.list_storage_nodes() == list(NODES)
@@ -82,21 +82,21 @@ def test_previous_directory_is_reported_until_it_is_resolved(driver, resolution)
 
 @pytest.mark.parametrize(("host", "expected_count"), [(NODE.host, 1), ("rehearsal", 0)])
 def test_restore_keeps_the_previous_directories_of_its_own_hosts(driver, host, expected_count):
-    driver.run_turn(MOVED_POLL)
+    driver.run_iteration(MOVED_POLL)
     save_restored_members(
-        journal := Journal(),
+        write_batch := WriteBatch(),
         [replace(node, host=host) for node in NODES],
         load_members(driver.stored),
         load_previous_directories(driver.stored),
     )
-    driver.stored = journal.take_changes().state
+    driver.stored = write_batch.take_changes().state
     driver.replace_leader()
     assert len(driver.machine.membership.previous_directories) == expected_count
 
 
 @pytest.mark.parametrize("outcome", ["swept", "drained", "timed_out"])
 def test_removed_running_store_must_sweep_but_holds_no_copies(driver, outcome):
-    driver.run_turn(protocol.RemoveNode(NODE.name))
+    driver.run_iteration(protocol.RemoveNode(NODE.name))
     driver.replace_leader()
     membership, erasure_id = driver.machine.membership, erase_and_rewrite(driver)
     driver.sweep_nodes(NODES[:2])
@@ -107,13 +107,13 @@ def test_removed_running_store_must_sweep_but_holds_no_copies(driver, outcome):
         sweep_all_nodes(driver, FIRST_POLL)
     elif outcome == "drained":
         with pytest.raises(ForbiddenError):
-            driver.run_turn(replace(FIRST_POLL, may_hold_objects=False))
+            driver.run_iteration(replace(FIRST_POLL, may_hold_objects=False))
     driver.advance_time(DRAINING_TIMEOUT_SECONDS if outcome == "timed_out" else 0.1)
     assert driver.get_state(erasure_id) == "purged"
 
 
 def test_node_without_a_store_serves_predictions_and_delays_no_purge(driver):
-    driver.run_turn(
+    driver.run_iteration(
         protocol.RegisterPredictor(
             registration_id="predictor", node_name="worker", url="http://127.0.0.1:1", confirmed_version=0
         )

@@ -19,16 +19,16 @@ def test_acknowledgment_one_lease_after_the_last_reply(history, expected_state):
     driver = ControlDriver(trainer_count=8)
     if history == "old protocol":
         driver.machine.header.protocol_version = 1
-    driver.run_turn(REGISTRATION, poll := protocol.PollVersion("predictor", 0, 0, 0, 0))
+    driver.run_iteration(REGISTRATION, poll := protocol.PollVersion("predictor", 0, 0, 0, 0))
     if history == "held poll":
-        driver.run_turn(protocol.PollVersion("predictor", 0, 0, 0, 0))
+        driver.run_iteration(protocol.PollVersion("predictor", 0, 0, 0, 0))
     answer_poll(driver.machine, poll, True, driver.now)
     erasure_id = driver.erase(*range(8))
     driver.advance_time(NEXT_POLL_TIMEOUT_SECONDS + TICK_SECONDS)
     lease_end_time = driver.now + driver.config.serving.lease_seconds * (1 + MAX_CLOCK_DRIFT)
     driver.advance_time(WAVE_SECONDS)
     if history == "registered again":
-        driver.run_turn(REGISTRATION)
+        driver.run_iteration(REGISTRATION)
     driver.finish_jobs()
     while driver.now < lease_end_time - TICK_SECONDS:
         driver.advance_time(TICK_SECONDS)

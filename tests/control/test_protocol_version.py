@@ -20,8 +20,8 @@ def create_driver(protocol_version):
 
 def report_version(driver, node, protocol_version):
     """Return the version that an ingest gets after the report."""
-    driver.run_turn(protocol.PollSweep(node, node.name, protocol_version=protocol_version))
-    return driver.run_turn(protocol.OpenIngest())[0].protocol_version
+    driver.run_iteration(protocol.PollSweep(node, node.name, protocol_version=protocol_version))
+    return driver.run_iteration(protocol.OpenIngest())[0].protocol_version
 
 
 def test_version_rises_only_after_the_last_node_and_survives_a_failover():
@@ -30,7 +30,7 @@ def test_version_rises_only_after_the_last_node_and_survives_a_failover():
     assert report_version(driver, NODES[2], 1) == 1
     assert report_version(driver, NODES[2], PROTOCOL.version + 1) == PROTOCOL.version
     driver.replace_leader()
-    assert driver.run_turn(protocol.OpenIngest())[0].protocol_version == PROTOCOL.version
+    assert driver.run_iteration(protocol.OpenIngest())[0].protocol_version == PROTOCOL.version
 
 
 def test_controller_cannot_lead_a_cluster_of_a_later_release():
@@ -47,5 +47,5 @@ def test_each_shard_is_rewritten_once_after_the_upgrade():
         driver.advance_time(0.1)
         while jobs := driver.list_jobs():
             rewritten_indexes += [job.snapshot.shard_index for job in jobs if job.kind == "rewrite"]
-            driver.run_turn(*map(driver.create_result, jobs))
+            driver.run_iteration(*map(driver.create_result, jobs))
     assert sorted(rewritten_indexes) == list(range(8))

@@ -7,7 +7,7 @@ from expunge.control import publication
 from expunge.control.polls import answer_poll
 from tests.support.control import TICK_SECONDS, ControlDriver
 
-# More ids than a lone erasure may name.
+# More ids than an individual erasure may name.
 BULK_ID_COUNT = 20
 
 
@@ -19,13 +19,13 @@ class Predictor:
         self._driver = driver
         self._loaded_voters = set()
         self._known_number = self._loaded_number = driver.machine.publisher.prefetch_number
-        driver.run_turn(protocol.RegisterPredictor(registration_id, "node-0", "url", 0, 5))
+        driver.run_iteration(protocol.RegisterPredictor(registration_id, "node-0", "url", 0, 5))
 
     def load_models(self):
         """Report every announcement as loaded, and return the number of models that were new."""
         update = answer_poll(self._driver.machine, self._create_poll(), True, self._driver.now)
         self._known_number = self._loaded_number = update.prefetch_number
-        self._driver.run_turn(self._create_poll())
+        self._driver.run_iteration(self._create_poll())
         voters = set(filter(None, update.announced_voters.values())) - self._loaded_voters
         self._loaded_voters |= voters
         return len(voters)
@@ -33,7 +33,7 @@ class Predictor:
     def receive_update(self):
         update = answer_poll(self._driver.machine, self._create_poll(), True, self._driver.now)
         self._known_number = update.prefetch_number
-        self._driver.run_turn(self._create_poll())
+        self._driver.run_iteration(self._create_poll())
         return update
 
     def _create_poll(self):
@@ -53,7 +53,7 @@ def start_wave(shard_count):
 
 def finish_job(driver, shard_index):
     (job,) = [job for job in driver.list_jobs() if (job.kind, job.snapshot.shard_index) == ("train", shard_index)]
-    driver.run_turn(driver.create_result(job))
+    driver.run_iteration(driver.create_result(job))
 
 
 def announce_group(driver, shard_index):
@@ -83,14 +83,14 @@ def test_last_models_of_a_wave_do_not_wait_for_the_interval():
     assert (predictor.load_models(), driver.get_state(erasure_id)) == (2, "retrained")
 
 
-def test_model_of_a_lone_erasure_does_not_wait_for_the_interval():
+def test_model_of_an_individual_erasure_does_not_wait_for_the_interval():
     driver, predictor, _ = start_wave(6)
     driver.erase(15)
     finish_job(driver, 15)
     assert (predictor.load_models(), driver.list_dropped_shards()) == (1, [])
 
 
-def test_lone_erasure_does_not_wait_for_a_model_that_is_not_yet_announced():
+def test_individual_erasure_does_not_wait_for_a_model_that_is_not_yet_announced():
     driver, predictor, _ = start_wave(6)
     driver.ingest_batch([15])
     driver.advance_time(TICK_SECONDS)

@@ -39,7 +39,7 @@ def retrain_without_matches(driver, state):
     driver.replace_leader()
     for _ in range(20):
         reports = map(driver.create_result, driver.list_jobs())
-        driver.run_turn(*(replace(report, results=(create_result(0),)) for report in reports))
+        driver.run_iteration(*(replace(report, results=(create_result(0),)) for report in reports))
         driver.advance_time(TICK_SECONDS)
     assert driver.get_state(ERASURE.id) == "retrained"
     return ErasureOutcome(ERASURE, driver.machine.erasures.get_details(ERASURE.id), b"").describe_request()
@@ -91,8 +91,8 @@ def test_restore_keeps_the_later_of_two_purges(step):
 
 def test_rollback_to_between_the_retrain_and_the_acknowledgment_keeps_the_counts():
     driver = ControlDriver()
-    driver.is_marking = False
-    driver.run_turn(entry=ENTRY)
+    driver.writes_watermarks = False
+    driver.run_iteration(entry=ENTRY)
     for _ in range(10):
         driver.finish_jobs()
     assert driver.get_state(ERASURE.id) == "queued" and not driver.machine.erasures.untrained_shards

@@ -24,7 +24,7 @@ def record_cutoff(driver):
     """Admit the entry that is due, if any, and return the cluster's cutoff."""
     if cutoff_day := driver.machine.retention.find_unrecorded_cutoff(driver.now):
         head = driver.machine.header.ledger_head
-        driver.run_turn(entry=formats.LedgerEntry(1, head.sequence + 1, head.digest, 0, b"", [], cutoff_day))
+        driver.run_iteration(entry=formats.LedgerEntry(1, head.sequence + 1, head.digest, 0, b"", [], cutoff_day))
     return driver.machine.header.cutoff_day
 
 
@@ -35,7 +35,7 @@ def driver():
     configure_retention(driver, 100)
     driver.advance_time(1000 * SECONDS_PER_DAY)
     assert record_cutoff(driver) == 0
-    driver.run_turn(protocol.ConfirmRetention(100))
+    driver.run_iteration(protocol.ConfirmRetention(100))
     assert record_cutoff(driver) == 900
     return driver
 
@@ -51,7 +51,7 @@ def test_clock_jump_pauses_retention_until_it_is_confirmed(driver):
     driver.replace_leader()
     assert record_cutoff(driver) == 900
     assert "retention_unconfirmed" in [problem.code for problem in create_status(driver.machine, "", 0).problems]
-    driver.run_turn(protocol.ConfirmRetention(100))
+    driver.run_iteration(protocol.ConfirmRetention(100))
     assert record_cutoff(driver) == 930
 
 
@@ -62,17 +62,17 @@ def test_only_a_shortening_needs_a_confirmation(driver):
     assert record_cutoff(driver) == 930
     configure_retention(driver, 10)
     with pytest.raises(ConflictError, match="is 10, not 100"):
-        driver.run_turn(protocol.ConfirmRetention(100))
-    assert record_cutoff(driver) == driver.run_turn(protocol.OpenIngest())[0].cutoff_day == 930
+        driver.run_iteration(protocol.ConfirmRetention(100))
+    assert record_cutoff(driver) == driver.run_iteration(protocol.OpenIngest())[0].cutoff_day == 930
     configure_retention(driver, None)
-    assert driver.run_turn(protocol.OpenIngest())[0].cutoff_day == 930
+    assert driver.run_iteration(protocol.OpenIngest())[0].cutoff_day == 930
 
 
 def test_new_cluster_accepts_the_setting_but_not_for_a_restored_backup(driver):
     assert load_old_state(driver.stored, 1, driver.config).retention.max_age_days == 100
     driver.stored = {}
     configure_retention(driver, 10)
-    assert (driver.run_turn(protocol.OpenIngest())[0].cutoff_day, record_cutoff(driver)) == (990, 0)
+    assert (driver.run_iteration(protocol.OpenIngest())[0].cutoff_day, record_cutoff(driver)) == (990, 0)
     assert load_old_state(driver.stored, 1, driver.config).retention is None
     driver.ingest_batch([0])
     assert record_cutoff(driver) == 990
@@ -82,7 +82,7 @@ def test_retention_waits_for_the_upgrade_of_every_node(driver):
     configure_retention(driver, 10)
     driver.machine.header.protocol_version = 1
     with pytest.raises(ConflictError, match="protocol_version"):
-        driver.run_turn(protocol.ConfirmRetention(10))
+        driver.run_iteration(protocol.ConfirmRetention(10))
 
 
 def test_shards_take_turns_and_keep_voting_across_leaders(driver):

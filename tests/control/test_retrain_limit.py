@@ -19,7 +19,7 @@ def test_status_warns_if_repeated_waves_can_empty_the_vote(training_seconds, is_
             if (attempt := shard.attempt)
             and (attempt.job.kind == "rewrite" or driver.now >= attempt.start_time + training_seconds)
         ]
-        driver.run_turn(*map(driver.create_result, jobs))
+        driver.run_iteration(*map(driver.create_result, jobs))
         driver.advance_time(TICK_SECONDS)
         voter_counts.append(driver.machine.versions.voter_count)
     warnings = create_status(driver.machine, "node-0", 0).warnings

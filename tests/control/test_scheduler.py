@@ -7,7 +7,7 @@ from expunge import protocol
 from expunge.control import ingest, scheduler
 from tests.support.control import TICK_SECONDS, ControlDriver
 
-# More ids than a lone erasure may name.
+# More ids than an individual erasure may name.
 BULK_ID_COUNT = 20
 
 
@@ -25,7 +25,7 @@ def get_job(driver, shard_index):
 
 
 def finish_job(driver, shard_index):
-    driver.run_turn(driver.create_result(get_job(driver, shard_index)))
+    driver.run_iteration(driver.create_result(get_job(driver, shard_index)))
     driver.advance_time(TICK_SECONDS)
 
 
@@ -116,7 +116,7 @@ def test_wave_restarts_a_job_only_within_a_third_of_a_retrain():
     assert (driver.list_jobs(), job.snapshot.erasure_sequence, driver.get_state(late_id)) == ([job], 2, "queued")
 
 
-def test_lone_erasures_restart_a_job_for_longer_but_not_for_ever():
+def test_individual_erasures_restart_a_job_for_longer_but_not_for_ever():
     driver = ControlDriver()
     driver.erase(3)
     driver.advance_time(29)
@@ -152,7 +152,7 @@ def test_bulk_requests_of_a_fast_model_train_each_shard_once():
 # Rule 4: early acknowledgments
 
 
-def test_wave_keeps_a_fence_in_reserve_for_a_lone_erasure():
+def test_wave_keeps_a_fence_in_reserve_for_an_individual_erasure():
     driver = ControlDriver(shard_count=16)
     wave_ids = [erase_in_bulk(driver, index) for index in range(6)]
     assert [driver.get_state(key) for key in wave_ids] == ["acknowledged"] * 3 + ["queued"] * 3
@@ -160,13 +160,13 @@ def test_wave_keeps_a_fence_in_reserve_for_a_lone_erasure():
     assert driver.list_dropped_shards() == [0, 1, 2, 5]
 
 
-def test_waiting_lone_erasure_is_fenced_before_a_waiting_wave():
+def test_waiting_individual_erasure_is_fenced_before_a_waiting_wave():
     driver = ControlDriver(shard_count=16, trainer_count=1)
     for index in range(4):
         driver.erase(index)
-    wave_id, lone_id = erase_in_bulk(driver, 4), driver.erase(5)
+    wave_id, individual_id = erase_in_bulk(driver, 4), driver.erase(5)
     finish_job(driver, 0)
-    assert (driver.get_state(wave_id), driver.get_state(lone_id)) == ("queued", "acknowledged")
+    assert (driver.get_state(wave_id), driver.get_state(individual_id)) == ("queued", "acknowledged")
 
 
 def test_bulk_erasure_is_fenced_only_when_that_completes_its_acknowledgment():
@@ -181,7 +181,7 @@ def test_bulk_erasure_is_fenced_only_when_that_completes_its_acknowledgment():
 # Rule 5: the order of jobs
 
 
-def test_oldest_erasure_goes_first_except_for_a_lone_one_in_a_wave():
+def test_oldest_erasure_goes_first_except_for_an_individual_one_in_a_wave():
     driver = ControlDriver(shard_count=32, trainer_count=1)
     for index in (9, 7, 5, 3):
         erase_in_bulk(driver, index)
@@ -208,11 +208,11 @@ def test_shard_prefers_the_node_with_most_of_its_checkpoints(trained_slice_count
     driver.machine.shards[3].last_node_name = "node-1"
     driver.erase(3)
     result = driver.create_result(get_job(driver, 3))
-    driver.run_turn(replace(result, trained_slice_count=trained_slice_count, slice_count=36))
+    driver.run_iteration(replace(result, trained_slice_count=trained_slice_count, slice_count=36))
     assert driver.machine.shards[3].last_node_name == expected_node_name
 
 
-def test_erasure_replaces_a_job_for_fresh_records():
+def test_erasure_replaces_a_job_for_new_records():
     driver = ControlDriver()
     driver.ingest_batch([3])
     driver.advance_time(TICK_SECONDS)
@@ -222,13 +222,13 @@ def test_erasure_replaces_a_job_for_fresh_records():
     assert (snapshot.erasure_sequence, len(snapshot.batches)) == (1, 1)
 
 
-@pytest.mark.parametrize("is_fresh_job", [True, False])
-def test_lone_erasure_during_a_publication_is_not_a_backlog(is_fresh_job):
+@pytest.mark.parametrize("is_ingest_job", [True, False])
+def test_individual_erasure_during_a_publication_is_not_a_backlog(is_ingest_job):
     driver = ControlDriver()
-    driver.ingest_batch([3]) if is_fresh_job else driver.erase(3)
+    driver.ingest_batch([3]) if is_ingest_job else driver.erase(3)
     driver.advance_time(TICK_SECONDS)
-    driver.run_turn(protocol.RegisterPredictor("predictor", "node-0", "", 0))
-    driver.run_turn(driver.create_result(get_job(driver, 3)))
+    driver.run_iteration(protocol.RegisterPredictor("predictor", "node-0", "", 0))
+    driver.run_iteration(driver.create_result(get_job(driver, 3)))
     driver.erase(3)
     driver.advance_time(TICK_SECONDS)
     assert driver.list_dropped_shards() == [3]
@@ -236,7 +236,7 @@ def test_lone_erasure_during_a_publication_is_not_a_backlog(is_fresh_job):
 
 def test_erasure_takes_the_slot_of_an_audit():
     driver = ControlDriver(trainer_count=1)
-    driver.run_turn(protocol.RequestAudit(5))
+    driver.run_iteration(protocol.RequestAudit(5))
     driver.advance_time(TICK_SECONDS)
     assert list_job_shards(driver, "audit") == [5]
     driver.erase(3)
@@ -268,7 +268,7 @@ def test_erasure_cancels_a_rewrite_unless_it_is_overdue():
 
 
 @pytest.mark.parametrize(("is_wave", "expected_shards"), [(False, [0]), (True, [])])
-def test_rewrite_yields_to_a_wave_but_not_to_a_lone_erasure(is_wave, expected_shards):
+def test_rewrite_yields_to_a_wave_but_not_to_an_individual_erasure(is_wave, expected_shards):
     driver = ControlDriver()
     driver.erase(0)
     erase_in_bulk(driver, 1) if is_wave else driver.erase(1)
@@ -278,7 +278,7 @@ def test_rewrite_yields_to_a_wave_but_not_to_a_lone_erasure(is_wave, expected_sh
     assert list_job_shards(driver, "rewrite") == [0]
 
 
-def test_rewrites_of_a_wave_take_a_share_of_the_slots_and_a_lone_erasure_does_not_wait_for_them():
+def test_rewrites_of_a_wave_take_a_share_of_the_slots_and_an_individual_erasure_does_not_wait_for_them():
     driver = ControlDriver(trainer_count=8)
     erase_in_bulk(driver, *range(8))
     driver.advance_time(1)
@@ -292,17 +292,17 @@ def test_rewrites_of_a_wave_take_a_share_of_the_slots_and_a_lone_erasure_does_no
     assert list_job_shards(driver, "rewrite") == [1, 2, 7]
 
 
-def test_steady_ingest_starts_fresh_jobs_evenly_and_once_per_interval():
+def test_steady_ingest_starts_ingest_jobs_evenly_and_once_per_interval():
     shard_count = 128
     driver = ControlDriver(shard_count=shard_count, trainer_count=shard_count)
-    interval_seconds = scheduler.get_fresh_interval_seconds(shard_count)
+    interval_seconds = scheduler.get_ingest_interval_seconds(shard_count)
     end_time, started_indexes = driver.now + 5 * interval_seconds, []
     while driver.now < end_time:
         driver.ingest_batch(range(shard_count))
         started_indexes.append(list_job_shards(driver))
         driver.finish_jobs()
     steady_indexes = started_indexes[-round(3 * interval_seconds / TICK_SECONDS) :]
-    assert max(map(len, steady_indexes)) <= 2 * scheduler.FRESH_JOBS_PER_SECOND * TICK_SECONDS
+    assert max(map(len, steady_indexes)) <= 2 * scheduler.INGEST_JOBS_PER_SECOND * TICK_SECONDS
     assert sum(map(len, steady_indexes)) == pytest.approx(3 * shard_count, rel=0.05)
 
 
@@ -315,7 +315,7 @@ def test_wave_retrains_the_least_recently_trained_shard_first():
     assert list_job_shards(driver) == [1]
 
 
-def test_fresh_records_get_a_slot_in_a_wave_that_follows_a_busy_day():
+def test_new_records_get_a_slot_in_a_wave_that_follows_a_busy_day():
     driver = ControlDriver(shard_count=32)
     driver.erase(30)
     driver.ingest_batch([31])
@@ -335,14 +335,14 @@ def test_fresh_records_get_a_slot_in_a_wave_that_follows_a_busy_day():
     assert list_job_shards(driver) == [2, 3]
 
 
-def test_batches_of_waiting_shards_are_folded_before_ingest_is_refused(monkeypatch):
-    monkeypatch.setattr(ingest, "MAX_UNFOLDED_BATCHES", 32)
+def test_batches_of_waiting_shards_are_compacted_before_ingest_is_refused(monkeypatch):
+    monkeypatch.setattr(ingest, "MAX_UNCOMPACTED_BATCHES", 32)
     driver = ControlDriver(trainer_count=1)
     erase_in_bulk(driver, *range(8))
     for index in range(100):
         driver.ingest_batch([1 + index % 7])
         driver.advance_time(TICK_SECONDS)
-        driver.run_turn(*(driver.create_result(job) for job in driver.list_jobs() if job.kind == "rewrite"))
+        driver.run_iteration(*(driver.create_result(job) for job in driver.list_jobs() if job.kind == "rewrite"))
     assert len(driver.machine.ingest.batches) <= 16
     assert list_job_shards(driver) == [0]
 
@@ -350,7 +350,7 @@ def test_batches_of_waiting_shards_are_folded_before_ingest_is_refused(monkeypat
 def test_failed_job_is_retried_after_a_delay():
     driver = ControlDriver()
     driver.erase(3)
-    driver.run_turn(protocol.FailJob(get_job(driver, 3).attempt_id, "failure"))
+    driver.run_iteration(protocol.FailJob(get_job(driver, 3).attempt_id, "failure"))
     assert driver.list_jobs() == []
     driver.advance_time(1.1)
     assert list_job_shards(driver) == [3]
@@ -362,7 +362,7 @@ def test_job_without_progress_moves_to_another_trainer_with_a_doubled_timeout():
     shard, timeout_seconds = driver.machine.shards[3], scheduler.MIN_JOB_TIMEOUT_SECONDS
     first_attempt = shard.attempt
     driver.advance_time(timeout_seconds - 1)
-    driver.run_turn(protocol.CommitCheckpoints(first_attempt.job.attempt_id, shard.record.manifest))
+    driver.run_iteration(protocol.CommitCheckpoints(first_attempt.job.attempt_id, shard.record.manifest))
     driver.advance_time(timeout_seconds - 1)
     assert shard.attempt is first_attempt
     driver.advance_time(2)
@@ -377,7 +377,7 @@ def test_job_without_progress_moves_to_another_trainer_with_a_doubled_timeout():
 
 
 @pytest.mark.parametrize(("is_bulk", "expected_counts"), [(False, [50, 100]), (True, [200, 200])])
-def test_only_live_records_start_fresh_jobs_at_a_limited_rate(is_bulk, expected_counts):
+def test_only_live_records_start_ingest_jobs_at_a_limited_rate(is_bulk, expected_counts):
     driver = ControlDriver(shard_count=200, trainer_count=200)
     driver.ingest_batch(range(200), is_bulk=is_bulk)
     job_counts = []

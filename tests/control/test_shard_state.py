@@ -24,7 +24,7 @@ def test_one_module_assigns_the_fields_of_a_shard(monkeypatch):
         run_seed(seed)
     assert fields_by_module.pop("expunge.control.shards") >= {"attempt", "model", "required_sequence", "audit_ticket"}
     # These two summarize the erasure tracker's queues.
-    assert fields_by_module.pop("expunge.control.erasures") <= {"last_lone_sequence", "last_wave_sequence"}
+    assert fields_by_module.pop("expunge.control.erasures") <= {"last_individual_sequence", "last_wave_sequence"}
     # These two mirror the catalog.
     assert fields_by_module.pop("expunge.control.shard_table") == {"is_promoted", "ready_sequence"}
     assert not fields_by_module

@@ -41,8 +41,8 @@ def test_individual_erasure_is_fenced_at_once_at_any_stage_of_its_shards_job(dri
     driver.advance_time(2 * scheduler.MIN_RESTART_SECONDS)
     shard = next(shard for shard in driver.machine.shards if (shard.attempt is None) == (stage == "queued"))
     if stage == "announced":
-        driver.run_turn(protocol.RegisterPredictor("predictor", "node-0", "", 0))
-        driver.run_turn(driver.create_result(shard.attempt.job))
+        driver.run_iteration(protocol.RegisterPredictor("predictor", "node-0", "", 0))
+        driver.run_iteration(driver.create_result(shard.attempt.job))
         assert shard.attempt.prefetch_number
     driver.erase(shard.record.index)
     assert (driver.list_dropped_shards(), shard.record.required_sequence) == ([shard.record.index], 2)
@@ -81,9 +81,9 @@ def test_rewrites_of_a_wave_delay_no_ingest_job():
         finished = [
             item for item in attempts if item.job.kind == "train" or driver.now > item.start_time + rewrite_seconds
         ]
-        driver.run_turn(*(driver.create_result(attempt.job) for attempt in finished))
+        driver.run_iteration(*(driver.create_result(attempt.job) for attempt in finished))
         driver.advance_time(TICK_SECONDS)
         oldest_time = min(shard.untrained_time or driver.now for shard in driver.machine.shards)
         max_wait_seconds = max(max_wait_seconds, driver.now - oldest_time) if driver.now > end_time - 20 else 0
     assert not any(shard.unclean for shard in driver.machine.shards)
-    assert max_wait_seconds < scheduler.get_fresh_interval_seconds(128) + rewrite_seconds / 2
+    assert max_wait_seconds < scheduler.get_ingest_interval_seconds(128) + rewrite_seconds / 2

@@ -26,13 +26,13 @@ FENCE_SECONDS = 840
 
 
 class CheckedSimulation(Simulation):
-    """Checks after each turn that only the deadline breaks the floor, and that no slot idles while a retrain waits."""
+    """Checks after each iteration that only the deadline breaks the floor, and no slot idles while a retrain waits."""
 
-    def run_turn(self):
+    def run_iteration(self):
         previous_voter_count = self.machine.versions.voter_count
         received_times = (erasure.received_time for erasure in self.machine.erasures.unenforced.values())
         oldest_time = next(received_times, float("inf"))
-        super().run_turn()
+        super().run_iteration()
         machine = self.machine
         if machine.versions.voter_count < min(previous_voter_count, FLOOR_COUNT):
             assert self.now >= oldest_time + FENCE_SECONDS
@@ -43,7 +43,9 @@ class CheckedSimulation(Simulation):
         super().run_until_recovered(timeout_seconds)
         assert self.is_recovered()
         assert self.now <= timeout_seconds
-        assert max(self.wave.acknowledgment_seconds + self.lone.acknowledgment_seconds) <= WORKLOAD.deadline_seconds
+        assert (
+            max(self.wave.acknowledgment_seconds + self.individual.acknowledgment_seconds) <= WORKLOAD.deadline_seconds
+        )
         assert self.get_lowest_voter_count() > 0
         assert self.refused_batch_count == 0
 
@@ -79,10 +81,10 @@ def test_new_accounts_under_hash_hold_the_floor():
 def test_ordinary_day_acknowledges_at_once_and_keeps_the_shards_voting():
     simulation = CheckedSimulation(create_population(records_per_second=0.01))
     simulation.run_until(86_400)
-    assert len(simulation.lone.acknowledgment_seconds) > 300
+    assert len(simulation.individual.acknowledgment_seconds) > 300
     assert simulation.compute_mean_voting_share() >= 0.99
-    # A turn of the simulation groups the events of this much time.
-    assert max(simulation.lone.acknowledgment_seconds) < 1
+    # An iteration of the simulation groups the events of this much time.
+    assert max(simulation.individual.acknowledgment_seconds) < 1
 
 
 def test_wave_in_as_many_shards_as_slots_retrains_them_all_at_once():
@@ -124,16 +126,16 @@ def test_new_leader_continues_a_wave(failover_time):
     simulation.run_until_recovered(1.1 * WORK_SECONDS)
 
 
-def test_lone_erasure_is_acknowledged_at_once_while_a_wave_waits():
+def test_individual_erasure_is_acknowledged_at_once_while_a_wave_waits():
     population = create_population(erasures_per_day=0)
-    lone_requests = [
+    individual_requests = [
         Request(100 + index, [(shard_index, 0)], is_wave=False) for index, shard_index in enumerate((126, 127))
     ]
     wave = [request for request in population.create_wave("uniform") if request.targets[0][0] < 127]
-    simulation = CheckedSimulation(population, wave + lone_requests)
+    simulation = CheckedSimulation(population, wave + individual_requests)
     simulation.run_until(110)
     assert len(simulation.machine.erasures.unenforced) > 1000
-    assert [seconds < 1 for seconds in simulation.lone.acknowledgment_seconds] == [True, True]
+    assert [seconds < 1 for seconds in simulation.individual.acknowledgment_seconds] == [True, True]
 
 
 def test_every_shard_returns_and_purges_under_a_stream_that_never_stops():
@@ -141,11 +143,11 @@ def test_every_shard_returns_and_purges_under_a_stream_that_never_stops():
     simulation.run_until(3 * WORK_SECONDS)
     assert min(shard.record.training_count for shard in simulation.machine.shards) >= 2
     assert simulation.get_lowest_voter_count() > 0
-    assert max(simulation.lone.acknowledgment_seconds) <= WORKLOAD.deadline_seconds
+    assert max(simulation.individual.acknowledgment_seconds) <= WORKLOAD.deadline_seconds
     assert simulation.machine.erasures.unpurged.get_oldest_seconds(simulation.now) < 1.2 * WORK_SECONDS
 
 
-def test_fresh_records_and_purges_continue_during_a_wave():
+def test_new_records_and_purges_continue_during_a_wave():
     population = create_population(erasures_per_day=0, records_per_second=5)
     simulation = CheckedSimulation(population, population.create_wave("uniform"))
     simulation.run_until(WORK_SECONDS / 2)

@@ -14,7 +14,7 @@ def add_worker(driver, slot_count):
     trainer_ids = [f"{WORKER_NAME}/{index}" for index in range(slot_count)]
     driver.trainer_ids += trainer_ids
     driver.node_names |= dict.fromkeys(trainer_ids, WORKER_NAME)
-    driver.run_turn()
+    driver.run_iteration()
 
 
 def list_worker_job_kinds(driver):
@@ -46,7 +46,7 @@ def test_worker_gets_no_audit_and_rewrites_only_without_a_node_trainer():
     add_worker(driver, 8)
     driver.erase(*range(4))
     driver.finish_jobs()
-    driver.run_turn(*map(protocol.RequestAudit, range(4, 8)))
+    driver.run_iteration(*map(protocol.RequestAudit, range(4, 8)))
     driver.advance_time(TICK_SECONDS)
     assert sorted(job.kind for job in driver.list_jobs()) == ["audit", "rewrite"]
     assert list_worker_job_kinds(driver) == []

@@ -360,7 +360,7 @@ class Checker:
     def _record_acknowledgment(self, status, users):
         del self._deadlines[status.id], self._serving_deadlines[status.id]
         commit_number, version, commit_time, metadata_keys = self._enforcements.get(status.id, Enforcement())
-        if self._cluster.ledger.marked_commit_number < commit_number:
+        if self._cluster.ledger.commit_watermark < commit_number:
             raise ViolationError("I4", f"erasure {status.id} is acknowledged before {commit_number=} is in the ledger")
         if status.first_clean_version != version:
             raise ViolationError("I6", f"erasure {status.id} has {status.first_clean_version=}, not {version}")

@@ -44,8 +44,8 @@ class Controller(Process):
                 log = CommitLog(store, await read_position(store))
                 await self._wait_for_vacancy(log)
                 self.log = log
-                marked_number, _ = await self.loop.run_coroutine(self.ledger.read_mark())
-                if (await read_position(store)).commit_number >= marked_number:
+                commit_watermark, _ = await self.loop.run_coroutine(self.ledger.read_watermark())
+                if (await read_position(store)).commit_number >= commit_watermark:
                     store.changes = None
                     await log.take_over(self.create_id().encode())
                     self.cluster.checker.check_recovered_state(log.position.commit_number, log.state)
@@ -57,12 +57,12 @@ class Controller(Process):
 
     async def _wait_for_vacancy(self, log):
         """Follow the log as services/controller/standby.py does, up to the position from which to take over."""
-        position, silent_poll_count = log.position, 0
-        while position.leader_id and silent_poll_count < TAKEOVER_SECONDS / STANDBY_POLL_SECONDS:
+        position, unchanged_poll_count = log.position, 0
+        while position.leader_id and unchanged_poll_count < TAKEOVER_SECONDS / STANDBY_POLL_SECONDS:
             await self.sleep(STANDBY_POLL_SECONDS)
             previous_position, position = position, await read_position(log.store)
             log.position = position
-            silent_poll_count = silent_poll_count + 1 if position == previous_position else 0
+            unchanged_poll_count = unchanged_poll_count + 1 if position == previous_position else 0
             if self.is_takeover_forced:
                 self.is_takeover_forced = False
                 if self.cluster.has_version_checks:

@@ -8,7 +8,7 @@ from tests.simulation.ledger import LedgerDisk
 from tests.simulation.storage import MetadataServer
 from tests.simulation.store import Disk
 
-# A takeover, a lease and a few turns.
+# A takeover, a lease and a few iterations.
 CONTROL_RECOVERY_SECONDS = 6
 # A timed-out write and its repetition.
 ARCHIVE_RECOVERY_SECONDS = 2
@@ -56,12 +56,12 @@ class FaultInjector:
                 self._restart_process(name)
 
     def roll_back_metadata(self):
-        """Restore an earlier copy of the metadata store that the ledger's mark is ahead of, if there is one.
+        """Restore an earlier copy of the metadata store that the ledger's watermark is ahead of, if there is one.
 
         A controller that has been frozen since the copy was made cannot detect the rollback (journal/simulation.md).
         """
         cluster = self._cluster
-        numbers = set(range(1, cluster.ledger.marked_commit_number))
+        numbers = set(range(1, cluster.ledger.commit_watermark))
         for controller in cluster.list_processes("controller"):
             if controller.log is not None:
                 numbers -= {controller.log.position.commit_number, controller.log.position.commit_number + 1}

@@ -91,7 +91,7 @@ class Gateway(LeaderCaller):
     async def read_watermark(self):
         """A backup starts with this."""
         with contextlib.suppress(UnavailableError):
-            await self._loop.run_coroutine(self._ledger.read_mark())
+            await self._loop.run_coroutine(self._ledger.read_watermark())
 
     async def export_shard(self, shard_index, export_seconds):
         start_time, leader_term = self.world.time, self.checker.leader_term

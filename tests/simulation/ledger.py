@@ -114,13 +114,13 @@ class CheckedLedger(ledger.Ledger):
         self._preferred_node = cluster.ledger.nodes[0]  # The real choice is not seeded.
         self._state = cluster.ledger
 
-    async def write_mark(self, commit_number, head):
-        await super().write_mark(commit_number, head)
+    async def write_watermark(self, commit_number, head):
+        await super().write_watermark(commit_number, head)
         self._state.confirmed_commit_number = max(self._state.confirmed_commit_number, commit_number)
 
-    async def read_mark(self):
+    async def read_watermark(self):
         expected_number = self._state.confirmed_commit_number
-        commit_number, head = await super().read_mark()
+        commit_number, head = await super().read_watermark()
         if commit_number < expected_number:
             raise ViolationError("ledger", f"read the watermark {commit_number} after {expected_number} was confirmed")
         return commit_number, head
@@ -135,7 +135,7 @@ class LedgerState:
         # Changes when a node's machine restarts, and not only its process.
         self.start_ids = dict.fromkeys(names, "first")
         self.entries = {}
-        self.marked_commit_number = 0
+        self.commit_watermark = 0
         self.archived_erasures = {}
         # The highest commit watermark that a client has been told is durable.
         self.confirmed_commit_number = 0
@@ -146,9 +146,9 @@ class LedgerState:
 
     def record_items(self, node_name, items):
         for item in items:
-            if item.key == ledger.MARK_KEY:
+            if item.key == ledger.WATERMARK_KEY:
                 self._watermarks[node_name] = max(self._watermarks[node_name], item.rank)
-                self.marked_commit_number = sorted(self._watermarks.values())[-self._majority_size]
+                self.commit_watermark = sorted(self._watermarks.values())[-self._majority_size]
                 continue
             self._writers[item.key].add(node_name)
             if len(self._writers[item.key]) != self._majority_size:

@@ -108,7 +108,7 @@ def answer_erasure_before_commit(leader, clock):
 
 def assume_watermark_is_written(leader, now):
     write_watermark(leader, now)
-    leader.machine.handle_mark(leader.machine.required_mark.commit_number)
+    leader.machine.handle_watermark(leader.machine.required_watermark.commit_number)
 
 
 def renew_lease_from_commit_end(leader, commit_number, clock):
@@ -174,7 +174,7 @@ PLANTED_BUGS = {
     "i3_removed": PlantedBug("I3 machine", ShardTransitions, "is_publishable", lambda *arguments: True),
     "no_drift_margin": PlantedBug("P2 I6", acknowledgment, "MAX_CLOCK_DRIFT", 0),
     "new_leader_ignores_leases": PlantedBug("P2 I6", PredictorRegistry, "__init__", forget_earlier_predictors),
-    "no_ledger_mark": PlantedBug(
+    "no_ledger_watermark": PlantedBug(
         "I4",
         ErasureTracker,
         "acknowledge_erasures",

@@ -2,7 +2,7 @@
 
 import pytest
 
-from expunge.control.journal import Changes
+from expunge.control.write_batch import Changes
 from expunge.errors import UnavailableError
 from expunge.storage.commit_log import MAX_PART_BYTES, CommitLog, LeadershipLostError, read_heartbeat, read_position
 

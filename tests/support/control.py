@@ -39,7 +39,7 @@ class ControlDriver:
         self.training_seconds = training_seconds
         self.trainer_ids = [f"trainer-{index}" for index in range(trainer_count)]
         self.node_names = {key: f"node-{index % (node_count or 1)}" for index, key in enumerate(self.trainer_ids)}
-        self.stored, self.commit_number, self.now, self.is_marking = {}, 0, 0.0, True
+        self.stored, self.commit_number, self.now, self.writes_watermarks = {}, 0, 0.0, True
         self.replace_leader()
         self.ingest_batch(range(trained_shard_count or shard_count))
         while self.machine.versions.voter_count < (trained_shard_count or shard_count):
@@ -50,35 +50,35 @@ class ControlDriver:
     def replace_leader(self):
         self.commit_number += 1
         self.machine = ControlMachine(self.config, self.stored, self.commit_number, self.now, self.now)
-        self.run_turn()
+        self.run_iteration()
 
-    def run_turn(self, *requests, entry=None):
+    def run_iteration(self, *requests, entry=None):
         machine = self.machine
-        machine.start_turn(self.now, self.now)
+        machine.start_iteration(self.now, self.now)
         for trainer_id in self.trainer_ids:
             machine.handle_request(protocol.PollJobs(trainer_id, self.node_names.get(trainer_id, "node-0"), []))
         if entry:
             machine.admit_entry(entry, formats.LedgerHead(entry.sequence, b"%d" % entry.sequence))
         replies = [machine.handle_request(request) for request in requests]
-        changes = machine.finish_turn().state
+        changes = machine.finish_iteration().state
         check_invariants(machine)
         self.stored = {key: value for key, value in (self.stored | changes).items() if value is not None}
         self.commit_number += 1
         machine.handle_commit(self.commit_number, self.now)
-        if self.is_marking:
-            machine.handle_mark(machine.required_mark.commit_number)
+        if self.writes_watermarks:
+            machine.handle_watermark(machine.required_watermark.commit_number)
         return replies
 
     def advance_time(self, seconds):
         self.now += seconds
-        self.run_turn()
-        self.run_turn()
+        self.run_iteration()
+        self.run_iteration()
 
     def ingest_batch(self, shard_indexes, attempt=None, is_bulk=False, user_prefixes=None):
-        attempt = attempt or self.run_turn(protocol.OpenIngest())[0]
+        attempt = attempt or self.run_iteration(protocol.OpenIngest())[0]
         batch = formats.BatchObject(create_reference(f"batches/{attempt.attempt_id}-batch"), 1, b"")
         indexes, prefixes = array("H", shard_indexes).tobytes(), user_prefixes and array("I", user_prefixes).tobytes()
-        self.run_turn(protocol.CommitBatch(attempt.attempt_id, batch, indexes, is_bulk, prefixes))
+        self.run_iteration(protocol.CommitBatch(attempt.attempt_id, batch, indexes, is_bulk, prefixes))
 
     def erase(self, *shard_indexes, waited_seconds=0, user_prefix=0):
         """Admit an erasure with one tombstone for each of `shard_indexes`, and return its id."""
@@ -87,8 +87,10 @@ class ControlDriver:
         erasure = formats.LedgerErasure(
             f"e{head.sequence}", self.now - waited_seconds, tombstones, array("H", shard_indexes).tobytes()
         )
-        self.run_turn(entry=formats.LedgerEntry(1, head.sequence + 1, head.digest, self.commit_number, b"", [erasure]))
-        self.run_turn()
+        self.run_iteration(
+            entry=formats.LedgerEntry(1, head.sequence + 1, head.digest, self.commit_number, b"", [erasure])
+        )
+        self.run_iteration()
         return erasure.id
 
     def list_jobs(self):
@@ -114,16 +116,16 @@ class ControlDriver:
         )
 
     def finish_jobs(self):
-        self.run_turn(*map(self.create_result, self.list_jobs()))
+        self.run_iteration(*map(self.create_result, self.list_jobs()))
         self.advance_time(TICK_SECONDS)
 
     def sweep_nodes(self, nodes=NODES):
         for _ in range(2):
             self.advance_time(TICK_SECONDS)
             for node in nodes:
-                self.run_turn(request := protocol.PollSweep(node, node.name))
+                self.run_iteration(request := protocol.PollSweep(node, node.name))
                 view = answer_poll(self.machine, request, True, self.now)
-                self.run_turn(protocol.PollSweep(node, node.name, view.leader_term, view.round))
+                self.run_iteration(protocol.PollSweep(node, node.name, view.leader_term, view.round))
         self.advance_time(TICK_SECONDS)
 
     def get_state(self, erasure_id):

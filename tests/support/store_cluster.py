@@ -180,7 +180,7 @@ async def run_store_cluster(
             await cluster.start_nodes(*range(node_count))
             await cluster.sweep()
             for index in range(min(node_count, 3)):
-                await cluster.open_ledger(index).read_mark()  # Waits until the node has caught up.
+                await cluster.open_ledger(index).read_watermark()  # Waits until the node has caught up.
             yield cluster
         finally:
             await cluster.close()

@@ -61,7 +61,7 @@ def test_page_needs_the_monitor_token_and_keeps_it_out_of_urls(start_cluster, pa
     assert all(item.startswith(f"{url}/") and description.monitor_token not in item for item in requested_urls)
 
 
-def test_page_follows_a_wave_a_silent_node_and_a_lost_leader(start_cluster, page):
+def test_page_follows_a_wave_a_timed_out_node_and_a_lost_leader(start_cluster, page):
     cluster = start_cluster(create_config())
     description = cluster.read_description()
     page.goto(description.gateway_urls[0])

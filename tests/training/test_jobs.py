@@ -75,7 +75,7 @@ def read_batch_numbers(shard: InMemoryShard) -> list[list[int]]:
 
 
 @pytest.mark.usefixtures("unshared_segments")
-def test_fold_rewrites_only_slices_that_gain_records_and_keeps_the_lowest_batch_number(shard, records) -> None:
+def test_compaction_rewrites_only_slices_that_gain_records_and_keeps_the_lowest_batch_number(shard, records) -> None:
     old_keys = list_segment_keys(shard)
     shard.ingest([*records, create_record("new", 5)])
     shard.ingest([create_record("new", 5)])
@@ -85,7 +85,7 @@ def test_fold_rewrites_only_slices_that_gain_records_and_keeps_the_lowest_batch_
 
 
 @pytest.mark.usefixtures("unshared_segments")
-def test_few_new_records_go_to_a_supplement_until_it_is_large(shard, records) -> None:
+def test_few_new_records_go_to_a_delta_segment_until_it_is_large(shard, records) -> None:
     old_keys, new_records = list_segment_keys(shard), [create_record(f"new{index}", 5) for index in range(8)]
     for batch in (new_records[:2], [records[-1], *new_records[1:3]]):
         shard.ingest(batch)
@@ -99,7 +99,7 @@ def test_few_new_records_go_to_a_supplement_until_it_is_large(shard, records) ->
     assert read_batch_numbers(shard) == [[1] * 20 + [2, 2, 3] + [4] * 5]
 
 
-def test_record_in_a_supplement_is_erased_and_purged(shard, records) -> None:
+def test_record_in_a_delta_segment_is_erased_and_purged(shard, records) -> None:
     kept_record = create_record("kept", 5)
     shard.ingest([create_record("erased", 5) | {"text": "erased canary"}, kept_record])
     shard.train()
@@ -112,7 +112,7 @@ def test_record_in_a_supplement_is_erased_and_purged(shard, records) -> None:
     assert b"erased canary" not in b"".join(shard.objects.data.values())
 
 
-def test_copy_of_a_shard_includes_its_supplement(shard, records) -> None:
+def test_copy_of_a_shard_includes_its_delta_segment(shard, records) -> None:
     shard.ingest([create_record("new", 5)])
     shard.train()
     destination = InMemoryObjects()
@@ -214,7 +214,7 @@ def test_cancellation_interrupts_pacing_and_audits_are_not_paced(shard) -> None:
 
 
 @pytest.mark.parametrize("feature_count", [3, 300])
-def test_feature_vectors_are_folded_erased_and_audited(feature_count: int) -> None:
+def test_feature_vectors_are_compacted_erased_and_audited(feature_count: int) -> None:
     specification = TrainingSpecification(EnsembleConfig(shard_count=1, feature_count=feature_count))
     compile_kernels(specification)
     vectors = np.random.default_rng(0).normal(size=(40, feature_count)).tolist()
@@ -229,9 +229,9 @@ def test_feature_vectors_are_folded_erased_and_audited(feature_count: int) -> No
 
 
 def test_audit_uses_what_the_model_states_and_reads_no_checkpoint(shard) -> None:
-    shard.ingest([create_record("folded", 1)])
+    shard.ingest([create_record("compacted", 1)])
     shard.rewrite()
-    shard.ingest([create_record("unfolded", 1)])
+    shard.ingest([create_record("uncompacted", 1)])
     shard.erase(erasure=["s0-u0"])
     shard.objects.read_keys.clear()
     outcome = shard.audit()

@@ -12,7 +12,7 @@ from dataclasses import dataclass
 
 from msgspec import Struct
 
-from expunge.control.journal import MAX_REGISTRATION_WRITES, Journal, load_values
+from expunge.control.write_batch import MAX_REGISTRATION_WRITES, WriteBatch, load_values
 from expunge.errors import UnavailableError
 from expunge.formats import get_registration_key
 from expunge.protocol import PollVersion, RegisterPredictor
@@ -59,8 +59,8 @@ class Registration:
 class PredictorRegistry:
     """Every predictor that may hold a lease."""
 
-    def __init__(self, journal: Journal, stored: Mapping[str, bytes], lease_seconds: float, now: float) -> None:
-        self._journal = journal
+    def __init__(self, write_batch: WriteBatch, stored: Mapping[str, bytes], lease_seconds: float, now: float) -> None:
+        self._write_batch = write_batch
         self._lease_seconds = lease_seconds
         self._uncommitted_removals: list[Registration] = []
         self.registrations: dict[str, Registration] = {}
@@ -95,13 +95,13 @@ class PredictorRegistry:
         lease_seconds = max(request.lease_seconds, self._lease_seconds)
         record = RegistrationRecord(request.registration_id, request.node_name, request.url, lease_seconds)
         self.registrations[record.id] = Registration(record, now, request.confirmed_version)
-        self._journal.save(f"predictor/{record.id}", record)
-        self._journal.publish(get_registration_key(record.id), True)
+        self._write_batch.save(f"predictor/{record.id}", record)
+        self._write_batch.publish(get_registration_key(record.id), True)
 
     def release_predictor(self, registration_id: str) -> None:
         if registration_id in self.registrations:
             self._reserve_write()
-            self._journal.publish(get_registration_key(registration_id), None)
+            self._write_batch.publish(get_registration_key(registration_id), None)
             self._forget_predictor(registration_id)
 
     def record_poll(self, request: PollVersion, now: float) -> None:
@@ -124,10 +124,10 @@ class PredictorRegistry:
         """Stop their renewals, so that the wait for their leases overlaps the retrains of the pending erasures."""
         for registration in self.registrations.values():
             is_due = registration.is_unresponsive and not registration.is_key_deleted
-            if is_due and self._journal.reserve_registration_write():
+            if is_due and self._write_batch.reserve_registration_write():
                 self._delete_key(registration)
 
-    def remove_silent_predictors(self, now: float) -> None:
+    def remove_timed_out_predictors(self, now: float) -> None:
         for registration in list(self.registrations.values()):
             record = registration.record
             silence_seconds = max(record.lease_seconds * SILENCE_LEASE_SHARE, MIN_SILENCE_SECONDS)
@@ -136,17 +136,19 @@ class PredictorRegistry:
             if now >= registration.get_lease_end_time(registration.removal_time):
                 self._forget_predictor(record.id)
             elif (
-                not record.is_removed and idle_seconds > silence_seconds and self._journal.reserve_registration_write()
+                not record.is_removed
+                and idle_seconds > silence_seconds
+                and self._write_batch.reserve_registration_write()
             ):
                 record.is_removed = True
-                self._journal.save(f"predictor/{record.id}", record)
+                self._write_batch.save(f"predictor/{record.id}", record)
                 self._delete_key(registration)
 
     def _delete_key(self, registration: Registration) -> None:
         if not registration.is_key_deleted:
             registration.is_key_deleted = True
             self._uncommitted_removals.append(registration)
-            self._journal.publish(get_registration_key(registration.record.id), None)
+            self._write_batch.publish(get_registration_key(registration.record.id), None)
 
     def handle_commit(self, now: float) -> None:
         for registration in self._uncommitted_removals:
@@ -155,10 +157,10 @@ class PredictorRegistry:
 
     def _forget_predictor(self, registration_id: str) -> None:
         del self.registrations[registration_id]
-        self._journal.save(f"predictor/{registration_id}", None)
+        self._write_batch.save(f"predictor/{registration_id}", None)
 
     def _reserve_write(self) -> None:
-        if not self._journal.reserve_registration_write():
+        if not self._write_batch.reserve_registration_write():
             raise UnavailableError(
                 f"the next commit already has {MAX_REGISTRATION_WRITES} predictor registration writes"
             )

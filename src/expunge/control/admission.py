@@ -15,7 +15,7 @@ from collections.abc import Iterable
 from dataclasses import dataclass
 
 from expunge.catalog import FOUNDING_ENSEMBLE_ID, Routes
-from expunge.control.erasures import MAX_LONE_ID_COUNT
+from expunge.control.erasures import MAX_INDIVIDUAL_ID_COUNT
 from expunge.control.events import AppendEntry, Caller, Command, FinishedErasuresRead, ReadFinishedErasures, SendReply
 from expunge.control.machine import ControlMachine
 from expunge.control.state import Erasure
@@ -134,7 +134,7 @@ class ErasureAdmission:
 
     def _are_erasures_individual(self) -> bool:
         recent_id_count = self._machine.erasures.count_recent_ids(self._machine.now)
-        return self._queued_tombstone_count + recent_id_count <= MAX_LONE_ID_COUNT
+        return self._queued_tombstone_count + recent_id_count <= MAX_INDIVIDUAL_ID_COUNT
 
     def handle_lookup(self, event: FinishedErasuresRead) -> None:
         lookup = self._open_lookups.pop(event.lookup_id)

@@ -13,7 +13,7 @@ from collections.abc import Callable, Iterable
 from expunge.catalog import get_ensemble_id
 from expunge.config import Config
 from expunge.control import scheduler
-from expunge.control.ingest import MAX_UNFOLDED_BATCHES, IngestTracker
+from expunge.control.ingest import MAX_UNCOMPACTED_BATCHES, IngestTracker
 from expunge.control.job_queue import JobQueue
 from expunge.control.shard_table import ShardTable
 from expunge.control.shards import ShardTransitions
@@ -35,7 +35,7 @@ REWRITE_SLOT_SHARE = 1 / 2
 # A purge waits this long for a build. Cleaning its shards for each erasure would rewrite their segments many times.
 MAX_BUILD_PURGE_DELAY_SECONDS = 120
 # Copy jobs wait from this many batches on, which leaves the rest of the capacity to ingest.
-MAX_COPY_BATCH_COUNT = MAX_UNFOLDED_BATCHES // 2
+MAX_COPY_BATCH_COUNT = MAX_UNCOMPACTED_BATCHES // 2
 
 
 class BackgroundDispatcher:
@@ -146,8 +146,8 @@ class BackgroundDispatcher:
 
     def _scan_shards(self, conditions: scheduler.ClusterConditions) -> None:
         self._scan_time = self._now
-        interval_seconds = scheduler.get_fresh_interval_seconds(self._unpromoted_count)
-        self._conditions = dataclasses.replace(conditions, fresh_interval_seconds=interval_seconds)
+        interval_seconds = scheduler.get_ingest_interval_seconds(self._unpromoted_count)
+        self._conditions = dataclasses.replace(conditions, ingest_interval_seconds=interval_seconds)
         for shard in itertools.islice(self._scanned_shards, min(len(self._shards), MAX_SCANNED_SHARDS)):
             if not shard.is_promoted and scheduler.get_train_attempt(shard) and self._holds_excess_batches(shard):
                 # A rewrite job compacts the batches, and the next train job resumes from the committed checkpoints.
@@ -156,7 +156,7 @@ class BackgroundDispatcher:
 
     def _holds_excess_batches(self, shard: Shard) -> bool:
         return (
-            len(self._ingest.batches) >= MAX_UNFOLDED_BATCHES
+            len(self._ingest.batches) >= MAX_UNCOMPACTED_BATCHES
             and bool(shard.batches)
             and shard.batches[0].record.batch.number <= self._conditions.excess_batch_number
         )
@@ -210,7 +210,7 @@ class BackgroundDispatcher:
     def _is_ingest_job_due(self, shard: Shard) -> bool:
         if self._awaits_copies(shard):
             return False
-        return not self._holds_excess_batches(shard) and scheduler.is_fresh_job_due(
+        return not self._holds_excess_batches(shard) and scheduler.is_ingest_job_due(
             shard, self._unpromoted_count, self._conditions, self._ingest.bulk_end_time, self._now
         )
 

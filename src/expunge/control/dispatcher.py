@@ -33,10 +33,10 @@ REVIEW_INTERVAL_SECONDS = 0.05
 # Each shard is examined once in that interval, within these limits for a second and for an iteration.
 MAX_SCANNED_SHARDS_PER_SECOND = 5120
 MAX_SCANNED_SHARDS = 256
-# While erasure jobs wait for a slot, fresh data gets this share of the slots' time.
-FRESH_SLOT_SHARE = 1 / 64
-# A short wave ends before fresh data has earned this much slot time.
-INITIAL_FRESH_CREDIT_SECONDS = -0.25
+# While erasure jobs wait for a slot, new data gets this share of the slots' time.
+INGEST_SLOT_SHARE = 1 / 64
+# A short wave ends before new data has earned this much slot time.
+INITIAL_INGEST_TOKEN_SECONDS = -0.25
 
 
 class _DelayedJob(NamedTuple):
@@ -74,24 +74,24 @@ class Dispatcher:
         self._review_time = self._scan_time = -math.inf
         self._scan_index = 0
         self._conditions = scheduler.ClusterConditions(False, 0, 0)
-        self._fresh_jobs_per_second: float = scheduler.FRESH_JOBS_PER_SECOND
-        # The slot time that fresh data is owed since erasure jobs began to wait.
-        self._fresh_credit_seconds = INITIAL_FRESH_CREDIT_SECONDS
-        # The fresh jobs so far have used up their rate limit through this time.
-        self._fresh_limit_time = -math.inf
+        self._ingest_jobs_per_second: float = scheduler.INGEST_JOBS_PER_SECOND
+        # A token bucket of slot time for ingest jobs, which fills while erasure jobs wait.
+        self._ingest_token_seconds = INITIAL_INGEST_TOKEN_SECONDS
+        # The ingest jobs so far have used up their rate limit through this time.
+        self._ingest_limit_time = -math.inf
         # A heap of the erasure jobs that wait for their `retry_time`.
         self._delayed_jobs: list[_DelayedJob] = []
         self._erasure_jobs = JobQueue(trainers)
         # These are in the order in which the jobs became due.
-        self._fresh_jobs = JobQueue(trainers)
+        self._ingest_jobs = JobQueue(trainers)
         self._audit_jobs = JobQueue(trainers)
         self._wave_rewrite_jobs = JobQueue(trainers)
         # The rewrites that need not wait for those of a wave.
         self._urgent_rewrite_jobs = JobQueue(trainers)
 
-    def schedule_turn(self, now: float, unix_time: float) -> None:
+    def schedule_iteration(self, now: float, unix_time: float) -> None:
         # Unused rate expires, because a burst of jobs would delay predictions and fences.
-        self._fresh_limit_time = max(self._fresh_limit_time, self._now - REVIEW_INTERVAL_SECONDS, now - 1)
+        self._ingest_limit_time = max(self._ingest_limit_time, self._now - REVIEW_INTERVAL_SECONDS, now - 1)
         self._now, self._unix_time = now, unix_time
         admitted_erasures = self._erasures.take_admitted_erasures()
         self._fences.start_iteration(admitted_erasures, now, unix_time)
@@ -113,7 +113,7 @@ class Dispatcher:
             self._review_waiting_work()
         self._scan_shards()
         if self._background is not None:
-            has_other_jobs = bool(self._fresh_jobs or self._audit_jobs)
+            has_other_jobs = bool(self._ingest_jobs or self._audit_jobs)
             self._background.release_slots(self._conditions, len(self._erasure_jobs), has_other_jobs)
         self._start_jobs()
         if is_review_due:
@@ -150,26 +150,28 @@ class Dispatcher:
         """Do the work that depends on the whole cluster."""
         if self._erasures.unenforced:
             self._fences.fence_waiting_erasures(self._estimate_remaining_seconds())
-        self._update_fresh_credit(self._now - self._review_time)
+        self._refill_ingest_tokens(self._now - self._review_time)
         self._review_time = self._now
         slot_count, untrained_shards = len(self._trainers.trainers), self._erasures.untrained_shards.values()
-        self._fresh_jobs_per_second = scheduler.compute_fresh_job_rate(self._shards, slot_count)
+        self._ingest_jobs_per_second = scheduler.compute_ingest_job_rate(self._shards, slot_count)
         self._conditions = scheduler.ClusterConditions(
             is_wave_running=len(untrained_shards) > slot_count or any(shard.is_in_wave for shard in untrained_shards),
             purge_sequence=self._erasures.last_clean_sequence,
             excess_batch_number=self._ingest.get_excess_batch_number(),
-            fresh_interval_seconds=scheduler.get_fresh_interval_seconds(len(self._shards), self._fresh_jobs_per_second),
+            ingest_interval_seconds=scheduler.get_ingest_interval_seconds(
+                len(self._shards), self._ingest_jobs_per_second
+            ),
         )
 
-    def _update_fresh_credit(self, elapsed_seconds: float) -> None:
+    def _refill_ingest_tokens(self, elapsed_seconds: float) -> None:
         """A token bucket of slot-seconds: waiting ingest jobs fill it at their share, and running ones drain it."""
         if not self._erasure_jobs or math.isinf(elapsed_seconds):
-            self._fresh_credit_seconds = INITIAL_FRESH_CREDIT_SECONDS
+            self._ingest_token_seconds = INITIAL_INGEST_TOKEN_SECONDS
             return
-        slot_count = len(self._trainers.trainers) * FRESH_SLOT_SHARE if self._fresh_jobs else 0
-        self._fresh_credit_seconds += elapsed_seconds * (slot_count - len(self._list_fresh_shards()))
+        slot_count = len(self._trainers.trainers) * INGEST_SLOT_SHARE if self._ingest_jobs else 0
+        self._ingest_token_seconds += elapsed_seconds * (slot_count - len(self._list_ingest_shards()))
 
-    def _list_fresh_shards(self) -> list[Shard]:
+    def _list_ingest_shards(self) -> list[Shard]:
         """Return the shards whose running train job serves no erasure."""
         shards = self._trainers.open_shards.values()
         return [shard for shard in shards if not shard.untrained and scheduler.get_train_attempt(shard)]
@@ -190,28 +192,28 @@ class Dispatcher:
         if (shard.batches or shard.unclean_time is not None) and self._is_rewrite_due(shard):
             if not scheduler.is_wave_rewrite(shard):
                 self._urgent_rewrite_jobs.append_shard(shard, self._now)
-            elif not self._is_fresh_job_near(shard):
+            elif not self._is_ingest_job_near(shard):
                 self._wave_rewrite_jobs.append_shard(shard, self._now)
         if shard.untrained:
             return
         needs_training = shard.untrained_time is not None or shard.needs_model or shard.is_expiring
-        if needs_training and self._is_fresh_job_due(shard):
-            self._fresh_jobs.append_shard(shard, self._now)
+        if needs_training and self._is_ingest_job_due(shard):
+            self._ingest_jobs.append_shard(shard, self._now)
         if self._is_audit_due(shard):
             self._audit_jobs.append_shard(shard, self._now)
 
     def _is_rewrite_due(self, shard: Shard) -> bool:
         return scheduler.is_rewrite_due(shard, self._conditions, self._now)
 
-    def _is_fresh_job_near(self, shard: Shard) -> bool:
-        return scheduler.is_fresh_job_near(shard, len(self._shards), self._conditions, self._now)
+    def _is_ingest_job_near(self, shard: Shard) -> bool:
+        return scheduler.is_ingest_job_near(shard, len(self._shards), self._conditions, self._now)
 
     def _is_wave_rewrite_due(self, shard: Shard) -> bool:
-        return self._is_rewrite_due(shard) and not self._is_fresh_job_near(shard)
+        return self._is_rewrite_due(shard) and not self._is_ingest_job_near(shard)
 
-    def _is_fresh_job_due(self, shard: Shard) -> bool:
+    def _is_ingest_job_due(self, shard: Shard) -> bool:
         conditions, bulk_end_time = self._conditions, self._ingest.bulk_end_time
-        return scheduler.is_fresh_job_due(shard, len(self._shards), conditions, bulk_end_time, self._now)
+        return scheduler.is_ingest_job_due(shard, len(self._shards), conditions, bulk_end_time, self._now)
 
     def _is_audit_due(self, shard: Shard) -> bool:
         is_idle = not self._audit_jobs and not self._trainers.audited_shards
@@ -219,7 +221,7 @@ class Dispatcher:
 
     def _queue_erasure_job(self, shard: Shard) -> None:
         if shard.untrained and shard.attempt is None:
-            self._fresh_jobs.remove_shard(shard)
+            self._ingest_jobs.remove_shard(shard)
             self._erasure_jobs.add_shard(shard, scheduler.get_job_priority(shard), self._now)
 
     # Starting jobs
@@ -232,35 +234,35 @@ class Dispatcher:
             max_count = self._count_allowed_rewrites()
             self._start_queued_jobs("rewrite", self._wave_rewrite_jobs, self._is_wave_rewrite_due, max_count)
         if self._erasure_jobs:
-            self._start_owed_fresh_jobs()
+            self._spend_ingest_tokens()
             self._start_erasure_jobs()
         self._start_queued_jobs("audit", self._audit_jobs, self._is_audit_due)
-        if self._fresh_jobs:
-            self._start_fresh_jobs()
+        if self._ingest_jobs:
+            self._start_ingest_jobs()
 
-    def _start_fresh_jobs(self) -> None:
+    def _start_ingest_jobs(self) -> None:
         """When live ingest begins, all shards are due at once. Their models would delay predictions and fences."""
-        if scheduler.is_fresh_job_urgent(self._fresh_jobs.get_first_shard(), self._ingest.bulk_end_time):
-            self._start_queued_jobs("train", self._fresh_jobs, self._is_fresh_job_due)
+        if scheduler.is_ingest_job_urgent(self._ingest_jobs.get_first_shard(), self._ingest.bulk_end_time):
+            self._start_queued_jobs("train", self._ingest_jobs, self._is_ingest_job_due)
             return
-        max_rate = self._fresh_jobs_per_second * scheduler.FRESH_CATCH_UP_FACTOR
-        max_count = int((self._now - self._fresh_limit_time) * max_rate)
-        started_count = self._start_queued_jobs("train", self._fresh_jobs, self._is_fresh_job_due, max_count)
-        self._fresh_limit_time += started_count / max_rate
+        max_rate = self._ingest_jobs_per_second * scheduler.INGEST_CATCH_UP_FACTOR
+        max_count = int((self._now - self._ingest_limit_time) * max_rate)
+        started_count = self._start_queued_jobs("train", self._ingest_jobs, self._is_ingest_job_due, max_count)
+        self._ingest_limit_time += started_count / max_rate
 
     def _count_allowed_rewrites(self) -> int:
         max_count = math.ceil(self._trainers.count_slots("rewrite") * scheduler.WAVE_REWRITE_SLOT_SHARE)
         return max_count - sum(map(scheduler.is_wave_rewrite, self._trainers.rewritten_shards))
 
-    def _start_owed_fresh_jobs(self) -> None:
-        """A slot runs no two such jobs in a row: a slot kept for fresh data would add a round of retrains to a wave."""
-        if self._fresh_credit_seconds <= 0 or not self._fresh_jobs or not self._trainers.count_free_slots("train"):
+    def _spend_ingest_tokens(self) -> None:
+        """A slot runs no two such jobs in a row: a slot kept for new data would add a round of retrains to a wave."""
+        if self._ingest_token_seconds <= 0 or not self._ingest_jobs or not self._trainers.count_free_slots("train"):
             return
-        shard = self._fresh_jobs.get_first_shard()
+        shard = self._ingest_jobs.get_first_shard()
         job_seconds = max(REVIEW_INTERVAL_SECONDS, shard.full_training_seconds / max(1, shard.record.slice_count))
-        owed_count = math.ceil(self._fresh_credit_seconds / job_seconds) - len(self._list_fresh_shards())
-        slot_count = sum(not trainer.was_last_job_fresh for trainer in self._trainers.list_free_trainers("train"))
-        self._start_queued_jobs("train", self._fresh_jobs, self._is_fresh_job_due, min(owed_count, slot_count))
+        token_count = math.ceil(self._ingest_token_seconds / job_seconds) - len(self._list_ingest_shards())
+        slot_count = sum(not trainer.was_last_job_ingest for trainer in self._trainers.list_free_trainers("train"))
+        self._start_queued_jobs("train", self._ingest_jobs, self._is_ingest_job_due, min(token_count, slot_count))
 
     def _start_erasure_jobs(self) -> None:
         while self._erasure_jobs and (self._trainers.count_free_slots("train") or self._trainers.audited_shards):
@@ -284,7 +286,7 @@ class Dispatcher:
                 self._start_job(shard, "train")
 
     def _can_start_rewrite(self, shard: Shard) -> bool:
-        """A train job folds batches too, so only erased records in segments justify a rewrite before it."""
+        """A train job compacts batches too, so only erased records in segments justify a rewrite before it."""
         is_due = shard.unclean_time is not None and self._is_rewrite_due(shard)
         return is_due and self._trainers.count_free_slots("rewrite") > 0
 
@@ -296,7 +298,7 @@ class Dispatcher:
     def _start_job(self, shard: Shard, kind: JobKind) -> None:
         job = self._create_job(shard, kind)
         is_ingest_job = kind == "train" and not shard.untrained
-        if is_ingest_job and not scheduler.is_fresh_job_urgent(shard, self._ingest.bulk_end_time):
+        if is_ingest_job and not scheduler.is_ingest_job_urgent(shard, self._ingest.bulk_end_time):
             job = replace(job, should_announce_end=False)
         self._transitions.open_attempt(shard, job, self._now)
 

@@ -20,7 +20,7 @@ from expunge.catalog import (
 )
 from expunge.config import Config
 from expunge.control.acknowledgment import PredictorRegistry
-from expunge.control.ingest import MAX_UNFOLDED_BATCHES, IngestTracker
+from expunge.control.ingest import MAX_UNCOMPACTED_BATCHES, IngestTracker
 from expunge.control.loading import LoadedState
 from expunge.control.scheduler import compute_minimum_voter_counts
 from expunge.control.shard_table import CATALOG_KEY
@@ -35,7 +35,7 @@ from expunge.protocol import CreateEnsemble
 # A restore may forget ensembles whose objects still exist, so each epoch has its own range of ids.
 IDS_PER_EPOCH = 10**6
 # An unpromoted ensemble that is this many batches behind is built again, so that it never makes ingest fail.
-MAX_LAGGING_BATCHES = 2 * MAX_UNFOLDED_BATCHES
+MAX_LAGGING_BATCHES = 2 * MAX_UNCOMPACTED_BATCHES
 
 
 class EnsembleManager:
@@ -51,7 +51,7 @@ class EnsembleManager:
     ) -> None:
         """`handle_change` is called after each change of the catalog."""
         self._config = config
-        self._journal = state.journal
+        self._write_batch = state.write_batch
         self._header = state.header
         self._shards = state.shards
         self._erasures = state.erasures
@@ -188,7 +188,7 @@ class EnsembleManager:
 
     def _change_catalog(self, catalog: Catalog) -> None:
         self._shards.apply_catalog(replace(catalog, revision=self._versions.header.version + 1))
-        self._journal.save(CATALOG_KEY, self._shards.catalog)
+        self._write_batch.save(CATALOG_KEY, self._shards.catalog)
         self._versions.apply_catalog()
         self._erasures.apply_catalog()
         self._handle_change()

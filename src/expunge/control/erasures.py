@@ -13,7 +13,6 @@ from expunge.catalog import FOUNDING_ENSEMBLE_ID, Routes, get_ensemble_id
 from expunge.control.acknowledgment import PredictorRegistry
 from expunge.control.ages import AgeTracker
 from expunge.control.archive_progress import ArchiveProgress
-from expunge.control.journal import Journal, load_values
 from expunge.control.shard_table import ShardTable
 from expunge.control.state import (
     Erasure,
@@ -26,11 +25,12 @@ from expunge.control.state import (
 )
 from expunge.control.stored_erasures import StoredErasure
 from expunge.control.wave import WaveCounters
+from expunge.control.write_batch import WriteBatch, load_values
 from expunge.data.sealing import ResultCipher, RouteCipher
 from expunge.formats import ErasureDetails, ErasureStatus, LedgerEntry, ShardResult
 
-# An erasure is lone if it and the other small erasures of about the last second name at most this many ids.
-MAX_LONE_ID_COUNT = 16
+# An erasure is individual if it and the other small erasures of about the last second name at most this many ids.
+MAX_INDIVIDUAL_ID_COUNT = 16
 # An iteration acknowledges, and purges, about this many erasures at most, so a backlog cannot delay the heartbeat.
 MAX_ERASURES_PER_ITERATION = 10_000
 MAX_FEED_LENGTH = 200_000
@@ -51,7 +51,7 @@ class Enforcement:
 class ErasureTracker:
     def __init__(
         self,
-        journal: Journal,
+        write_batch: WriteBatch,
         stored: Mapping[str, bytes],
         shards: ShardTable,
         tombstone_key: bytes,
@@ -59,7 +59,7 @@ class ErasureTracker:
         now: float,
     ) -> None:
         self._deadline_seconds = deadline_seconds
-        self._journal = journal
+        self._write_batch = write_batch
         self._shards = shards
         self._cipher = RouteCipher(tombstone_key)
         self._result_cipher = ResultCipher(tombstone_key)
@@ -118,7 +118,7 @@ class ErasureTracker:
                 record = replace(record, status=replace(record.status, deadline_seconds=self._deadline_seconds))
             if self._ensembles and not record.status.ensembles and record.status.retrained_at is None:
                 record = replace(record, status=replace(record.status, ensembles=self._ensembles))
-            erasure = self._track_erasure(record, stored.routes, now, unix_time, is_lone=False)
+            erasure = self._track_erasure(record, stored.routes, now, unix_time, is_individual=False)
             erasure.results += stored.results.values()
             if erasure.unclean_count and erasure.results:
                 self._index_restored_results(erasure)
@@ -140,7 +140,7 @@ class ErasureTracker:
         records = [create_erasure_record(erasure, entry.sequence) for erasure in entry.erasures]
         id_counts = [record.status.id_count for record in records]
         self._recent_id_count = self.count_recent_ids(now)
-        self._recent_id_count += sum(id_count for id_count in id_counts if id_count <= MAX_LONE_ID_COUNT)
+        self._recent_id_count += sum(id_count for id_count in id_counts if id_count <= MAX_INDIVIDUAL_ID_COUNT)
         self._last_admission_time = now
         for record in records:
             record.status = replace(
@@ -151,23 +151,23 @@ class ErasureTracker:
             )
             routes = erasure_routes.get(record.status.id, {})
             record.sealed_routes = self._cipher.seal_routes(routes, record.status.id)
-            self._journal.save(get_erasure_key(record.status.id), record)
-            is_lone = max(record.status.id_count, self._recent_id_count) <= MAX_LONE_ID_COUNT
-            self._track_erasure(record, routes, now, unix_time, is_lone)
+            self._write_batch.save(get_erasure_key(record.status.id), record)
+            is_individual = max(record.status.id_count, self._recent_id_count) <= MAX_INDIVIDUAL_ID_COUNT
+            self._track_erasure(record, routes, now, unix_time, is_individual)
 
     def count_recent_ids(self, now: float) -> float:
         """Return the ids of the recent small erasures. The count decays with a time constant of one second."""
         return self._recent_id_count * math.exp(self._last_admission_time - now)
 
     def _track_erasure(
-        self, record: ErasureRecord, routes: Routes, now: float, unix_time: float, is_lone: bool
+        self, record: ErasureRecord, routes: Routes, now: float, unix_time: float, is_individual: bool
     ) -> Erasure:
         status = record.status
         shards = self._single_shard_lists.get(record.shard_indexes)
         if shards is None:
             shards = self._shards.select_shards(record.shard_indexes, routes, status.sequence)
         received_time = now - (unix_time - status.received_at) if status.received_at < unix_time else now
-        erasure = self.unfinished[status.id] = Erasure(record, shards, received_time, is_lone)
+        erasure = self.unfinished[status.id] = Erasure(record, shards, received_time, is_individual)
         if status.acknowledged_at is None:
             self.unacknowledged.add_time(received_time)
         if status.retrained_at is None:
@@ -176,8 +176,8 @@ class ErasureTracker:
             self.unpurged.add_time(received_time)
         needs_job = False
         for shard in shards:
-            if is_lone:
-                shard.last_lone_sequence = status.sequence
+            if is_individual:
+                shard.last_individual_sequence = status.sequence
             else:
                 shard.last_wave_sequence = status.sequence
             if shard.record.required_sequence < status.sequence:
@@ -196,7 +196,7 @@ class ErasureTracker:
                 erasure.unclean_count += 1
         if needs_job:
             self._admitted.append(erasure)
-        if not is_lone and status.retrained_at is None:
+        if not is_individual and status.retrained_at is None:
             if not self.wave.unretrained_erasure_count:
                 self.wave = WaveCounters()
             self.wave.add_erasure(erasure)
@@ -231,7 +231,7 @@ class ErasureTracker:
                     erasure.results.append(result)
                 if not erasure.results[index].weights_digest and not result.sealed_fields:
                     erasure.results[index] = replace(erasure.results[index], weights_digest=weights_digest)
-                self._journal.save(get_result_key(result), erasure.results[index])
+                self._write_batch.save(get_result_key(result), erasure.results[index])
 
     def add_restored_digests(self, shard: Shard, weights_digest: bytes) -> None:
         """Complete the sealed results of a restore. The job that has just trained `shard` matched nothing to report."""
@@ -244,7 +244,7 @@ class ErasureTracker:
             key = erasure_id, cipher.compute_pseudonym(erasure_id, shard.record.index)
             if (index := self._restored_indexes.get(key)) is not None:
                 result = erasure.results[index] = cipher.add_missing_digest(erasure.results[index], weights_digest)
-                self._journal.save(get_result_key(result), result)
+                self._write_batch.save(get_result_key(result), result)
 
     def advance_shard(self, shard: Shard, unix_time: float) -> None:
         """Advance the erasures that the sequences in `shard.record` have reached."""
@@ -258,7 +258,7 @@ class ErasureTracker:
             if erasure.sequence <= shard.ready_sequence:
                 continue
             erasure.untrained_count -= 1
-            if not erasure.is_lone:
+            if not erasure.is_individual:
                 is_wave_job = shard.is_promoted
                 self.wave.count_retrained_shards(erasure, 1)
             self._advance_erasure(erasure, unix_time)
@@ -278,8 +278,8 @@ class ErasureTracker:
             if status.sequence <= max_sequence and status.retrained_at is None and not status.has_partial_counts:
                 self._update_status(erasure, has_partial_counts=True)
 
-    def finish_turn(self, version: int) -> None:
-        """Start the wait of I6 for the erasures that this turn enforced. `version` includes this turn's changes."""
+    def finish_iteration(self, version: int) -> None:
+        """Start the wait of I6 for the erasures that this iteration enforced. `version` includes its changes."""
         if self._newly_enforced:
             for erasure in self._newly_enforced:
                 if erasure.record.status.first_clean_version is None:
@@ -303,7 +303,7 @@ class ErasureTracker:
     def acknowledge_erasures(
         self,
         predictors: PredictorRegistry,
-        marked_commit_number: int,
+        commit_watermark: int,
         archive: ArchiveProgress,
         now: float,
         unix_time: float,
@@ -314,7 +314,7 @@ class ErasureTracker:
         while self._enforcements and remaining_count > 0:
             enforcement = self._enforcements[0]
             # I4: the number of the enforcing commit is in the ledger.
-            if enforcement.commit_number is None or enforcement.commit_number > marked_commit_number:
+            if enforcement.commit_number is None or enforcement.commit_number > commit_watermark:
                 return
             if archive.delays_acknowledgment(
                 enforcement.last_sequence, enforcement.version, enforcement.commit_time, now
@@ -334,8 +334,8 @@ class ErasureTracker:
                 self._update_status(erasure, acknowledged_at=max(unix_time, status.received_at))
                 if unix_time - status.received_at > (status.deadline_seconds or self._deadline_seconds):
                     self.last_deadline_miss_at = unix_time
-                    self._journal.save(LAST_DEADLINE_MISS_KEY, unix_time)
-                if not erasure.is_lone:
+                    self._write_batch.save(LAST_DEADLINE_MISS_KEY, unix_time)
+                if not erasure.is_individual:
                     self.wave.acknowledged_id_count += status.id_count
                 self._advance_erasure(erasure, unix_time)
 
@@ -349,9 +349,9 @@ class ErasureTracker:
             del self.unfinished[erasure_id]
             self.forgotten_count += 1
             for result in self.purged.pop(erasure_id).results:
-                self._journal.save(get_result_key(result), None)
+                self._write_batch.save(get_result_key(result), None)
                 self._restored_indexes.pop((erasure_id, result.shard_index), None)
-            self._journal.save(get_erasure_key(erasure_id), None)
+            self._write_batch.save(get_erasure_key(erasure_id), None)
 
     def list_statuses(self, erasure_ids: Iterable[str] | None) -> list[ErasureStatus]:
         keys = self.unfinished if erasure_ids is None else erasure_ids
@@ -373,7 +373,7 @@ class ErasureTracker:
         if status.acknowledged_at is None or erasure.untrained_count:
             return
         if status.retrained_at is None:
-            if not erasure.is_lone:
+            if not erasure.is_individual:
                 self.wave.unretrained_erasure_count -= 1
             matched_records, unmatched_count = _sum_results(status, erasure.results)
             self._update_status(
@@ -392,7 +392,7 @@ class ErasureTracker:
             if field_name in self._ages_by_field and getattr(erasure.record.status, field_name) is None:
                 self._ages_by_field[field_name].remove_time(erasure.received_time)
         status = erasure.record.status = replace(erasure.record.status, **changes)
-        self._journal.save(get_erasure_key(status.id), erasure.record)
+        self._write_batch.save(get_erasure_key(status.id), erasure.record)
         if status.acknowledged_at is not None:
             self._feed.append(status)
             if len(self._feed) > MAX_FEED_LENGTH:

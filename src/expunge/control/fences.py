@@ -70,9 +70,9 @@ class FencePolicy:
 
     def fence_admitted_erasures(self, erasures: list[Erasure], remaining_seconds: float) -> None:
         """`remaining_seconds` is the expected time until every pending erasure is retrained."""
-        lone_minimum, wave_minimum = self._compute_minimum_voter_counts()
-        self._apply_early_fences((erasure for erasure in erasures if erasure.is_lone), lone_minimum)
-        wave_erasures: Iterator[Erasure] = (erasure for erasure in erasures if not erasure.is_lone)
+        individual_minimum, wave_minimum = self._compute_minimum_voter_counts()
+        self._apply_early_fences((erasure for erasure in erasures if erasure.is_individual), individual_minimum)
+        wave_erasures: Iterator[Erasure] = (erasure for erasure in erasures if not erasure.is_individual)
         # A wave that has more shards than may be dropped is acknowledged by its retrains, with or without fences.
         if len(self._erasures.untrained_shards) > len(self._shards) - wave_minimum:
             wave_erasures = self._exclude_imminent_swaps(wave_erasures, remaining_seconds)
@@ -80,13 +80,13 @@ class FencePolicy:
 
     def fence_waiting_erasures(self, remaining_seconds: float) -> None:
         """Try each shard's newest erasure if it is an individual one, then each shard's oldest."""
-        lone_minimum, wave_minimum = self._compute_minimum_voter_counts()
-        max_count = self._versions.voter_count - lone_minimum
+        individual_minimum, wave_minimum = self._compute_minimum_voter_counts()
+        max_count = self._versions.voter_count - individual_minimum
         if max_count <= 0 or all(item.unenforced_count > max_count for item in self._erasures.unenforced.values()):
             return
         shards = self._erasures.untrained_shards.values()
         queues = [shard.unenforced for shard in shards if shard.unenforced and not shard.has_backlog]
-        self._apply_early_fences([queue[-1] for queue in queues if queue[-1].is_lone], lone_minimum)
+        self._apply_early_fences([queue[-1] for queue in queues if queue[-1].is_individual], individual_minimum)
         if self._versions.voter_count > wave_minimum:
             erasures = dict.fromkeys([queue[0] for queue in queues if queue])
             self._apply_early_fences(self._exclude_imminent_swaps(erasures, remaining_seconds), wave_minimum)

@@ -1,4 +1,4 @@
-"""Ingest attempts, and the batches that some shard has not yet folded.
+"""Ingest attempts, and the batches that some shard has not yet compacted.
 
 A batch is *filtered through* a sequence if it holds no record that was erased through it, and it delays the purge of
 later erasures (P8). The gateway filters it through the ledger's head at the time. The leader then advances that past
@@ -11,17 +11,17 @@ from collections.abc import Mapping
 from dataclasses import dataclass, field
 from itertools import islice
 
-from expunge.control.journal import Journal, load_values
 from expunge.control.shard_table import ShardTable
-from expunge.control.state import BATCH_PREFIX, BatchRecord, Shard, UnfoldedBatch, get_batch_key
+from expunge.control.state import BATCH_PREFIX, BatchRecord, Shard, UncompactedBatch, get_batch_key
+from expunge.control.write_batch import WriteBatch, load_values
 from expunge.data.sealing import RouteCipher
 from expunge.errors import AttemptClosedError, OverloadedError
 from expunge.formats import TOMBSTONE_BYTES, Batch, BatchObject, LedgerEntry
 from expunge.protocol import CommitBatch
 
-# The limit of the batches that the promoted ensemble has yet to fold, and that of all batches.
-MAX_UNFOLDED_BATCHES = 4096
-MAX_TOTAL_BATCHES = 4 * MAX_UNFOLDED_BATCHES
+# The limit of the batches that the promoted ensemble has yet to compact, and that of all batches.
+MAX_UNCOMPACTED_BATCHES = 4096
+MAX_TOTAL_BATCHES = 4 * MAX_UNCOMPACTED_BATCHES
 MAX_OPEN_ATTEMPTS = 1024
 ATTEMPT_TIMEOUT_SECONDS = 30
 # An importer that sends at least this fast never appears to have paused.
@@ -47,15 +47,15 @@ def _decode_prefixes(data: bytes, item_size: int) -> frozenset[int]:
 
 class IngestTracker:
     def __init__(
-        self, journal: Journal, stored: Mapping[str, bytes], shards: ShardTable, cipher: RouteCipher, now: float
+        self, write_batch: WriteBatch, stored: Mapping[str, bytes], shards: ShardTable, cipher: RouteCipher, now: float
     ) -> None:
-        self._journal = journal
+        self._write_batch = write_batch
         self._cipher = cipher
         self._shards = shards
         self.attempts: dict[int, OpenIngestAttempt] = {}
-        self.batches: dict[int, UnfoldedBatch] = {}
+        self.batches: dict[int, UncompactedBatch] = {}
         # The user prefixes of the batches that are filtered through the ledger's head, and their total count.
-        self._batch_prefixes: dict[UnfoldedBatch, frozenset[int]] = {}
+        self._batch_prefixes: dict[UncompactedBatch, frozenset[int]] = {}
         self._prefix_count = 0
         # Until then, another batch of the current bulk import is to be expected.
         self.bulk_end_time = -math.inf
@@ -63,15 +63,15 @@ class IngestTracker:
             self._track_batch(record, now)
 
     def check_capacity(self) -> None:
-        is_full = len(self.batches) >= MAX_UNFOLDED_BATCHES and (
+        is_full = len(self.batches) >= MAX_UNCOMPACTED_BATCHES and (
             len(self.batches) >= MAX_TOTAL_BATCHES
-            or self.count_pending_batches(self._shards.promoted) >= MAX_UNFOLDED_BATCHES
+            or self.count_pending_batches(self._shards.promoted) >= MAX_UNCOMPACTED_BATCHES
         )
         if is_full or len(self.attempts) >= MAX_OPEN_ATTEMPTS:
             raise OverloadedError(f"{len(self.batches)} batches await the trainers, and {len(self.attempts)} are open")
 
     def count_pending_batches(self, shards: list[Shard]) -> int:
-        """Return the number of batches from the oldest one that any of `shards` has yet to fold."""
+        """Return the number of batches from the oldest one that any of `shards` has yet to compact."""
         first_number = min(
             (shard.batches[0].record.batch.number for shard in shards if shard.batches), default=math.inf
         )
@@ -96,7 +96,7 @@ class IngestTracker:
             Batch(batch_number, batch_object), attempt.filtered_sequence, request.shard_indexes, request.is_bulk
         )
         record.sealed_routes = self._cipher.seal_routes(request.routes, batch_object.reference.key)
-        self._journal.save(get_batch_key(batch_number), record)
+        self._write_batch.save(get_batch_key(batch_number), record)
         shards = self._track_batch(record, now)
         if not shards:  # A copy job wrote the batch for an ensemble that was deleted meanwhile.
             self._release_batch(self.batches[batch_number])
@@ -118,48 +118,48 @@ class IngestTracker:
         for batch in list(self._batch_prefixes):
             self._advance_filtered_sequence(batch, erased_prefixes)
 
-    def _advance_filtered_sequence(self, batch: UnfoldedBatch, erased_prefixes: frozenset[int]) -> None:
+    def _advance_filtered_sequence(self, batch: UncompactedBatch, erased_prefixes: frozenset[int]) -> None:
         """`erased_prefixes` are those of the entry after the batch's `filtered_sequence`."""
         if batch in self._batch_prefixes and self._batch_prefixes[batch].isdisjoint(erased_prefixes):
             batch.record.filtered_sequence += 1
         else:
             self._forget_prefixes(batch)
 
-    def _forget_prefixes(self, batch: UnfoldedBatch) -> None:
+    def _forget_prefixes(self, batch: UncompactedBatch) -> None:
         self._prefix_count -= len(self._batch_prefixes.pop(batch, ()))
 
     def _track_batch(self, record: BatchRecord, now: float) -> list[Shard]:
-        batch = self.batches[record.batch.number] = UnfoldedBatch(record, now)
+        batch = self.batches[record.batch.number] = UncompactedBatch(record, now)
         if record.is_bulk:
             upload_seconds = record.batch.object.reference.size / BULK_BYTES_PER_SECOND
             self.bulk_end_time = max(self.bulk_end_time, now + upload_seconds)
         routes = self._cipher.open_routes(record.sealed_routes, record.batch.object.reference.key)
         shards = self._shards.select_shards(record.shard_indexes, routes)
-        shards = [shard for shard in shards if shard.record.folded_batch_number < record.batch.number]
+        shards = [shard for shard in shards if shard.record.compacted_batch_number < record.batch.number]
         for shard in shards:
             shard.batches.append(batch)
-        batch.unfolded_count = len(shards)
+        batch.uncompacted_count = len(shards)
         return shards
 
     def advance_shard(self, shard: Shard) -> None:
-        """Release the batches that `shard.record.folded_batch_number` has reached."""
-        while shard.batches and shard.batches[0].record.batch.number <= shard.record.folded_batch_number:
+        """Release the batches that `shard.record.compacted_batch_number` has reached."""
+        while shard.batches and shard.batches[0].record.batch.number <= shard.record.compacted_batch_number:
             batch = shard.batches.popleft()
-            batch.unfolded_count -= 1
-            if batch.unfolded_count == 0:
+            batch.uncompacted_count -= 1
+            if batch.uncompacted_count == 0:
                 self._release_batch(batch)
 
-    def _release_batch(self, batch: UnfoldedBatch) -> None:
+    def _release_batch(self, batch: UncompactedBatch) -> None:
         del self.batches[batch.record.batch.number]
         self._forget_prefixes(batch)
-        self._journal.save(get_batch_key(batch.record.batch.number), None)
+        self._write_batch.save(get_batch_key(batch.record.batch.number), None)
 
     def close_expired_attempts(self, now: float) -> None:
         self.attempts = {key: attempt for key, attempt in self.attempts.items() if now < attempt.expiry_time}
 
     def get_excess_batch_number(self) -> int:
-        """Return the batch number through which to fold, so that ingest stays far from MAX_UNFOLDED_BATCHES."""
-        if len(self.batches) < MAX_UNFOLDED_BATCHES // 4:
+        """Return the batch number through which to compact, so that ingest stays far from MAX_UNCOMPACTED_BATCHES."""
+        if len(self.batches) < MAX_UNCOMPACTED_BATCHES // 4:
             return 0
         return next(islice(self.batches, len(self.batches) // 2, None))
 

@@ -207,7 +207,7 @@ class Leader:
             self._start_iteration(clock)
 
     def _start_iteration(self, clock: ClockReading) -> None:
-        self.machine.start_turn(clock.monotonic_time, clock.unix_time)
+        self.machine.start_iteration(clock.monotonic_time, clock.unix_time)
         self._has_new_watermark = self._archive.needs_iteration = False
         self._applied_requests, self._queued_requests = self._queued_requests, []
         must_commit = clock.monotonic_time >= self.last_commit_time + HEARTBEAT_SECONDS
@@ -222,7 +222,7 @@ class Leader:
         must_commit |= self.admission.admit_group()
         self.admission.announce_fences()
         self._history.forget_stored_history()
-        changes = self.machine.finish_turn()
+        changes = self.machine.finish_iteration()
         if changes or must_commit:
             self._commit_start = clock
             self._commands.append(events.Commit(changes))
@@ -272,13 +272,13 @@ class Leader:
 
     def _write_watermark(self, now: float) -> None:
         """One write is in progress at a time. The next covers all the commits that have landed meanwhile."""
-        commit_number, ledger_head = self.machine.required_mark
-        if self._watermark_deadline is None and commit_number > self.machine.marked_commit_number:
+        commit_number, ledger_head = self.machine.required_watermark
+        if self._watermark_deadline is None and commit_number > self.machine.commit_watermark:
             self._watermark_deadline = now + LEDGER_TIMEOUT_SECONDS
             self._commands.append(events.WriteWatermark(commit_number, ledger_head))
 
     def _handle_watermark(self, commit_number: int, now: float) -> None:
-        self.machine.handle_mark(commit_number)
+        self.machine.handle_watermark(commit_number)
         self._watermark_deadline, self._has_new_watermark = None, True
         self._write_watermark(now)
 

@@ -10,11 +10,11 @@ from dataclasses import dataclass
 
 from expunge.config import Config
 from expunge.control.erasures import ErasureTracker
-from expunge.control.journal import Journal, load_values
 from expunge.control.shard_table import ShardTable
 from expunge.control.shards import load_shards
 from expunge.control.state import ERASURE_PREFIX, HEADER_KEY, RESULT_PREFIX, HeaderRecord
 from expunge.control.stored_erasures import StoredErasures
+from expunge.control.write_batch import WriteBatch, load_values
 from expunge.data.sealing import RouteCipher
 from expunge.format_versions import PROTOCOL
 
@@ -23,7 +23,7 @@ from expunge.format_versions import PROTOCOL
 class LoadedState:
     """The input of one ControlMachine, which takes ownership of it."""
 
-    journal: Journal
+    write_batch: WriteBatch
     header: HeaderRecord
     shards: ShardTable
     cipher: RouteCipher
@@ -61,11 +61,13 @@ class StateLoader:
         config, values = self._config, dict(self._other_values)
         header = next(load_values(values, HEADER_KEY, HeaderRecord), HeaderRecord())
         PROTOCOL.check_version(header.protocol_version, "the control state")
-        journal, shards = Journal(), load_shards(values, config, now)
-        erasures = ErasureTracker(journal, values, shards, self._tombstone_key, config.erasure.deadline_seconds, now)
+        write_batch, shards = WriteBatch(), load_shards(values, config, now)
+        erasures = ErasureTracker(
+            write_batch, values, shards, self._tombstone_key, config.erasure.deadline_seconds, now
+        )
         # A leader whose clock is behind its predecessor's must not extend the deadlines.
         erasures.load_erasures(self._erasures.by_id.values(), now, max(unix_time, header.saved_at))
-        return LoadedState(journal, header, shards, self._cipher, erasures, values)
+        return LoadedState(write_batch, header, shards, self._cipher, erasures, values)
 
 
 def load_state(

@@ -1,8 +1,8 @@
 """The leader's state machine. It decides every race between erasure, ingest and publication, and performs no I/O.
 
-`leader.py` runs it in turns, one at a time:
-1. `start_turn`, then any number of events (`handle_request`, `admit_entry`).
-2. `finish_turn`, which schedules and returns the changes to commit.
+`leader.py` runs it in iterations, one at a time:
+1. `start_iteration`, then any number of events (`handle_request`, `admit_entry`).
+2. `finish_iteration`, which schedules and returns the changes to commit.
 3. After the commit, `handle_commit`. If the commit fails, the machine is ahead of the stored state, and is discarded.
 """
 
@@ -20,7 +20,6 @@ from expunge.control.archive_progress import ArchiveProgress
 from expunge.control.dispatcher import Dispatcher
 from expunge.control.ensembles import EnsembleManager
 from expunge.control.ingest import IngestTracker, OpenIngestAttempt
-from expunge.control.journal import Changes, load_values
 from expunge.control.loading import LoadedState, load_state
 from expunge.control.membership import Membership
 from expunge.control.publication import ModelPublisher
@@ -30,6 +29,7 @@ from expunge.control.shards import ShardTransitions, create_snapshot
 from expunge.control.state import HEADER_KEY, UNREAD_DATA_KEY, Shard
 from expunge.control.trainers import TrainerPool
 from expunge.control.versions import VersionTracker
+from expunge.control.write_batch import Changes, load_values
 from expunge.errors import InvariantError, NotFoundError
 from expunge.format_versions import PROTOCOL, is_legacy_protocol
 from expunge.formats import LedgerEntry, LedgerHead
@@ -66,30 +66,30 @@ class ControlMachine:
         stored = state.other_values
         self.header = state.header
         self.last_attempt_id = self.header.reserved_attempt_id
-        self.journal = state.journal
+        self.write_batch = state.write_batch
         self.shards = state.shards
         self.erasures = state.erasures
-        self.versions = VersionTracker(self.journal, stored, self.shards, config.serving.threshold)
-        self.ingest = IngestTracker(self.journal, stored, self.shards, state.cipher, now)
-        self.predictors = PredictorRegistry(self.journal, stored, config.serving.lease_seconds, now)
-        self.membership = Membership(self.journal, stored, config.cluster, now)
+        self.versions = VersionTracker(self.write_batch, stored, self.shards, config.serving.threshold)
+        self.ingest = IngestTracker(self.write_batch, stored, self.shards, state.cipher, now)
+        self.predictors = PredictorRegistry(self.write_batch, stored, config.serving.lease_seconds, now)
+        self.membership = Membership(self.write_batch, stored, config.cluster, now)
         self.purge = PurgeTracker(self.membership, leader_term)
         self.unread_data = next(load_values(stored, UNREAD_DATA_KEY, protocol.UnreadData), None)
         self.archive = ArchiveProgress(has_archive, config.erasure.deadline_seconds)
         self.trainers = TrainerPool(are_segments_on_nodes=config.cluster.s3 is None)
         self.transitions = ShardTransitions(
-            self.journal, self.shards, self.versions, self.erasures, self.ingest, self.trainers
+            self.write_batch, self.shards, self.versions, self.erasures, self.ingest, self.trainers
         )
         self.transitions.record_new_records([shard for shard in self.shards if shard.batches], now)
-        self.publisher = ModelPublisher(self.journal, self.trainers, self.predictors, self.transitions, leader_term)
+        self.publisher = ModelPublisher(self.write_batch, self.trainers, self.predictors, self.transitions, leader_term)
         self.dispatcher = self._create_dispatcher()
         self.ensembles = EnsembleManager(
             config, state, self.versions, self.ingest, self.predictors, self.transitions, self._handle_catalog_change
         )
         self.retention = RetentionManager(config, state, self.trainers, self.transitions, now)
         # The leader writes a commit watermark to the ledger while the required number is above the written one.
-        self.required_mark = CommitWatermark(0, self.header.ledger_head)
-        self.marked_commit_number = 0
+        self.required_watermark = CommitWatermark(0, self.header.ledger_head)
+        self.commit_watermark = 0
         self._timeout_check_time = -math.inf
 
     def _create_dispatcher(self) -> Dispatcher:
@@ -109,7 +109,7 @@ class ControlMachine:
         # The stores keep the catalog of the sweep view, for a restore without the metadata.
         self.purge.request_round()
 
-    def start_turn(self, now: float, unix_time: float) -> None:
+    def start_iteration(self, now: float, unix_time: float) -> None:
         self.now, self.unix_time = now, unix_time
 
     # Events
@@ -135,9 +135,9 @@ class ControlMachine:
         self.ingest.admit_entry(entry)
         self.erasures.admit_entry(entry, requested_times or {}, erasure_routes or {}, self.now, self.unix_time)
 
-    def handle_mark(self, commit_number: int) -> None:
-        self.marked_commit_number = max(self.marked_commit_number, commit_number)
-        self.purge.release_view(self.marked_commit_number)
+    def handle_watermark(self, commit_number: int) -> None:
+        self.commit_watermark = max(self.commit_watermark, commit_number)
+        self.purge.release_view(self.commit_watermark)
 
     def handle_request(self, request: protocol.Request[Any]) -> Any:
         """Apply `request` and return its reply. For a poll, `answer_poll` gives the reply."""
@@ -272,9 +272,9 @@ class ControlMachine:
                 for shard in self.shards:  # A rewrite job migrates the shard's objects to the current layout.
                     self.transitions.request_rewrite(shard, self.now)
 
-    # The end of a turn
+    # The end of an iteration
 
-    def finish_turn(self) -> Changes:
+    def finish_iteration(self) -> Changes:
         """Models are published first, so that a shard is not fenced for an erasure that its new model enforces.
 
         The version comes after all fences, and the erasures last, because they record the version that enforces them.
@@ -282,33 +282,33 @@ class ControlMachine:
         self.publisher.advance_models(self.now, self.unix_time)
         if self.now >= self._timeout_check_time + TIMEOUT_CHECK_INTERVAL_SECONDS:
             self._handle_timeouts()
-        self.dispatcher.schedule_turn(self.now, self.unix_time)
-        self.versions.finish_turn(self.header.protocol_version)
+        self.dispatcher.schedule_iteration(self.now, self.unix_time)
+        self.versions.finish_iteration(self.header.protocol_version)
         self.erasures.acknowledge_erasures(
-            self.predictors, self.marked_commit_number, self.archive, self.now, self.unix_time
+            self.predictors, self.commit_watermark, self.archive, self.now, self.unix_time
         )
-        self.erasures.finish_turn(self.versions.header.version)
-        if self.journal.has_changes():
+        self.erasures.finish_iteration(self.versions.header.version)
+        if self.write_batch.has_changes():
             self._save_header()  # Keeps `saved_at` current.
-        return self.journal.take_changes()
+        return self.write_batch.take_changes()
 
     def handle_commit(self, commit_number: int, now: float) -> None:
         """The state equals that of commit `commit_number`, which landed before `now`."""
         self.predictors.handle_commit(now)
         self.archive.record_commit(self.header.ledger_head.sequence, self.versions.header.version, now)
-        is_mark_needed = self.erasures.handle_commit(commit_number, now)
+        is_watermark_needed = self.erasures.handle_commit(commit_number, now)
         if self.purge.start_round(now):
             self.purge.stage_view(commit_number, self._create_sweep_view())
-            self.purge.release_view(self.marked_commit_number)
-            is_mark_needed = True
-        if is_mark_needed:
-            self.required_mark = CommitWatermark(commit_number, self.header.ledger_head)
+            self.purge.release_view(self.commit_watermark)
+            is_watermark_needed = True
+        if is_watermark_needed:
+            self.required_watermark = CommitWatermark(commit_number, self.header.ledger_head)
 
     def _handle_timeouts(self) -> None:
         self._timeout_check_time = self.now
         self.transitions.remove_timed_out_trainers(self.now)
         self.transitions.fail_hung_jobs(self.now)
-        self.predictors.remove_silent_predictors(self.now)
+        self.predictors.remove_timed_out_predictors(self.now)
         # A predictor of protocol version 1 stops answering when its key is missing.
         if self.erasures.unacknowledged and not is_legacy_protocol(self.header.protocol_version):
             self.predictors.suspend_unresponsive_predictors()
@@ -342,7 +342,7 @@ class ControlMachine:
 
     def _save_header(self) -> None:
         self.header.saved_at = self.unix_time
-        self.journal.save(HEADER_KEY, self.header)
+        self.write_batch.save(HEADER_KEY, self.header)
 
     def _create_sweep_view(self) -> SweepView:
         snapshots = [pin.snapshot for pin in self.purge.pins.values()]

@@ -19,7 +19,7 @@ from dataclasses import dataclass
 from msgspec import Struct
 
 from expunge.config import ClusterConfig, NodeConfig
-from expunge.control.journal import Journal, load_values
+from expunge.control.write_batch import WriteBatch, load_values
 from expunge.errors import ForbiddenError, InvalidInputError, NotFoundError
 from expunge.protocol import PollSweep
 
@@ -61,7 +61,7 @@ def load_previous_directories(stored: Mapping[str, bytes]) -> list[MemberRecord]
 
 
 def save_restored_members(
-    journal: Journal,
+    write_batch: WriteBatch,
     nodes: Iterable[NodeConfig],
     old_members: Iterable[MemberRecord],
     previous_directories: Iterable[MemberRecord],
@@ -70,17 +70,19 @@ def save_restored_members(
     old_records = {record.node: record for record in old_members}
     records = [old_records.get(node, MemberRecord(node)) for node in nodes]
     for record in records:
-        journal.save(_MEMBER_PREFIX + record.node.name, record)
+        write_batch.save(_MEMBER_PREFIX + record.node.name, record)
     # A node with another address belongs to a copy of the cluster, which is not responsible for these directories.
     unchanged_names = {record.node.name for record in records if record.node in old_records}
     for record in previous_directories:
         if record.node.name in unchanged_names:
-            journal.save(_PREVIOUS_DIRECTORY_PREFIX + record.get_directory_id(), record)
+            write_batch.save(_PREVIOUS_DIRECTORY_PREFIX + record.get_directory_id(), record)
 
 
 class Membership:
-    def __init__(self, journal: Journal, stored: Mapping[str, bytes], cluster: ClusterConfig, now: float) -> None:
-        self._journal = journal
+    def __init__(
+        self, write_batch: WriteBatch, stored: Mapping[str, bytes], cluster: ClusterConfig, now: float
+    ) -> None:
+        self._write_batch = write_batch
         self._start_time = now
         self._removed_disk_ids = set(load_values(stored, _REMOVED_DISK_PREFIX, str))
         self._known_names = {node.name for node in cluster.nodes}
@@ -129,7 +131,7 @@ class Membership:
             if member is None or member.record != record:
                 if member is not None and _has_left_directory(member.record, record):
                     self.previous_directories[member.record.get_directory_id()] = member.record
-                    self._journal.save(_PREVIOUS_DIRECTORY_PREFIX + member.record.get_directory_id(), member.record)
+                    self._write_batch.save(_PREVIOUS_DIRECTORY_PREFIX + member.record.get_directory_id(), member.record)
                 self._forget_directory(record.get_directory_id())  # The node may have returned to it.
                 member = self._save_member(record)
             for previous in self.list_local_previous_directories(request.node):
@@ -154,10 +156,10 @@ class Membership:
                 self._forget_directory(directory_id)
         if (member := self.members.pop(name, None)) and (disk_id := member.record.disk_id):
             self._removed_disk_ids.add(disk_id)
-            self._journal.save(_REMOVED_DISK_PREFIX + disk_id, disk_id)
+            self._write_batch.save(_REMOVED_DISK_PREFIX + disk_id, disk_id)
             if not self._has_timed_out(member, now) and (member.report is None or member.report.may_hold_objects):
                 self._start_draining(member)
-        self._journal.save(_MEMBER_PREFIX + name, None)
+        self._write_batch.save(_MEMBER_PREFIX + name, None)
 
     def remove_timed_out_draining_stores(self, now: float) -> None:
         for disk_id, member in list(self.draining_stores.items()):
@@ -169,21 +171,21 @@ class Membership:
 
     def _save_member(self, record: MemberRecord) -> Member:
         self.members[record.node.name] = member = Member(record)
-        self._journal.save(_MEMBER_PREFIX + record.node.name, record)
+        self._write_batch.save(_MEMBER_PREFIX + record.node.name, record)
         return member
 
     def _start_draining(self, member: Member) -> Member:
         self.draining_stores[member.record.disk_id] = member
-        self._journal.save(_DRAINING_PREFIX + member.record.disk_id, member.record)
+        self._write_batch.save(_DRAINING_PREFIX + member.record.disk_id, member.record)
         return member
 
     def _finish_draining(self, disk_id: str) -> None:
         if self.draining_stores.pop(disk_id, None):
-            self._journal.save(_DRAINING_PREFIX + disk_id, None)
+            self._write_batch.save(_DRAINING_PREFIX + disk_id, None)
 
     def _forget_directory(self, directory_id: str) -> None:
         if self.previous_directories.pop(directory_id, None):
-            self._journal.save(_PREVIOUS_DIRECTORY_PREFIX + directory_id, None)
+            self._write_batch.save(_PREVIOUS_DIRECTORY_PREFIX + directory_id, None)
 
 
 def _has_left_directory(old: MemberRecord, new: MemberRecord) -> bool:

@@ -1,4 +1,4 @@
-"""Replies to long polls. They are computed between turns, from committed state."""
+"""Replies to long polls. They are computed between iterations, from committed state."""
 
 from typing import Any
 

@@ -10,19 +10,20 @@ import math
 from collections.abc import Iterable
 
 from expunge.control.acknowledgment import PredictorRegistry
-from expunge.control.journal import Journal
 from expunge.control.shards import ShardTransitions
 from expunge.control.state import Attempt, Shard
 from expunge.control.trainers import TrainerPool
+from expunge.control.write_batch import WriteBatch
 from expunge.formats import ObjectReference, Voter
 
 # Within these bounds, the interval between groups is a multiple of the time that the predictors took to load the last.
 MIN_ANNOUNCEMENT_INTERVAL_SECONDS = 0.1
 MAX_ANNOUNCEMENT_INTERVAL_SECONDS = 0.5
 INTERVAL_TO_LOAD_TIME_RATIO = 4
-# A model is committed after this time even if a predictor is still loading it. Only a lone erasure is worth the stall.
+# A model is committed after this time even if a predictor is still loading it.
+# Only an individual erasure is worth the stall.
 MAX_PREFETCH_SECONDS = 1
-MAX_LONE_PREFETCH_SECONDS = 0.1
+MAX_INDIVIDUAL_PREFETCH_SECONDS = 0.1
 # A group that no predictor has loaded waits longer. Versions that outpace every predictor would end all their leases.
 MAX_UNLOADED_SECONDS = 5
 # A model is committed with the results of all its erasures. Once an iteration has changed this many keys, the other
@@ -50,13 +51,13 @@ def _compute_interval_seconds(load_seconds: float) -> float:
 class ModelPublisher:
     def __init__(
         self,
-        journal: Journal,
+        write_batch: WriteBatch,
         trainers: TrainerPool,
         predictors: PredictorRegistry,
         transitions: ShardTransitions,
         leader_term: int,
     ) -> None:
-        self._journal = journal
+        self._write_batch = write_batch
         self._trainers = trainers
         self._predictors = predictors
         self._transitions = transitions
@@ -118,13 +119,13 @@ class ModelPublisher:
         numbers = (registration.loaded_prefetch_number for registration in self._predictors.list_registered())
         group_seconds = MAX_PREFETCH_SECONDS if max(numbers, default=0) >= self._group_number else MAX_UNLOADED_SECONDS
         for shard, attempt in announced:
-            if attempt.result is None or self._journal.count_changes() >= MAX_ITERATION_CHANGES:
+            if attempt.result is None or self._write_batch.count_changes() >= MAX_ITERATION_CHANGES:
                 return
             is_in_group = attempt.prefetch_number == self._group_number
-            if is_in_group and not shard.has_lone_erasure:
+            if is_in_group and not shard.has_individual_erasure:
                 timeout_time = self._announcement_time + group_seconds
             else:
-                timeout_time = attempt.finish_time + MAX_LONE_PREFETCH_SECONDS
+                timeout_time = attempt.finish_time + MAX_INDIVIDUAL_PREFETCH_SECONDS
             if attempt.prefetch_number <= loaded_number or now >= timeout_time:
                 self._transitions.publish_model(shard, attempt, attempt.result, now, unix_time)
                 if is_in_group:
@@ -135,7 +136,7 @@ class ModelPublisher:
         attempts = self._list_attempts()
         finished = [(shard, attempt) for shard, attempt in attempts if _awaits_announcement(attempt)]
         announced = [
-            attempt for shard, attempt in finished if shard.has_lone_erasure and _serves_erasure(shard, attempt)
+            attempt for shard, attempt in finished if shard.has_individual_erasure and _serves_erasure(shard, attempt)
         ]
         if not announced and finished and self._is_group_due(attempts, finished, now):
             announced = [attempt for _, attempt in finished]
@@ -161,7 +162,7 @@ class ModelPublisher:
             return now >= due_time
         # Every remaining job has started. If loads are slow, a group announced now would delay the last one.
         extension_seconds = self._interval_seconds - MIN_ANNOUNCEMENT_INTERVAL_SECONDS
-        is_complete = all(attempt.result is not None for shard, attempt in retrains if not shard.has_lone_erasure)
+        is_complete = all(attempt.result is not None for shard, attempt in retrains if not shard.has_individual_erasure)
         return is_complete or now >= due_time + extension_seconds
 
     def _list_attempts(self) -> list[tuple[Shard, Attempt]]:

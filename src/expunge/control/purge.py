@@ -133,9 +133,9 @@ class PurgeTracker:
     def stage_view(self, commit_number: int, view: SweepView) -> None:
         self._staged_view = _StagedView(commit_number, view)
 
-    def release_view(self, marked_commit_number: int) -> None:
+    def release_view(self, commit_watermark: int) -> None:
         """Stores sweep only by a commit that the ledger knows, so a rollback to before a sweep is always detected."""
-        if self._staged_view is not None and self._staged_view.commit_number <= marked_commit_number:
+        if self._staged_view is not None and self._staged_view.commit_number <= commit_watermark:
             self.view, self._staged_view = self._staged_view.view, None
             self._recent_views.append_value(self.view.round, self.view)
 

@@ -8,7 +8,6 @@ from msgspec.structs import replace
 from expunge.catalog import FOUNDING_ENSEMBLE_ID, Catalog, get_ensemble_id
 from expunge.config import Config, NodeConfig
 from expunge.control.acknowledgment import PredictorRegistry
-from expunge.control.journal import Changes, Journal, load_values
 from expunge.control.membership import MemberRecord, load_members, load_previous_directories, save_restored_members
 from expunge.control.retention import RETENTION_KEY, AcceptedRetention
 from expunge.control.rollback import load_header
@@ -31,6 +30,7 @@ from expunge.control.state import (
     get_shard_key,
 )
 from expunge.control.versions import VersionTracker
+from expunge.control.write_batch import Changes, WriteBatch, load_values
 from expunge.errors import InvalidInputError
 from expunge.formats import (
     EPOCH_SHIFT,
@@ -86,7 +86,7 @@ def load_erasures(stored: Mapping[str, bytes]) -> list[ErasureDetails]:
 
 
 def load_version_history(stored: Mapping[str, bytes], config: Config) -> VersionHistory:
-    return VersionTracker(Journal(), stored, load_shards(stored, config, 0)).get_history()
+    return VersionTracker(WriteBatch(), stored, load_shards(stored, config, 0)).get_history()
 
 
 def load_old_state(stored: Mapping[str, bytes], commit_number: int, config: Config) -> OldState:
@@ -95,7 +95,7 @@ def load_old_state(stored: Mapping[str, bytes], commit_number: int, config: Conf
     shards, header = load_shards(stored, config, 0), load_header(stored)
     # A cluster without records accepts any retention setting, which must not count as confirmed for a backup's records.
     retention = next(load_values(stored, RETENTION_KEY, AcceptedRetention), None) if header.last_batch_number else None
-    predictors = PredictorRegistry(Journal(), stored, config.serving.lease_seconds, 0)
+    predictors = PredictorRegistry(WriteBatch(), stored, config.serving.lease_seconds, 0)
     return OldState(
         commit_number,
         ledger_head=header.ledger_head,
@@ -119,8 +119,8 @@ class RestoredState:
         self._cutoff_day = cutoff_day
         self._first_number = first_number
         self._unix_time = unix_time
-        self._journal = Journal()
-        self._journal.save(
+        self._write_batch = WriteBatch()
+        self._write_batch.save(
             HEADER_KEY,
             HeaderRecord(
                 ledger_head=ledger_head,
@@ -139,11 +139,11 @@ class RestoredState:
         """
         records = [self._create_shard_record(copy, catalog) for copy in copies]
         for record in records:
-            self._journal.save(get_shard_key(record.index), record)
+            self._write_batch.save(get_shard_key(record.index), record)
         shards = ShardTable(catalog, map(Shard, records))
         if shards.stored_catalog:
-            self._journal.save(CATALOG_KEY, catalog)
-        versions = VersionTracker(self._journal, {}, shards, threshold)
+            self._write_batch.save(CATALOG_KEY, catalog)
+        versions = VersionTracker(self._write_batch, {}, shards, threshold)
         versions.start_version(self._first_number, set(range(len(versions.header.page_versions))))
 
     def add_erasures(
@@ -175,25 +175,25 @@ class RestoredState:
                     record.status = replace(
                         record.status, first_clean_version=self._first_number, acknowledged_at=acknowledged_at
                     )
-                self._journal.save(get_erasure_key(erasure.id), record)
+                self._write_batch.save(get_erasure_key(erasure.id), record)
         # A later result replaces an earlier one.
         for result in (*results, *(result for details in known_erasures.values() for result in details.results)):
             if result.erasure_id in unfinished_ids:
-                self._journal.save(get_result_key(result), result)
+                self._write_batch.save(get_result_key(result), result)
 
     def add_members(self, nodes: Collection[NodeConfig], old_state: OldState) -> None:
-        save_restored_members(self._journal, nodes, old_state.members, old_state.previous_directories)
+        save_restored_members(self._write_batch, nodes, old_state.members, old_state.previous_directories)
 
     def add_unread_data(self, unread_data: UnreadData | None) -> None:
         if unread_data:
-            self._journal.save(UNREAD_DATA_KEY, unread_data)
+            self._write_batch.save(UNREAD_DATA_KEY, unread_data)
 
     def add_retention(self, retention: AcceptedRetention | None) -> None:
         if retention:
-            self._journal.save(RETENTION_KEY, retention)
+            self._write_batch.save(RETENTION_KEY, retention)
 
     def take_changes(self) -> Changes:
-        return self._journal.take_changes()
+        return self._write_batch.take_changes()
 
     def _create_shard_record(self, copy: ShardCopy, catalog: Catalog) -> ShardRecord:
         other_ids = tuple(item.id for item in catalog.ensembles if copy.shard_index not in item.shard_indexes)
@@ -210,7 +210,7 @@ class RestoredState:
             required_sequence=model.erasure_sequence if model else copy.ledger_head.sequence,
             trained_sequence=copy.trained_sequence,
             clean_sequence=copy.trained_sequence,
-            folded_batch_number=self._first_number,
+            compacted_batch_number=self._first_number,
             untrained_batch_number=model.batch_number + 1 if model and has_untrained_records else None,
             record_count=copy.record_count,
             slice_count=copy.slice_count,

@@ -15,11 +15,11 @@ from msgspec import Struct
 
 from expunge.api import RetentionStatus
 from expunge.config import Config
-from expunge.control.journal import load_values
 from expunge.control.loading import LoadedState
 from expunge.control.shards import ShardTransitions
 from expunge.control.state import Shard
 from expunge.control.trainers import TrainerPool
+from expunge.control.write_batch import load_values
 from expunge.errors import ConflictError
 from expunge.format_versions import is_legacy_protocol
 
@@ -130,7 +130,7 @@ class RetentionManager:
 
     def _save_acceptance(self, accepted: AcceptedRetention) -> None:
         self._accepted = accepted
-        self._state.journal.save(RETENTION_KEY, accepted)
+        self._state.write_batch.save(RETENTION_KEY, accepted)
 
     def _start_expiries(self, now: float) -> None:
         shards, cutoff_day = self._state.shards, self._header.cutoff_day

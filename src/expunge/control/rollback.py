@@ -12,7 +12,6 @@ from msgspec.structs import replace
 
 from expunge.catalog import Routes
 from expunge.config import Config
-from expunge.control.journal import Changes, Journal, load_values
 from expunge.control.shards import fence_stored_shard, load_shards
 from expunge.control.state import (
     BATCH_PREFIX,
@@ -29,6 +28,7 @@ from expunge.control.state import (
     get_shard_key,
 )
 from expunge.control.versions import VersionTracker
+from expunge.control.write_batch import Changes, WriteBatch, load_values
 from expunge.formats import EPOCH_SHIFT, ErasureDetails, LedgerEntry, LedgerHead, find_cutoff_day
 
 
@@ -86,13 +86,13 @@ def create_recovery_commit(
     stored: Mapping[str, bytes], config: Config, lost: LostHistory, first_number: int
 ) -> Changes:
     """Return the whole control state that succeeds `stored`. Its commit number and version are `first_number`."""
-    journal, shards = Journal(), load_shards(stored, config, 0)
+    write_batch, shards = WriteBatch(), load_shards(stored, config, 0)
     header = load_header(stored)
     snapshot_sequence = header.ledger_head.sequence
     # The lost history used the attempt ids that follow the snapshot's, and object keys are never reused.
     header.ledger_head, header.reserved_attempt_id = lost.head, first_number
     header.cutoff_day = max(header.cutoff_day, find_cutoff_day(lost.entries))
-    journal.save(HEADER_KEY, header)
+    write_batch.save(HEADER_KEY, header)
 
     # An erasure that is queued in the snapshot may have been acknowledged since, so it is fenced like the lost ones.
     records = list(load_values(stored, ERASURE_PREFIX, ErasureRecord))
@@ -105,14 +105,14 @@ def create_recovery_commit(
         if finished := lost.finished_erasures.get(status.id):
             # The snapshot may lack records that the erasure removed, and its receipts must keep their counts.
             for result in finished.results:
-                journal.save(get_result_key(result), result)
+                write_batch.save(get_result_key(result), result)
             if status.acknowledged_at is None:
                 # The acknowledgment still holds, since no version in between is served. The records, however, are back.
                 record.status = replace(finished.status, sequence=status.sequence, retrained_at=None, purged_at=None)
             record.status = replace(record.status, reopened_epoch=first_number >> EPOCH_SHIFT)
         elif status.sequence > snapshot_sequence:
             record.status = replace(status, has_partial_counts=True)
-        journal.save(get_erasure_key(record.status.id), record)
+        write_batch.save(get_erasure_key(record.status.id), record)
     # In descending order, each shard is fenced once. The routes of the lost entries are unknown, so the first erasure
     # fences every shard outside the founding ensemble, and the others need not visit those again.
     routes: Routes = {}
@@ -120,12 +120,12 @@ def create_recovery_commit(
         for shard in shards.select_shards(record.shard_indexes, routes, record.status.sequence):
             if shard.record.required_sequence < record.status.sequence:
                 fence_stored_shard(shard.record, record.status.sequence)
-                journal.save(get_shard_key(shard.record.index), shard.record)
+                write_batch.save(get_shard_key(shard.record.index), shard.record)
         routes = dict.fromkeys(shards.by_ensemble, b"")
 
-    versions = VersionTracker(journal, stored, shards)
+    versions = VersionTracker(write_batch, stored, shards)
     versions.forget_history(versions.header.version)  # The caller has moved it to the ledger.
     versions.start_version(first_number, set(range(len(versions.header.page_versions))))
-    changes = journal.take_changes()
+    changes = write_batch.take_changes()
     state: dict[str, bytes | None] = {**stored, **changes.state}
     return Changes({key: value for key, value in state.items() if value is not None}, changes.serving)

@@ -4,9 +4,9 @@ In order of priority:
 1. Fence whatever reaches the deadline less a margin.
 2. Keep `min_voting_share` of the non-empty shards voting, and never fence the last voter before the deadline.
 3. Never starve a shard: restart its job for later erasures only for a bounded time.
-4. Acknowledge as early as 2 and 3 allow, with a reserve of fences for lone erasures. A wave that is about to be
+4. Acknowledge as early as 2 and 3 allow, with a reserve of fences for individual erasures. A wave that is about to be
    retrained anyway drops no shard.
-5. Retrain once for all pending erasures of a shard. Fresh data and purging keep a share of the slots.
+5. Retrain once for all pending erasures of a shard. New data and purging keep a share of the slots.
 
 `fences.py` and `dispatcher.py` apply them. journal/scheduling.md has the measurements behind the constants.
 """
@@ -24,7 +24,7 @@ MAX_DEADLINE_MARGIN_SECONDS = 60
 COUNTDOWN_MARGIN_SHARE = 1 / 8
 # A job is restarted for later erasures within this share of a retrain from nothing after the oldest pending erasure.
 WAVE_RESTART_SHARE = 1 / 3
-LONE_RESTART_SHARE = 1
+INDIVIDUAL_RESTART_SHARE = 1
 # With a fast model, the requests of one bulk wave arrive over a longer time than a job takes.
 MIN_RESTART_SECONDS = 1
 # After a restart in a wave, the next job waits for more erasures for this share of a retrain from nothing.
@@ -47,15 +47,15 @@ MIN_REMOTE_READ_SECONDS = 0.04
 # A wave is not fenced if its retrains should end within this time, unless it has already waited for the second time.
 MIN_FENCE_GAIN_SECONDS = 2
 MAX_FENCE_DELAY_SECONDS = 10
-# This share of the shards that may be dropped is kept for lone erasures.
-LONE_RESERVE_SHARE = 0.25
+# This share of the shards that may be dropped is kept for individual erasures.
+INDIVIDUAL_RESERVE_SHARE = 0.25
 # Live ingest starts about this many train jobs a second, since every predictor must load each of their models.
-FRESH_JOBS_PER_SECOND = 40
+INGEST_JOBS_PER_SECOND = 40
 # Predictors that load sums do not limit the rate. Each shard then trains at this interval, if the slots allow it.
-SUMMED_FRESH_INTERVAL_SECONDS = 3.2
-MAX_FRESH_JOBS_PER_SLOT_SECOND = 5
-FRESH_CATCH_UP_FACTOR = 1.25
-MIN_FRESH_INTERVAL_SECONDS = 1.5
+SUMMED_INGEST_INTERVAL_SECONDS = 3.2
+MAX_INGEST_JOBS_PER_SLOT_SECOND = 5
+INGEST_CATCH_UP_FACTOR = 1.25
+MIN_INGEST_INTERVAL_SECONDS = 1.5
 # A shard skips a phase that follows its previous train job by less than this, or in a wave by less than that interval.
 MIN_PHASE_GAP_SECONDS = 0.8
 # Training waits for a pause in a bulk import, because each of its batches invalidates most checkpoints.
@@ -63,15 +63,16 @@ BULK_PAUSE_SECONDS = 1
 MAX_BULK_DELAY_SECONDS = 300
 # Rewrite jobs yield to erasure work for this long.
 MAX_REWRITE_DELAY_SECONDS = 15
-# The disks limit a wave's rewrites. More at once would each hold a shard longer, and delay its fresh records.
+# The disks limit a wave's rewrites. More at once would each hold a shard longer, and delay its new records.
 WAVE_REWRITE_SLOT_SHARE = 1 / 4
 # On busy disks, the rewrite of a whole shard takes up to this long.
 EXPECTED_REWRITE_SECONDS = 2
 # An ingest job starts within this time after it is due, unless it waits for a slot.
-FRESH_START_DELAY_SECONDS = 0.2
+INGEST_START_DELAY_SECONDS = 0.2
 MAX_SHARD_BATCHES = 512
-# A batch delays a purge until all its shards have folded it. Rewrite jobs fold it once the fresh jobs are this late.
-PURGE_FOLD_DELAY_SECONDS = 3
+# A batch delays a purge until all its shards have compacted it.
+# Rewrite jobs compact it once the ingest jobs are this late.
+PURGE_COMPACTION_DELAY_SECONDS = 3
 
 
 class JobPriority(NamedTuple):
@@ -100,9 +101,9 @@ class ClusterConditions:
     is_wave_running: bool
     # A batch that is filtered below this sequence delays a purge.
     purge_sequence: int
-    # The batches through this number must be folded, or ingest will soon be refused.
+    # The batches through this number must be compacted, or ingest will soon be refused.
     excess_batch_number: int
-    fresh_interval_seconds: float = 0
+    ingest_interval_seconds: float = 0
 
 
 def _get_margin_seconds(deadline_seconds: float) -> float:
@@ -163,7 +164,7 @@ def is_restart_allowed(shard: Shard, job_sequence: int, now: float) -> bool:
     """Return whether erasures above `job_sequence` may still keep the shard's job from returning it to the vote."""
     if shard.untrained[0].sequence > job_sequence:
         return True  # The job serves no erasure.
-    share = WAVE_RESTART_SHARE if shard.is_in_wave else LONE_RESTART_SHARE
+    share = WAVE_RESTART_SHARE if shard.is_in_wave else INDIVIDUAL_RESTART_SHARE
     restart_seconds = max(MIN_RESTART_SECONDS, share * shard.full_training_seconds)
     is_in_window = now - shard.untrained[0].received_time <= restart_seconds
     return is_in_window or _has_new_individual_erasure(shard, job_sequence, now)
@@ -174,9 +175,9 @@ def _has_new_individual_erasure(shard: Shard, job_sequence: int, now: float) -> 
 
     The window starts with the oldest pending individual erasure, so a stream of them cannot starve the shard.
     """
-    if shard.last_lone_sequence <= job_sequence or shard.full_training_seconds > MAX_SHORT_JOB_SECONDS:
+    if shard.last_individual_sequence <= job_sequence or shard.full_training_seconds > MAX_SHORT_JOB_SECONDS:
         return False
-    received_time = next(erasure.received_time for erasure in shard.untrained if erasure.is_lone)
+    received_time = next(erasure.received_time for erasure in shard.untrained if erasure.is_individual)
     return now - received_time <= MIN_RESTART_SECONDS
 
 
@@ -187,7 +188,7 @@ def get_job_timeout_seconds(shard: Shard) -> float:
 
 
 def get_restart_delay_seconds(shard: Shard) -> float:
-    return 0 if shard.untrained[-1].is_lone else RESTART_DELAY_SHARE * shard.full_training_seconds
+    return 0 if shard.untrained[-1].is_individual else RESTART_DELAY_SHARE * shard.full_training_seconds
 
 
 # Fences
@@ -218,10 +219,10 @@ def select_free_fence(shard: Shard) -> Fence | None:
 
 
 def compute_minimum_voter_counts(config: Config, nonempty_count: int) -> tuple[int, int]:
-    """Return the voters that must remain after an early fence: for a lone erasure, and for any other."""
+    """Return the voters that must remain after an early fence: for an individual erasure, and for any other."""
     # In floating point, 0.07 * 100 exceeds 7, and its ceiling would be 8.
     floor_count = max(1, math.ceil(round(config.erasure.min_voting_share * nonempty_count, 9)))
-    return floor_count, floor_count + math.ceil(max(0, nonempty_count - floor_count) * LONE_RESERVE_SHARE)
+    return floor_count, floor_count + math.ceil(max(0, nonempty_count - floor_count) * INDIVIDUAL_RESERVE_SHARE)
 
 
 def is_swap_imminent(erasure: Erasure, remaining_seconds: float, now: float) -> bool:
@@ -255,7 +256,7 @@ def get_job_priority(shard: Shard) -> JobPriority:
 
     That user may be older than the wave's accounts, which makes the shard's job the longest of the wave.
     """
-    is_urgent = shard.is_in_wave and shard.has_lone_erasure and not shard.is_voting
+    is_urgent = shard.is_in_wave and shard.has_individual_erasure and not shard.is_voting
     sequence = 0 if is_urgent else shard.untrained[0].sequence
     return JobPriority(sequence, shard.is_voting, shard.last_training_time, shard.record.index)
 
@@ -280,35 +281,35 @@ def is_backup_due(shard: Shard, attempt: Attempt, expected_seconds: float, now: 
     return now >= max(attempt.start_time, attempt.progress_time) + delay_seconds
 
 
-def compute_fresh_job_rate(shards: list[Shard], slot_count: int) -> float:
+def compute_ingest_job_rate(shards: list[Shard], slot_count: int) -> float:
     """Return the number of ingest jobs to start in a second, taking the first voter as typical."""
     shard = next((shard for shard in shards if shard.record.model), shards[0])
     is_summed = shard.record.model is not None and shard.record.model.checksum is not None
     if not is_summed or shard.full_training_seconds > MAX_SHORT_JOB_SECONDS:
-        return FRESH_JOBS_PER_SECOND
-    rate = min(len(shards) / SUMMED_FRESH_INTERVAL_SECONDS, slot_count * MAX_FRESH_JOBS_PER_SLOT_SECOND)
-    return max(FRESH_JOBS_PER_SECOND, rate)
+        return INGEST_JOBS_PER_SECOND
+    rate = min(len(shards) / SUMMED_INGEST_INTERVAL_SECONDS, slot_count * MAX_INGEST_JOBS_PER_SLOT_SECOND)
+    return max(INGEST_JOBS_PER_SECOND, rate)
 
 
-def get_fresh_interval_seconds(shard_count: int, jobs_per_second: float = FRESH_JOBS_PER_SECOND) -> float:
-    return max(MIN_FRESH_INTERVAL_SECONDS, shard_count / jobs_per_second)
+def get_ingest_interval_seconds(shard_count: int, jobs_per_second: float = INGEST_JOBS_PER_SECOND) -> float:
+    return max(MIN_INGEST_INTERVAL_SECONDS, shard_count / jobs_per_second)
 
 
-def get_fresh_job_time(shard: Shard, shard_count: int, conditions: ClusterConditions) -> float:
+def get_ingest_job_time(shard: Shard, shard_count: int, conditions: ClusterConditions) -> float:
     """Each shard has its own phase in a long interval, so that the predictors receive the models at an even rate.
 
     A short interval has few jobs, and would be doubled by a job that starts too late for the shard's next phase.
     """
-    interval_seconds = conditions.fresh_interval_seconds
-    if interval_seconds < 2 * MIN_FRESH_INTERVAL_SECONDS or math.isinf(shard.last_training_time):
+    interval_seconds = conditions.ingest_interval_seconds
+    if interval_seconds < 2 * MIN_INGEST_INTERVAL_SECONDS or math.isinf(shard.last_training_time):
         return shard.last_training_time + interval_seconds
-    gap_seconds = MIN_FRESH_INTERVAL_SECONDS if conditions.is_wave_running else MIN_PHASE_GAP_SECONDS
+    gap_seconds = MIN_INGEST_INTERVAL_SECONDS if conditions.is_wave_running else MIN_PHASE_GAP_SECONDS
     earliest_time = shard.last_training_time + gap_seconds
     phase_seconds = interval_seconds * shard.record.index / shard_count
     return earliest_time + (phase_seconds - earliest_time) % interval_seconds
 
 
-def is_fresh_job_due(
+def is_ingest_job_due(
     shard: Shard, shard_count: int, conditions: ClusterConditions, bulk_end_time: float, now: float
 ) -> bool:
     """Return whether `shard` should train on new records, replace a missing model or apply a cutoff."""
@@ -318,21 +319,21 @@ def is_fresh_job_due(
         return shard.needs_model or shard.is_expiring
     if now < bulk_end_time + BULK_PAUSE_SECONDS:
         return now >= shard.untrained_time + MAX_BULK_DELAY_SECONDS
-    return now >= get_fresh_job_time(shard, shard_count, conditions) or shard.untrained_time <= bulk_end_time
+    return now >= get_ingest_job_time(shard, shard_count, conditions) or shard.untrained_time <= bulk_end_time
 
 
-def is_fresh_job_near(shard: Shard, shard_count: int, conditions: ClusterConditions, now: float) -> bool:
+def is_ingest_job_near(shard: Shard, shard_count: int, conditions: ClusterConditions, now: float) -> bool:
     """Return whether a rewrite that started now would still hold the shard when its next ingest job is due.
 
     This is true for at most half of each interval, so the rewrite gets its turn in the other half.
     """
     if shard.untrained_time is None:
         return False
-    window_seconds = min(EXPECTED_REWRITE_SECONDS, conditions.fresh_interval_seconds / 2)
-    return 0 < get_fresh_job_time(shard, shard_count, conditions) + FRESH_START_DELAY_SECONDS - now < window_seconds
+    window_seconds = min(EXPECTED_REWRITE_SECONDS, conditions.ingest_interval_seconds / 2)
+    return 0 < get_ingest_job_time(shard, shard_count, conditions) + INGEST_START_DELAY_SECONDS - now < window_seconds
 
 
-def is_fresh_job_urgent(shard: Shard, bulk_end_time: float) -> bool:
+def is_ingest_job_urgent(shard: Shard, bulk_end_time: float) -> bool:
     """Return whether `shard` lacks a model or has records of a bulk import, so that no rate limit applies."""
     return not shard.is_voting or shard.untrained_time is None or shard.untrained_time <= bulk_end_time
 
@@ -366,8 +367,8 @@ def is_rewrite_overdue(shard: Shard, now: float) -> bool:
 
 
 def is_wave_rewrite(shard: Shard) -> bool:
-    """Return whether the segments of `shard` hold erased records, and no lone erasure waits for their rewrite."""
-    return shard.unclean_time is not None and shard.last_lone_sequence <= shard.record.clean_sequence
+    """Return whether the segments of `shard` hold erased records, and no individual erasure waits for their rewrite."""
+    return shard.unclean_time is not None and shard.last_individual_sequence <= shard.record.clean_sequence
 
 
 def is_rewrite_due(shard: Shard, conditions: ClusterConditions, now: float) -> bool:
@@ -382,5 +383,5 @@ def is_rewrite_due(shard: Shard, conditions: ClusterConditions, now: float) -> b
     if len(shard.batches) >= MAX_SHARD_BATCHES or batch.record.batch.number <= conditions.excess_batch_number:
         return True
     is_delaying_purge = batch.record.filtered_sequence < conditions.purge_sequence
-    fold_delay_seconds = max(delay_seconds, conditions.fresh_interval_seconds + PURGE_FOLD_DELAY_SECONDS)
-    return is_delaying_purge and now >= batch.commit_time + fold_delay_seconds
+    compaction_delay_seconds = max(delay_seconds, conditions.ingest_interval_seconds + PURGE_COMPACTION_DELAY_SECONDS)
+    return is_delaying_purge and now >= batch.commit_time + compaction_delay_seconds

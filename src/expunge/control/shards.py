@@ -16,7 +16,6 @@ from expunge.catalog import Catalog, resolve_catalog
 from expunge.config import Config
 from expunge.control.erasures import ErasureTracker
 from expunge.control.ingest import IngestTracker
-from expunge.control.journal import Journal, load_values
 from expunge.control.scheduler import (
     get_job_timeout_seconds,
     get_restart_delay_seconds,
@@ -28,6 +27,7 @@ from expunge.control.shard_table import CATALOG_KEY, ShardTable
 from expunge.control.state import SHARD_PREFIX, Attempt, HeaderRecord, Shard, ShardRecord, get_shard_key
 from expunge.control.trainers import TRAINER_TIMEOUT_SECONDS, Trainer, TrainerPool
 from expunge.control.versions import VersionTracker
+from expunge.control.write_batch import WriteBatch, load_values
 from expunge.errors import ConflictError
 from expunge.formats import ModelReference, ObjectReference
 from expunge.protocol import AuditOutcome, FinishShardJob, Job, JobKind, ShardSnapshot
@@ -59,7 +59,7 @@ def create_snapshot(shard: Shard, kind: JobKind, header: HeaderRecord) -> ShardS
         record.index,
         record.manifest,
         batches=[] if kind == "audit" else [batch.record.batch for batch in shard.batches],
-        batch_number=record.folded_batch_number if kind == "audit" else header.last_batch_number,
+        batch_number=record.compacted_batch_number if kind == "audit" else header.last_batch_number,
         erasure_sequence=header.ledger_head.sequence if kind in ("train", "copy") else record.trained_sequence,
         ledger_head=header.ledger_head,
         model=record.model,
@@ -80,14 +80,14 @@ def _get_competing_attempt(shard: Shard, attempt: Attempt) -> Attempt | None:
 class ShardTransitions:
     def __init__(
         self,
-        journal: Journal,
+        write_batch: WriteBatch,
         shards: ShardTable,
         versions: VersionTracker,
         erasures: ErasureTracker,
         ingest: IngestTracker,
         trainers: TrainerPool,
     ) -> None:
-        self._journal = journal
+        self._write_batch = write_batch
         self._shards = shards
         self._versions = versions
         self._erasures = erasures
@@ -253,7 +253,7 @@ class ShardTransitions:
         record.manifest = result.manifest
         record.record_count = result.record_count
         record.undated_count = result.undated_count
-        record.folded_batch_number = attempt.job.snapshot.batch_number
+        record.compacted_batch_number = attempt.job.snapshot.batch_number
         if not result.has_erased_records:
             record.clean_sequence = record.trained_sequence
             shard.unclean_time = None
@@ -299,11 +299,11 @@ class ShardTransitions:
             required_sequence=sequence,
             trained_sequence=sequence,
             clean_sequence=sequence,
-            folded_batch_number=header.last_batch_number,
+            compacted_batch_number=header.last_batch_number,
         )
         self._ingest.advance_shard(shard)
         self._erasures.advance_shard(shard, unix_time)
-        self._journal.save(get_shard_key(shard.record.index), None)
+        self._write_batch.save(get_shard_key(shard.record.index), None)
 
     def record_audit(self, shard: Shard, attempt_id: int, outcome: AuditOutcome, unix_time: float) -> None:
         """A shard that fails is retrained from nothing. The dispatcher decides whether it votes meanwhile."""
@@ -355,4 +355,4 @@ class ShardTransitions:
             shard.record.model = model
 
     def _save_shard(self, shard: Shard) -> None:
-        self._journal.save(get_shard_key(shard.record.index), shard.record)
+        self._write_batch.save(get_shard_key(shard.record.index), shard.record)

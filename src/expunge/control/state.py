@@ -57,8 +57,8 @@ class ShardRecord(Struct, array_like=True):
     trained_sequence: int = 0
     # No referenced object of the shard holds data that was erased through this sequence.
     clean_sequence: int = 0
-    folded_batch_number: int = 0
-    # The first batch that a rewrite job has folded and no train job has seen.
+    compacted_batch_number: int = 0
+    # The first batch that a rewrite job has compacted and no train job has seen.
     untrained_batch_number: int | None = None
     record_count: int = 0
     slice_count: int = 0
@@ -103,8 +103,8 @@ class Erasure(Struct, eq=False):
     # Erasures of the same single shard share one list.
     shards: list["Shard"]
     received_time: float
-    # A lone erasure names few ids and did not arrive in a wave.
-    is_lone: bool
+    # An individual erasure names few ids and did not arrive in a wave.
+    is_individual: bool
     # The numbers of its shards whose required, trained and clean sequences are still below its sequence.
     unenforced_count: int = 0
     untrained_count: int = 0
@@ -117,10 +117,10 @@ class Erasure(Struct, eq=False):
 
 
 @dataclass(slots=True, eq=False)
-class UnfoldedBatch:
+class UncompactedBatch:
     record: BatchRecord
     commit_time: float
-    unfolded_count: int = 0
+    uncompacted_count: int = 0
 
 
 @dataclass(slots=True, eq=False)
@@ -149,14 +149,14 @@ class Shard:
     unenforced: deque[Erasure] = field(default_factory=deque)
     untrained: deque[Erasure] = field(default_factory=deque)
     unclean: deque[Erasure] = field(default_factory=deque)
-    batches: deque[UnfoldedBatch] = field(default_factory=deque)
+    batches: deque[UncompactedBatch] = field(default_factory=deque)
     attempt: Attempt | None = None
     # Repeats a late `attempt` on another node. The first of the two to report progress closes the other.
     backup_attempt: Attempt | None = None
     # What `min_slice_seconds` implied when this leader took over. It is not stored, because the setting may fall again.
     paced_training_seconds: float = 0
-    # The highest sequences of its lone erasures and of its other ones.
-    last_lone_sequence: int = 0
+    # The highest sequences of its individual erasures and of its other ones.
+    last_individual_sequence: int = 0
     last_wave_sequence: int = 0
     # When the last train job was published, erasures were waiting that had come too late to restart it.
     has_backlog: bool = False
@@ -201,8 +201,8 @@ class Shard:
         return self.record.record_count == 0 and not self.batches
 
     @property
-    def has_lone_erasure(self) -> bool:
-        return self.last_lone_sequence > self.record.trained_sequence
+    def has_individual_erasure(self) -> bool:
+        return self.last_individual_sequence > self.record.trained_sequence
 
     @property
     def is_in_wave(self) -> bool:

@@ -47,7 +47,7 @@ class Trainer:
     # A free slot has no key.
     slots: dict[SlotKind, Job] = field(default_factory=dict)
     penalty_end_time: float = -math.inf
-    was_last_job_fresh: bool = False
+    was_last_job_ingest: bool = False
     # By attempt id, the jobs that have left their slot and are not yet reported.
     ending_jobs: dict[int, Job] = field(default_factory=dict)
     # The jobs that it has finished since its last assignment. It need not be told to cancel them.
@@ -211,7 +211,7 @@ class TrainerPool:
         self._remove_free_slot(trainer, JOB_SLOT_KINDS[job.kind])
         match job.kind:
             case "train":
-                trainer.was_last_job_fresh = not shard.untrained
+                trainer.was_last_job_ingest = not shard.untrained
             case "audit":
                 self.audited_shards[shard] = None
             case "rewrite":

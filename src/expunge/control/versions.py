@@ -8,9 +8,9 @@ from msgspec.structs import replace
 
 from expunge.catalog import get_ensemble_id, get_local_index
 from expunge.control.deltas import DeltaLog, create_page_deltas
-from expunge.control.journal import Journal, load_values
 from expunge.control.shard_table import ShardTable
 from expunge.control.state import Shard
+from expunge.control.write_batch import WriteBatch, load_values
 from expunge.format_versions import is_legacy_protocol
 from expunge.formats import (
     VERSION_KEY,
@@ -43,12 +43,12 @@ class VersionStep(Message, frozen=True):
 
 class VersionTracker:
     def __init__(
-        self, journal: Journal, stored: Mapping[str, bytes], shards: ShardTable, threshold: float | None = None
+        self, write_batch: WriteBatch, stored: Mapping[str, bytes], shards: ShardTable, threshold: float | None = None
     ) -> None:
         """A leader passes its `threshold`. If the stored version has another, a new version replaces it."""
         self._threshold = threshold
         self._countdown: Countdown | None = None
-        self._journal = journal
+        self._write_batch = write_batch
         self._shards = shards
         self._steps = {step.version: step.replaced for step in load_values(stored, "step/", VersionStep)}
         self._replaced: dict[int, VoterRecord | None] = {}
@@ -95,8 +95,8 @@ class VersionTracker:
         ):
             self._countdown = countdown
 
-    def finish_turn(self, protocol_version: int) -> None:
-        """Make one new version of all the changes of this turn."""
+    def finish_iteration(self, protocol_version: int) -> None:
+        """Make one new version of all the changes of this iteration."""
         stored_revision = self.header.catalog.revision if self.header.catalog else 0
         if (
             self._replaced
@@ -106,7 +106,7 @@ class VersionTracker:
             version = self.header.version + 1
             self.start_version(version, self._changed_pages)
             self._steps[version], self._replaced = self._replaced, {}
-            self._journal.save(f"step/{version}", VersionStep(version, self._steps[version]))
+            self._write_batch.save(f"step/{version}", VersionStep(version, self._steps[version]))
         elif self._countdown != self.header.countdown:
             self._save_header(replace(self.header, countdown=self._countdown))
         if protocol_version != self.header.protocol_version:
@@ -115,7 +115,7 @@ class VersionTracker:
     def start_version(self, version: int, changed_pages: set[int]) -> None:
         for page_index in changed_pages:
             self._pages[page_index] = self._create_page(page_index)
-            self._journal.publish(get_voter_page_key(page_index), self._pages[page_index])
+            self._write_batch.publish(get_voter_page_key(page_index), self._pages[page_index])
         page_versions = [
             version if index in changed_pages else self.header.page_versions[index] for index in self._pages
         ]
@@ -126,8 +126,8 @@ class VersionTracker:
 
     def _save_header(self, header: VersionHeader) -> None:
         self.header = header
-        self._journal.publish(VERSION_KEY, self.header)
-        self._journal.save(VERSION_RECORD_KEY, self.header)
+        self._write_batch.publish(VERSION_KEY, self.header)
+        self._write_batch.save(VERSION_RECORD_KEY, self.header)
 
     def get_changed_pages(self, known_version: int) -> dict[int, VoterPage]:
         return {index: page for index, page in self._pages.items() if self.header.page_versions[index] > known_version}
@@ -142,7 +142,7 @@ class VersionTracker:
         return len(self._steps) >= HISTORY_PART_SIZE
 
     def get_history(self) -> VersionHistory:
-        """Return the history through the last finished turn."""
+        """Return the history through the last finished iteration."""
         voters = {
             shard.record.index: _create_voter_record(shard.record.model) for shard in self._shards if shard.is_ready
         }
@@ -153,7 +153,7 @@ class VersionTracker:
     def forget_history(self, archived_version: int) -> None:
         for version in [version for version in self._steps if version <= archived_version]:
             del self._steps[version]
-            self._journal.save(f"step/{version}", None)
+            self._write_batch.save(f"step/{version}", None)
 
     def _create_page(self, page_index: int) -> VoterPage:
         models: dict[int, ModelReference] = {}

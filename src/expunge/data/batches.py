@@ -1,4 +1,4 @@
-"""The batch object, in which ingested records wait until trainers fold them into segments.
+"""The batch object, in which ingested records wait until trainers compact them into segments.
 
 Layout: the format version (uint64), one index entry for each shard present, then each shard's range. A range is one
 Arrow IPC record batch message, so a trainer fetches and verifies its own shard's records only.

@@ -87,7 +87,7 @@ class SyntheticData:
         return self._generate_recent_records(_EXTRA_USER_RANGE, np.arange(count))
 
     def generate_live(self, count: int, index: int) -> pa.Table:
-        """Return live batch `index`: fresh records, dated in the last slice, of users that are in no chunk."""
+        """Return live batch `index`: new records, dated in the last slice, of users that are in no chunk."""
         return self._generate_recent_records(2 * _EXTRA_USER_RANGE, ((index + 1) << 32) + np.arange(count))
 
     def generate_campaign(

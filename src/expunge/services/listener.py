@@ -15,7 +15,7 @@ from collections.abc import Callable
 logger = logging.getLogger(__name__)
 
 BACKLOG = 4096
-MAX_ACCEPTS_PER_TURN = 128
+MAX_ACCEPTS_PER_ITERATION = 128
 HANDSHAKE_TIMEOUT_SECONDS = 10
 ACCEPT_RETRY_SECONDS = 0.1
 
@@ -58,7 +58,7 @@ class Listener:
             self._loop.add_reader(self._socket.fileno(), self._accept_connections)
 
     def _accept_connections(self) -> None:
-        for _ in range(MAX_ACCEPTS_PER_TURN):
+        for _ in range(MAX_ACCEPTS_PER_ITERATION):
             try:
                 connection, _ = self._socket.accept()
             except (BlockingIOError, ConnectionAbortedError):

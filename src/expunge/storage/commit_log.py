@@ -18,7 +18,7 @@ from dataclasses import dataclass
 
 import msgspec
 
-from expunge.control.journal import Changes
+from expunge.control.write_batch import Changes
 from expunge.errors import ExpungeError, InvariantError, UnavailableError
 from expunge.storage.metadata import MetadataStore
 

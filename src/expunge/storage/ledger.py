@@ -49,7 +49,7 @@ _TIMEOUT_SECONDS = 5
 _HEDGE_SECONDS = 0.25
 # No node answers sooner than this after it has lost writes. A supervisor waits as long before it restarts a process.
 MIN_RECOVERY_SECONDS = 1
-MARK_KEY = "mark"
+WATERMARK_KEY = "mark"
 ENTRY_PREFIX = "entry/"
 # The record of a finished erasure. An empty value means that a restore revoked the record.
 FINISHED_ERASURE_PREFIX = "erasure/"
@@ -182,12 +182,12 @@ class Ledger:
             raise InvariantError(f"the ledger has diverged at sequence={after.sequence}")
         return entries[::-1]
 
-    async def write_mark(self, commit_number: int, head: LedgerHead) -> None:
+    async def write_watermark(self, commit_number: int, head: LedgerHead) -> None:
         """Record on a majority that `commit_number` enforced the entries through `head`. Nodes keep the highest."""
-        await self.merge_items([create_item(MARK_KEY, commit_number, msgpack.encode(head))])
+        await self.merge_items([create_item(WATERMARK_KEY, commit_number, msgpack.encode(head))])
 
-    async def read_mark(self) -> tuple[int, LedgerHead]:
-        items = await self.read_items([MARK_KEY])
+    async def read_watermark(self) -> tuple[int, LedgerHead]:
+        items = await self.read_items([WATERMARK_KEY])
         return (items[0].rank, msgpack.decode(items[0].value, type=LedgerHead)) if items else (0, LedgerHead())
 
     async def put_erasures(self, erasures: Sequence[ErasureDetails]) -> None:

@@ -1,4 +1,4 @@
-"""Reads one shard's records from the batches that are not yet folded into its segments."""
+"""Reads one shard's records from the batches that are not yet compacted into its segments."""
 
 import math
 import threading

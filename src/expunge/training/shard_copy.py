@@ -66,7 +66,7 @@ class ShardCopier(ObjectAccess):
         return self.destination.open_pack(key)
 
     def copy_shard(self, snapshot: ShardSnapshot) -> ShardCopy:
-        """Fold the batches of `snapshot`, apply its tombstones, and copy the result.
+        """Compact the batches of `snapshot`, apply its tombstones, and copy the result.
 
         The new manifest keeps the `erasure_sequence` of the old one, so the next train job reports the later erasures.
         It also keeps its format version, so a backup during a rolling upgrade opens with either release.

@@ -49,16 +49,19 @@ async def test_scan_yields_every_item_once_across_pages(cluster: StoreCluster) -
 
 
 @pytest.mark.parametrize("node_count", [1, 2, 3, 4])
-async def test_entries_and_mark_survive_a_restart(tmp_path: Path, node_count: int) -> None:
+async def test_entries_and_watermark_survive_a_restart(tmp_path: Path, node_count: int) -> None:
     async with run_store_cluster(tmp_path, node_count) as cluster:
         ledger = cluster.open_ledger()
-        assert (await ledger.read_mark(), await ledger.read_entries(EMPTY_HEAD, EMPTY_HEAD)) == ((0, EMPTY_HEAD), [])
+        assert (await ledger.read_watermark(), await ledger.read_entries(EMPTY_HEAD, EMPTY_HEAD)) == (
+            (0, EMPTY_HEAD),
+            [],
+        )
         head = await append_entries(ledger, EMPTY_HEAD, 3)
-        await ledger.write_mark(7, head)
-        await ledger.write_mark(6, EMPTY_HEAD)
+        await ledger.write_watermark(7, head)
+        await ledger.write_watermark(6, EMPTY_HEAD)
         await cluster.stop_nodes(*range(node_count))
         await cluster.start_nodes(*range(node_count))
-        assert (await ledger.read_mark(), await read_sequences(ledger, head)) == ((7, head), [1, 2, 3])
+        assert (await ledger.read_watermark(), await read_sequences(ledger, head)) == ((7, head), [1, 2, 3])
 
 
 async def test_read_follows_the_hash_chain_across_pages_and_past_orphans(cluster: StoreCluster) -> None:
@@ -85,20 +88,20 @@ async def test_one_frozen_node_is_tolerated_and_a_minority_confirms_nothing(clus
     with pytest.raises(UnavailableError):
         await cluster.open_ledger(0, 2).append_entry(create_entry(head))
     with pytest.raises(UnavailableError):
-        await cluster.open_ledger(0, 2).read_mark()
+        await cluster.open_ledger(0, 2).read_watermark()
 
 
 async def test_empty_disk_answers_only_after_merging_both_peers(cluster: StoreCluster) -> None:
     head = await append_entries(cluster.open_ledger(0, 1, 2), EMPTY_HEAD, 3, bytes(3_000_000))
     await cluster.stop_nodes(2)
-    await cluster.open_ledger().write_mark(5, head)  # Only nodes 0 and 1 have this.
+    await cluster.open_ledger().write_watermark(5, head)  # Only nodes 0 and 1 have this.
     await cluster.wipe_nodes(0)
     await cluster.stop_nodes(1)
     await cluster.start_nodes(0, 2)
     with pytest.raises(UnavailableError, match="catching up"):
-        await cluster.open_ledger().read_mark()
+        await cluster.open_ledger().read_watermark()
     await cluster.start_nodes(1)
-    assert await cluster.open_ledger(0).read_mark() == (5, head)
+    assert await cluster.open_ledger(0).read_watermark() == (5, head)
     assert await read_sequences(cluster.open_ledger(0), head) == [1, 2, 3]
 
 
@@ -107,16 +110,16 @@ async def test_old_disk_does_not_believe_a_peer_that_is_as_old(cluster: StoreClu
     shutil.copytree(cluster.get_directory(0), tmp_path / "old")
     await cluster.start_nodes(0)
     head = await append_entries(cluster.open_ledger(), EMPTY_HEAD, 1)
-    await cluster.open_ledger().write_mark(5, head)  # Only nodes 0 and 1 have this.
+    await cluster.open_ledger().write_watermark(5, head)  # Only nodes 0 and 1 have this.
     await cluster.wipe_nodes(0)
     await cluster.stop_nodes(1)
     shutil.copytree(tmp_path / "old", cluster.get_directory(0))
     cluster.start_id = "second"
     await cluster.start_nodes(0, 2)
     with pytest.raises(UnavailableError, match="catching up"):
-        await cluster.open_ledger().read_mark()
+        await cluster.open_ledger().read_watermark()
     await cluster.start_nodes(1)
-    assert await cluster.open_ledger(0).read_mark() == (5, head)
+    assert await cluster.open_ledger(0).read_watermark() == (5, head)
 
 
 async def test_trusted_disks_restart_without_the_third_node(cluster: StoreCluster) -> None:
@@ -140,7 +143,7 @@ async def test_old_disk_catches_up_and_its_peers_see_its_reused_rows(cluster: St
     await cluster.start_nodes(0)
     head = await append_through_node(0, head, 1)
     for commit_number in range(20):  # These advance the peers' cursors far beyond the rows of the old copy.
-        await cluster.open_ledger(0).write_mark(commit_number, head)
+        await cluster.open_ledger(0).write_watermark(commit_number, head)
     head = await append_through_node(0, head, 1)
     await cluster.wipe_nodes(0)
     await cluster.stop_nodes(2)
@@ -224,7 +227,7 @@ async def test_empty_disk_copies_a_file_and_no_node_lists_the_old_items_again(
     await cluster.stop_nodes(0, 1, 2)
     await cluster.start_nodes(0, 1, 2)
     for index in range(3):  # A node answers after it has merged both peers, and a write saves its cursors.
-        await cluster.open_ledger(index).write_mark(1, head)
+        await cluster.open_ledger(index).write_watermark(1, head)
     await cluster.wipe_nodes(0)
 
     listed_keys, late_items = [], []

@@ -111,7 +111,7 @@ async def test_object_is_lost_only_when_every_member_reports_no_valid_copy(clust
     await wait_until_async(lambda: not cluster.last_polls["node-0"].lost_keys)
 
 
-async def test_next_node_holds_the_copies_of_a_silent_owner_until_it_returns(tmp_path: Path) -> None:
+async def test_next_node_holds_the_copies_of_a_timed_out_owner_until_it_returns(tmp_path: Path) -> None:
     async with run_store_cluster(tmp_path, 5, dataclasses.replace(FAST_OPTIONS, owner_timeout_seconds=1)) as cluster:
         ranked = cluster.rank_indexes(KEY)
         model = await cluster.open_objects().put("shard-0/1-model", b"weights")

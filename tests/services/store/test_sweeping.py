@@ -144,7 +144,7 @@ async def test_returning_node_serves_the_ledger_at_once_and_objects_after_a_swee
     await cluster.sweep(last_attempt_id=1)
     cluster.is_leader_up = False
     await cluster.start_nodes(0)
-    assert await cluster.open_ledger(0).read_mark() == (0, LedgerHead())
+    assert await cluster.open_ledger(0).read_watermark() == (0, LedgerHead())
     node = cluster.nodes[0]
     with pytest.raises(UnavailableError, match="first sweep"):
         await cluster.pool.call(node.host, node.get_port("store"), get_whole_range(reference), 30)
@@ -178,7 +178,7 @@ async def test_full_disk_refuses_ingest_first(tmp_path: Path, monkeypatch: pytes
         usage = usage._replace(free=90_000)
         with pytest.raises(DiskFullError):
             await objects.put("shard-0/1-model", b"weights")
-        await cluster.open_ledger().write_mark(1, LedgerHead())
+        await cluster.open_ledger().write_watermark(1, LedgerHead())
         await cluster.sweep(last_attempt_id=1)
         assert {poll.free_bytes for poll in cluster.last_polls.values()} == {90_000}
         usage = usage._replace(free=10**8)
@@ -187,7 +187,7 @@ async def test_full_disk_refuses_ingest_first(tmp_path: Path, monkeypatch: pytes
 
 async def test_files_are_private(cluster: StoreCluster) -> None:
     await cluster.open_objects().put("shard-0/1-checkpoint", b"state", is_durable=False)
-    await cluster.open_ledger(0).write_mark(1, LedgerHead())
+    await cluster.open_ledger(0).write_watermark(1, LedgerHead())
     assert not [path for path in cluster.get_directory(0).rglob("*") if path.stat().st_mode & 0o077]
 
 

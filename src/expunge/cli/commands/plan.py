@@ -71,7 +71,7 @@ def run_plan(
     config
         A TOML configuration, for the model and for [erasure].
     erasures_per_day
-        Lone erasures. They continue during a wave.
+        Individual erasures. They continue during a wave.
     records_per_second
         Live ingest.
     predictions_per_second

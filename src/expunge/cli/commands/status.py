@@ -23,7 +23,7 @@ from expunge.errors import InvalidInputError, OverloadedError, UnavailableError
 
 MAX_SHARD_TABLE_ROWS = 32
 GRID_WIDTH = 64
-# Longer than the leader takes to notice a silent process, so that a node that has just stopped does not pass.
+# Longer than the leader takes to notice an unresponsive process, so that a node that has just stopped does not pass.
 MIN_HEALTHY_SECONDS = CONTACT_TIMEOUT_SECONDS + 1
 HEALTH_POLL_SECONDS = 0.5
 GRID_SYMBOLS = {"voting": "#", "dropped": "x", "empty": "."}

@@ -13,7 +13,7 @@ from msgspec import msgpack
 from expunge.control.ledger_merge import find_missing_sequence
 from expunge.errors import InvalidInputError
 from expunge.formats import LedgerEntry, LedgerHead
-from expunge.storage.ledger import ENTRY_PREFIX, MARK_KEY
+from expunge.storage.ledger import ENTRY_PREFIX, WATERMARK_KEY
 from expunge.storage.ledger_protocol import LedgerItem, create_item
 from expunge.storage.objects import compute_digest
 
@@ -50,9 +50,9 @@ class LedgerCut:
 
     def select_items(self, items: Iterable[LedgerItem]) -> Iterator[LedgerItem]:
         for item in items:
-            if item.key == MARK_KEY and msgpack.decode(item.value, type=LedgerHead) not in self._heads:
+            if item.key == WATERMARK_KEY and msgpack.decode(item.value, type=LedgerHead) not in self._heads:
                 # The rank is a commit number. It stays, because a restore must not reuse that number.
-                yield create_item(MARK_KEY, item.rank, msgpack.encode(self._last_head))
+                yield create_item(WATERMARK_KEY, item.rank, msgpack.encode(self._last_head))
             elif self._includes_item(item):
                 yield item
 

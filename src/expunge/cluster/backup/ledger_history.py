@@ -14,7 +14,7 @@ from expunge.formats import EPOCH_SHIFT, ErasureDetails, LedgerEntry, LedgerHead
 from expunge.storage.ledger import (
     ENTRY_PREFIX,
     FINISHED_ERASURE_PREFIX,
-    MARK_KEY,
+    WATERMARK_KEY,
     Ledger,
     create_revocation_items,
     get_revocation_epoch,
@@ -55,7 +55,7 @@ class LedgerSource:
                     raise InvalidInputError(f"the ledger was written with another tombstone_key: {entry.sequence=}")
                 head = LedgerHead(entry.sequence, compute_digest(item.value))
                 contents.entries[head], self.entry_items[head] = entry, item
-            elif item.key == MARK_KEY:
+            elif item.key == WATERMARK_KEY:
                 contents.commit_number, contents.head = item.rank, msgpack.decode(item.value, type=LedgerHead)
             elif item.key.startswith(FINISHED_ERASURE_PREFIX) and item.value:
                 contents.erasures.append(msgpack.decode(item.value, type=ErasureDetails))
@@ -134,7 +134,9 @@ async def write_merged_ledger(
     # It is also the evidence for the reopened erasures, which a repeated restore must find again.
     reopened_erasures = [details for details in plan.erasures.values() if details.status.reopened_epoch == epoch]
     revocations += itertools.chain.from_iterable(paginate_erasures(reopened_erasures))
-    await ledger.merge_items([*revocations, create_item(MARK_KEY, plan.epoch_start, msgpack.encode(plan.ledger.head))])
+    await ledger.merge_items(
+        [*revocations, create_item(WATERMARK_KEY, plan.epoch_start, msgpack.encode(plan.ledger.head))]
+    )
 
     stored_statuses = {details.status for details in nodes.contents.erasures}
     finished_erasures = (plan.erasures[erasure_id] for erasure_id in plan.find_finished_ids())

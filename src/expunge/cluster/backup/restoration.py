@@ -49,7 +49,7 @@ from expunge.protocol import Request, UnreadData
 from expunge.services.ensemble_models import load_ensemble_model
 from expunge.services.identity import IDENTITY_KEY
 from expunge.storage.commit_log import CommitLog, read_position
-from expunge.storage.ledger import MARK_KEY, Ledger
+from expunge.storage.ledger import WATERMARK_KEY, Ledger
 from expunge.storage.ledger_protocol import ReadItems
 from expunge.storage.metadata import MetadataStore
 from expunge.storage.object_backends import open_bucket
@@ -239,7 +239,7 @@ class Restoration:
 
     async def _read_node_ledger(self) -> LedgerSource:
         quorum_nodes = self._quorum_nodes
-        nodes = list(await self._call_nodes(quorum_nodes, "ledger", ReadItems([MARK_KEY])))
+        nodes = list(await self._call_nodes(quorum_nodes, "ledger", ReadItems([WATERMARK_KEY])))
         absent_names = [node.name for node in quorum_nodes if node not in nodes]
         if len(absent_names) > count_tolerated_absences(len(quorum_nodes)):
             has_majority = len(nodes) >= compute_majority_size(len(quorum_nodes))

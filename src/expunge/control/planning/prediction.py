@@ -19,7 +19,7 @@ class WavePrediction(Struct, frozen=True):
     """Times count from the wave's first request. None means that the simulation ended first."""
 
     recovery_seconds: float | None
-    # Until 99% of the requests are retrained. The rest often share a shard with a lone erasure of an older account.
+    # Until 99% of the requests are retrained. The rest often share a shard with an older account's erasure.
     recovery_p99_seconds: float | None
     # From the request's own arrival.
     longest_acknowledgment_seconds: float
@@ -72,7 +72,7 @@ def predict_ordinary_day(workload: Workload, layout: Layout, seed: int = 0) -> O
     return OrdinaryPrediction(
         round(simulation.compute_mean_voting_share(), 4),
         round(simulation.get_lowest_voter_count() / simulation.nonempty_count, 4),
-        round(max(simulation.lone.acknowledgment_seconds, default=0), 2),
+        round(max(simulation.individual.acknowledgment_seconds, default=0), 2),
         simulation.refused_batch_count,
     )
 

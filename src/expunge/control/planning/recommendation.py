@@ -47,7 +47,7 @@ def recommend_slice_days(workload: Workload) -> int:
 
 
 def compute_ordinary_slot_count(workload: Workload, shard_count: int) -> float:
-    """Return the mean number of slots that lone erasures occupy. Each replays half a shard on average."""
+    """Return the mean number of slots that individual erasures occupy. Each replays half a shard on average."""
     return workload.erasures_per_day / SECONDS_PER_DAY * workload.training_seconds / shard_count / 2
 
 

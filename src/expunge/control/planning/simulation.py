@@ -1,7 +1,7 @@
-"""Drives the real Leader in simulated time, under given erasure requests, lone erasures and live ingest.
+"""Drives the real Leader in simulated time, under given erasure requests, individual erasures and live ingest.
 
 Commits, ledger writes and sweeps take no time, and no predictor holds a lease, so an acknowledgment follows its fence
-by one turn. The real cluster adds milliseconds to that, or one lease if a predictor has just failed.
+by one iteration. The real cluster adds milliseconds to that, or one lease if a predictor has just failed.
 """
 
 import bisect
@@ -27,13 +27,14 @@ from expunge.errors import InvariantError, OverloadedError
 
 NODE = NodeConfig("node")
 FAILOVER_SECONDS = 3
-# Events that are closer than this share of a slice's training time share a turn.
-TURN_SLICE_SHARE = 1 / 32
-MIN_TURN_SECONDS = 0.005
-MAX_ARRIVAL_TURNS = 3000
-# Without events, this many turns run within the deadline.
-IDLE_TURNS_PER_DEADLINE = 450
-# Lone erasures and batches cause turns no closer than this share of the elapsed time, which bounds a long run's cost.
+# Events that are closer than this share of a slice's training time share an iteration.
+ITERATION_SLICE_SHARE = 1 / 32
+MIN_ITERATION_SECONDS = 0.005
+MAX_ARRIVAL_ITERATIONS = 3000
+# Without events, this many iterations run within the deadline.
+IDLE_ITERATIONS_PER_DEADLINE = 450
+# Individual erasures and batches cause iterations no closer than this share of the elapsed time, which bounds
+# a long run's cost.
 MIN_BACKGROUND_STEP_SHARE = 1 / 2000
 MAX_BATCHES_PER_SECOND = 5
 MAX_BATCH_RECORDS = 1000
@@ -77,7 +78,7 @@ class Simulation:
         self.trainers = SimulatedTrainers(population)
         self.workers = SimulatedWorkers(layout, self.trainers)
         self.now = 0.0
-        self.wave, self.lone = RequestLog(), RequestLog()
+        self.wave, self.individual = RequestLog(), RequestLog()
         self.refused_batch_count = 0
         self._config = Config(
             EnsembleConfig(shard_count=layout.shard_count),
@@ -89,10 +90,10 @@ class Simulation:
         self._wave_request_count = sum(request.is_wave for request in self._requests)
         self._logs: dict[str, RequestLog] = {}
         slice_seconds = workload.training_seconds / layout.shard_count / layout.slice_count
-        turn_seconds = max(slice_seconds * TURN_SLICE_SHARE, workload.wave_seconds / MAX_ARRIVAL_TURNS)
-        self._idle_seconds = workload.deadline_seconds / IDLE_TURNS_PER_DEADLINE
-        self._turn_seconds = max(MIN_TURN_SECONDS, min(turn_seconds, self._idle_seconds))
-        self._lone_time = population.draw_interval_seconds(workload.erasures_per_day / SECONDS_PER_DAY)
+        iteration_seconds = max(slice_seconds * ITERATION_SLICE_SHARE, workload.wave_seconds / MAX_ARRIVAL_ITERATIONS)
+        self._idle_seconds = workload.deadline_seconds / IDLE_ITERATIONS_PER_DEADLINE
+        self._iteration_seconds = max(MIN_ITERATION_SECONDS, min(iteration_seconds, self._idle_seconds))
+        self._individual_time = population.draw_interval_seconds(workload.erasures_per_day / SECONDS_PER_DAY)
         self._batch_rate = min(workload.records_per_second, MAX_BATCHES_PER_SECOND)
         self._batch_time = population.draw_interval_seconds(self._batch_rate)
         self._stored = self.trainers.create_trained_state()
@@ -107,21 +108,21 @@ class Simulation:
 
     def run_until_recovered(self, timeout_seconds: float) -> None:
         while not self.is_recovered() and self.now < timeout_seconds:
-            self.run_turn()
+            self.run_iteration()
 
     def run_until(self, end_time: float) -> None:
         while self.now < end_time:
-            self.run_turn()
+            self.run_iteration()
 
     def replace_leader(self) -> None:
         self.trainers.cancel_jobs(self.now)
         self.now += FAILOVER_SECONDS
         self._start_leader()
 
-    def run_turn(self) -> None:
-        """Advance to the next event, and run one turn of the leader."""
+    def run_iteration(self) -> None:
+        """Advance to the next event, and run one iteration of the leader."""
         machine = self.machine
-        self.now = self._get_next_turn_time()
+        self.now = self._get_next_iteration_time()
         if self._wave_request_count:
             self.workers.update_slots(machine, self.now)
         # Heartbeats change nothing durable, and holding a long poll for each slot would dominate the run time.
@@ -198,9 +199,9 @@ class Simulation:
         self._leader = Leader(self.machine, key_fingerprint=b"")
         self._feed_cursor = 0
 
-    def _get_next_turn_time(self) -> float:
+    def _get_next_iteration_time(self) -> float:
         has_unacknowledged_fence = len(self.machine.erasures.unacknowledged) > len(self.machine.erasures.unenforced)
-        background_time = min(self._lone_time, self._batch_time, self.now + self._idle_seconds)
+        background_time = min(self._individual_time, self._batch_time, self.now + self._idle_seconds)
         event_time = min(
             self._requests[0].time if self._requests else math.inf,
             self.trainers.get_next_finish_time(),
@@ -208,7 +209,7 @@ class Simulation:
             self.now if has_unacknowledged_fence else math.inf,
             max(background_time, self.now * (1 + MIN_BACKGROUND_STEP_SHARE)),
         )
-        return max(event_time, self.now + self._turn_seconds)
+        return max(event_time, self.now + self._iteration_seconds)
 
     def _submit_requests(self) -> None:
         """Submit the requests that are due. Those that the leader would refuse wait, as a client's retries do."""
@@ -219,16 +220,16 @@ class Simulation:
             requests.append(self._requests.popleft())
         lone_rate = self.population.workload.erasures_per_day / SECONDS_PER_DAY
         tombstone_count = sum(len(request.targets) for request in requests)
-        while self._lone_time <= self.now and tombstone_count < admission.MAX_QUEUED_TOMBSTONES:
+        while self._individual_time <= self.now and tombstone_count < admission.MAX_QUEUED_TOMBSTONES:
             tombstone_count += 1
             requests.append(Request(self.now, [self.population.draw_user()], is_wave=False))
-            self._lone_time += self.population.draw_interval_seconds(lone_rate)
+            self._individual_time += self.population.draw_interval_seconds(lone_rate)
         if not requests:
             return
         sequence, erasures = self.machine.header.ledger_head.sequence + 1, []
         for index, request in enumerate(requests):
             erasure_id = f"{sequence}-{index}"
-            log = self._logs[erasure_id] = self.wave if request.is_wave else self.lone
+            log = self._logs[erasure_id] = self.wave if request.is_wave else self.individual
             log.sent_times.append(request.time)
             for shard_index, first_slice in request.targets:
                 self.trainers.shards[shard_index].unread_erasures.append((sequence, first_slice))
@@ -263,7 +264,7 @@ class Simulation:
         # The feed has one status for each state that an erasure reaches, from its acknowledgment on.
         statuses = self.machine.erasures.read_feed(self._feed_cursor)
         if statuses is None:
-            raise InvariantError(f"one turn overflowed the feed of statuses: {self._feed_cursor=}")
+            raise InvariantError(f"one iteration overflowed the feed of statuses: {self._feed_cursor=}")
         self._feed_cursor += len(statuses)
         for status in statuses:
             log = self._logs[status.id]

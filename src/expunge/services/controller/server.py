@@ -136,13 +136,13 @@ class Controller:
         return position
 
     async def _check_rollback(self) -> None:
-        """A mark is written after its commit, so a store that is read later and is behind it was rolled back."""
-        marked_number, _ = await self._ledger.read_mark()
+        """A watermark is written after its commit, so a store that is read later and is behind it was rolled back."""
+        commit_watermark, _ = await self._ledger.read_watermark()
         commit_number = (await read_position(self._store)).commit_number
-        if commit_number < marked_number:
+        if commit_number < commit_watermark:
             raise RolledBackError(
                 f"the metadata store was rolled back: it is at commit {commit_number}, and the ledger has seen commit"
-                f" {marked_number}. Stop the cluster and run `expunge restore --from-disks`."
+                f" {commit_watermark}. Stop the cluster and run `expunge restore --from-disks`."
             )
         self._is_first_election = False
 

@@ -114,7 +114,7 @@ def _collect_status(status: ClusterStatus) -> Iterator[Metric]:
         "failing_shards": ("Shards whose last job failed.", sum(shard.error is not None for shard in shards)),
         "median_commit_seconds": ("Median duration of the leader's recent commits.", status.median_commit_seconds),
         "unreachable_services": (
-            "Silent controllers, ledger nodes and etcd members.",
+            "Unreachable controllers, ledger nodes and etcd members.",
             len(status.unreachable_services),
         ),
         "desired_trainer_slots": ("Slots, of nodes and workers, that retraining needs.", status.desired_trainer_slots),

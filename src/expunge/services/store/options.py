@@ -10,7 +10,7 @@ class StoreOptions:
     reserve_bytes: int = 2 * 1024**3
     # An object is pulled only after it has been missing for one interval, since its third copy may be in flight.
     repair_interval_seconds: float = 1
-    # After an owner has been silent for this long, the next node in rank holds its copies.
+    # After an owner has been unreachable for this long, the next node in rank holds its copies.
     owner_timeout_seconds: float = 60
     scrub_bytes_per_second: float = 8e6
     scrub_pause_seconds: float = 30

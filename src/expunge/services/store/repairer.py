@@ -1,6 +1,6 @@
 """Moves durable objects to their owners, in the background.
 
-The owners of an object are the first REPLICA_COUNT nodes in rank that have not been silent for long. A node pulls what
+The owners of an object are the first REPLICA_COUNT nodes in rank that have not timed out. A node pulls what
 it owns, and drops a surplus copy only after every owner has verified and fsynced its own. Owners rank above the node
 that drops, so nodes that disagree about membership can never both drop the last copies.
 """

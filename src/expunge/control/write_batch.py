@@ -24,14 +24,14 @@ class Changes:
         return bool(self.state or self.serving)
 
 
-class Journal:
+class WriteBatch:
     def __init__(self) -> None:
         self._state: dict[str, object] = {}
         self._serving: dict[str, object] = {}
         self._registration_write_count = 0
 
     def save(self, key: str, value: object) -> None:
-        """Commit `value` as it stands at the end of the turn, or delete `key` if it is None."""
+        """Commit `value` as it stands at the end of the iteration, or delete `key` if it is None."""
         self._state[key] = value
 
     def publish(self, key: str, value: object) -> None:
