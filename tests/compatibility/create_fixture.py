@@ -1,4 +1,4 @@
-"""Stores a tiny data directory and backup of this release: `python -m tests.compatibility.create_fixture`.
+"""Stores a tiny data directory, backup and receipt of this release: `python -m tests.compatibility.create_fixture`.
 
 Run it once for each released format version, and never replace an existing archive. Its secrets protect nothing.
 """
@@ -10,11 +10,15 @@ from pathlib import Path
 
 from expunge.cluster.temporary import TemporaryCluster
 from expunge.format_versions import PROTOCOL
-from tests.support.commands import get_json_output
+from tests.support.commands import get_json_output, run_expunge
+from tests.support.ensembles import build_ensemble
 from tests.support.in_memory_shard import create_record
 from tests.support.system import create_config, create_records, get_settled_digests
+from tests.support.waiting import WAIT_SECONDS
 
 TEXTS = ["word1 word2 word3", "word150 word7"]
+SUPERSEDED_RECORD = create_record("u1", 1, "r1")
+RECEIPT_FILE_NAMES = ["receipt.html", "receipt.json"]
 
 
 def create_fixture(directory: Path) -> None:
@@ -23,9 +27,17 @@ def create_fixture(directory: Path) -> None:
             client.ingest(create_records())
             get_settled_digests(client)
             client.ingest([create_record("late", 5), create_record("undated", None)])
+            build_ensemble(client, "second")
+            client.ingest([SUPERSEDED_RECORD | {"revision": 1, "text": "corrected word7"}])
             erasure = client.erase(["u0"], [{"user_id": "u6", "record_id": "r2"}], wait="purged")
             expected = {"digests": get_settled_digests(client), "scores": client.predict(TEXTS).scores}
-        get_json_output("backup", "--data-directory", cluster.data_directory, "--output", directory / "backup")
+            client.wait_until_settled(WAIT_SECONDS, ensemble="second")
+            expected["second_scores"] = client.predict(TEXTS, ensemble="second").scores
+        connection = ("--data-directory", cluster.data_directory)
+        get_json_output("backup", *connection, "--output", directory / "backup")
+        (directory / "public-key.pem").write_text(run_expunge("receipt-key", *connection).stdout)
+        for file_name in RECEIPT_FILE_NAMES:
+            get_json_output("receipt", *connection, "--user-id", "u0", "--output", directory / file_name)
     (directory / "expected.json").write_text(json.dumps(expected | {"erasure_id": erasure.id}))
 
 

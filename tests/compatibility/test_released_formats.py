@@ -7,19 +7,34 @@ from pathlib import Path
 import pytest
 
 from expunge.cluster.temporary import TemporaryCluster
-from tests.compatibility.create_fixture import TEXTS
+from expunge.format_versions import PROTOCOL
+from tests.compatibility.create_fixture import RECEIPT_FILE_NAMES, SUPERSEDED_RECORD, TEXTS
 from tests.support.commands import get_json_output
 from tests.support.in_memory_shard import create_record
 from tests.support.system import MODEL_TABLE, SHARD_COUNT, create_config, get_settled_digests
 from tests.support.waiting import WAIT_SECONDS
 
 
-@pytest.mark.parametrize("is_restored", [False, True])
-@pytest.mark.parametrize("format_version", [1])
-def test_stored_cluster_serves_remembers_and_erases(tmp_path, format_version, is_restored):
+def extract_fixture(format_version: int, output_directory: Path) -> dict:
+    """Return the results that the fixture's cluster gave when it was stored."""
     with tarfile.open(Path(__file__).with_name(f"format-{format_version}.tar.xz")) as archive:
-        archive.extractall(tmp_path, filter="data")
-    expected = json.loads((tmp_path / "expected.json").read_text())
+        archive.extractall(output_directory, filter="data")
+    return json.loads((output_directory / "expected.json").read_text())
+
+
+@pytest.mark.parametrize("file_name", RECEIPT_FILE_NAMES)
+def test_stored_receipt_that_names_ensembles_verifies(tmp_path, file_name):
+    expected = extract_fixture(2, tmp_path)
+    arguments = ("--verify", tmp_path / file_name, "--public-key", tmp_path / "public-key.pem")
+    receipt = get_json_output("receipt", *arguments)["receipt"]
+    assert (receipt["format_version"], receipt["user_id"]) == (3, "u0")
+    assert [(item["id"], item["matched_records"]) for item in receipt["erasures"]] == [(expected["erasure_id"], 6)]
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+@pytest.mark.parametrize("format_version", range(PROTOCOL.oldest_version, PROTOCOL.version + 1))
+def test_stored_cluster_serves_remembers_and_erases(tmp_path, format_version, is_restored):
+    expected = extract_fixture(format_version, tmp_path)
     cluster = TemporaryCluster(tmp_path / "data", create_config().removeprefix(MODEL_TABLE), node_count=1)
     if is_restored:
         # A first start moves the stored cluster to this test's ports.
@@ -29,6 +44,12 @@ def test_stored_cluster_serves_remembers_and_erases(tmp_path, format_version, is
     with cluster, cluster.create_client() as client:
         assert get_settled_digests(client) == expected["digests"]
         assert client.predict(TEXTS).scores == expected["scores"]
+        if format_version >= 2:
+            # The stored revision marker keeps the superseded record out of both ensembles.
+            client.ingest([SUPERSEDED_RECORD])
+            assert get_settled_digests(client) == expected["digests"]
+            client.wait_until_settled(WAIT_SECONDS, ensemble="second")
+            assert client.predict(TEXTS, ensemble="second").scores == expected["second_scores"]
         erasure = client.get_erasure(expected["erasure_id"])
         assert (erasure.state, erasure.matched_records) == ("purged", 7)
         assert client.ingest([create_record("u0", 1, "replayed")]).suppressed == 1
