@@ -7,7 +7,7 @@ import asyncio
 import contextlib
 import itertools
 import time
-from collections.abc import AsyncIterator, Awaitable
+from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import asynccontextmanager
 from functools import partial
 
@@ -26,6 +26,7 @@ from faults.quorum_faults import change_membership, change_quorum
 from faults.restore import create_backup, run_restore, stop_cluster
 from faults.workload import RecoveryError
 
+_REFUSAL_SECONDS = 20
 _RECOVERIES = {
     "restore": restore_cluster,
     "lost ledger": lose_ledger,
@@ -181,14 +182,15 @@ async def misuse_ensembles(target: Target) -> AsyncIterator[str]:
         async with _RECOVERIES[recovery_name](target):
             pass
 
-    async def send_requests() -> None:
+    async def repeat_request(send: Callable[[str], Awaitable[object]], max_delay_seconds: float) -> None:
         while len(ensembles := await sdk.list_ensembles()) > 1:
-            request = generator.choices([sdk.promote_ensemble, sdk.delete_ensemble], [12, 1])[0]
+            await asyncio.sleep(generator.uniform(0, max_delay_seconds))
             with contextlib.suppress(ConflictError, NotFoundError, UnavailableError):
-                await request(generator.choice(ensembles).name)
-            await asyncio.sleep(generator.uniform(0, 1))
+                await send(generator.choice(ensembles).name)
 
-    await target.workload.wait_for("the deletion of the ensembles", asyncio.gather(send_requests(), send_requests()))
+    # A refused promotion takes 30 s, so the deletions have a client of their own.
+    clients = [repeat_request(sdk.delete_ensemble, 6), *(repeat_request(sdk.promote_ensemble, 1) for _ in range(2))]
+    await target.workload.wait_for("the deletion of the ensembles", asyncio.gather(*clients))
     await target.workload.record_listing()
     yield recovery_name
 
@@ -209,6 +211,10 @@ async def rotate_secrets(target: Target) -> AsyncIterator[str]:
             await _run_rotation_steps(target, [step])
             cluster.secrets = read_secrets(path)
         await _restart_node(target, node)
+        if step == "switch" and variant == "forgotten" and target.node is target.get_leader_node():
+            # `node` and the leader are two steps apart. docs/secrets.md says to restart the one that is behind.
+            await asyncio.sleep(_REFUSAL_SECONDS)
+            await _restart_node(target, target.node)
         await target.workload.wait_for(f"{node.name} after `{step}`", cluster.wait_until_ready(nodes))
     yield f"{target.node.name} {variant}"
     if variant != "restarted":
