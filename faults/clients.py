@@ -1,6 +1,7 @@
 """Sends requests as raw HTTP or through the SDK, and records each call in the history."""
 
 import asyncio
+import contextlib
 import io
 import time
 from collections.abc import Awaitable, Callable, Sequence
@@ -13,7 +14,7 @@ import pyarrow as pa
 
 from expunge import AsyncClient, api
 from expunge.config import Config
-from expunge.errors import ExpungeError
+from expunge.errors import EnsembleBusyError, ExpungeError
 from expunge.privacy.bodies import ReceiptRequest
 from faults.history import Erasure, ErasureCall, History, IngestCall, PredictCall, ReceiptCall, Record, StatusCall
 
@@ -168,7 +169,11 @@ async def export_rows(client: AsyncClient) -> list[tuple[str, str, str, int]]:
     """Return the user id, record id, text and label of every record."""
     rows, status = [], await client.get_status()
     for shard_index in range(status.total_shards):
-        await client.export_shard(shard_index, output := io.BytesIO(), ensemble=status.ensemble)
+        while True:
+            with contextlib.suppress(EnsembleBusyError):  # After a restore, the ensembles exchange their records.
+                await client.export_shard(shard_index, output := io.BytesIO(), ensemble=status.ensemble)
+                break
+            await asyncio.sleep(RETRY_DELAY_SECONDS)
         table = pa.ipc.open_stream(output.getvalue()).read_all().select(["user_id", "record_id", "text", "label"])
         rows += zip(*table.to_pydict().values(), strict=True)
     return rows

@@ -397,6 +397,8 @@ class PinShard(Request[Pin], frozen=True):
     """Keep a shard's objects from the sweeper until ReleasePin, a timeout or a change of leader."""
 
     shard_index: int
+    # Refuse while copy jobs may still add older records to the shard.
+    needs_all_records: bool = False
 
 
 class ReleasePin(Request[None], frozen=True):

@@ -4,10 +4,13 @@ import contextlib
 import shutil
 import signal
 import sqlite3
+import subprocess
+import sys
 
 import pyarrow.parquet as pq
 
 from expunge.cluster.temporary import TemporaryCluster
+from tests.cluster.test_restore import CRASHING_COMMAND
 from tests.support.commands import get_json_output
 from tests.support.disks import create_canary, find_canary, list_metadata_directories, replace_directory
 from tests.support.restores import (
@@ -91,6 +94,11 @@ def test_one_surviving_disk_keeps_its_records_and_a_damaged_segment_blocks_purge
         shutil.rmtree(cluster.data_directory / name)
     (path,) = find_canary(survivor, "damaged")
     path.write_bytes(path.read_bytes()[:-8])
+    # Any start lets the empty ledgers copy the survivor's, after which the flag must still be required.
+    arguments = ["restore", "--from-disks", "--allow-lost-ledger", "--data-directory", cluster.data_directory]
+    crash_point = "expunge.cluster.backup.restoration:Restoration._check_specifications"
+    assert subprocess.run([sys.executable, "-c", CRASHING_COMMAND, crash_point, *arguments]).returncode == 9
+    assert "has lost its ledger" in restore_from_disks(cluster, expected_status=1)["error"]
 
     result = run_restore(cluster, tmp_path / "backup", "--allow-lost-ledger")
     assert result["unread_keys"] == result["missing_keys"] == [f"{path.parent.name}/{path.name}"]

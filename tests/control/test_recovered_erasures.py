@@ -116,3 +116,10 @@ def test_restore_reopens_the_purges_that_follow_a_snapshot_of_every_disk(is_ledg
     # The ledger must prefer the record of the second purge to that of the first.
     ranks = compute_erasure_rank(replace(status, purged_at=9)), compute_erasure_rank(purged.status)
     assert (ranks[0] > ranks[1]) == is_ledger_rolled_back
+
+
+def test_restore_adds_no_result_to_a_retrained_erasure():
+    known = ErasureDetails(ErasureStatus(ERASURE.id, 1, 1, 0, 5, 1, 2, matched_records=3), [create_result(3)])
+    state = restore.RestoredState(FIRST_NUMBER, HEAD, 0)
+    state.add_erasures([ENTRY], set(), {ERASURE.id: known}, [replace(create_result(3), shard_index=-1)], [])
+    assert restore.load_erasures(state.take_changes().state) == [known]

@@ -1,11 +1,14 @@
 """After a restore, each ensemble copies its records to the others."""
 
+import pytest
 from msgspec import msgpack
 
 from expunge.catalog import MAX_SHARD_COUNT
 from expunge.control.state import get_result_key
 from expunge.data.sealing import ResultCipher
+from expunge.errors import EnsembleBusyError
 from expunge.formats import ShardResult
+from expunge.protocol import PinShard
 from tests.control.test_ensembles import create_ensemble, finish_jobs
 from tests.support.control import TICK_SECONDS, ControlDriver
 
@@ -25,6 +28,8 @@ def test_copies_into_the_promoted_ensemble_keep_a_slot_during_a_wave():
     driver.advance_time(TICK_SECONDS)
     driver.replace_leader()
     driver.advance_time(TICK_SECONDS)
+    with pytest.raises(EnsembleBusyError):
+        driver.run_iteration(PinShard(0, needs_all_records=True))
     driver.erase(*range(8))
     assert sorted(job.kind for job in driver.list_jobs()) == ["copy", "train"]
 

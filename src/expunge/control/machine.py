@@ -30,7 +30,7 @@ from expunge.control.state import HEADER_KEY, UNREAD_DATA_KEY, Shard
 from expunge.control.trainers import TrainerPool
 from expunge.control.versions import VersionTracker
 from expunge.control.write_batch import Changes, load_values
-from expunge.errors import InvariantError, NotFoundError
+from expunge.errors import EnsembleBusyError, InvariantError, NotFoundError
 from expunge.format_versions import PROTOCOL, is_legacy_protocol
 from expunge.formats import LedgerEntry, LedgerHead
 from expunge.protocol import JobKind, ShardReferences, SweepView
@@ -185,6 +185,8 @@ class ControlMachine:
             case protocol.CommitBatch():
                 return self._commit_batch(request, self.ingest.close_attempt(request.attempt_id))
             case protocol.PinShard():
+                if request.needs_all_records and self.shards.pending_copy_counts[get_ensemble_id(request.shard_index)]:
+                    raise EnsembleBusyError("records are still being copied to this ensemble: wait until it is settled")
                 return self._pin_shard(self.get_shard(request.shard_index))
             case protocol.ReleasePin():
                 self.purge.pins.pop(request.pin_id, None)

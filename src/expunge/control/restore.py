@@ -176,6 +176,9 @@ class RestoredState:
                         record.status, first_clean_version=self._first_number, acknowledged_at=acknowledged_at
                     )
                 self._write_batch.save(get_erasure_key(erasure.id), record)
+        # The results of a retrained erasure are final, although a build may still have held its records.
+        retrained_ids = {key for key, details in known_erasures.items() if details.status.retrained_at is not None}
+        results = (result for result in results if result.erasure_id not in retrained_ids)
         # A later result replaces an earlier one.
         for result in (*results, *(result for details in known_erasures.values() for result in details.results)):
             if result.erasure_id in unfinished_ids:

@@ -1,6 +1,6 @@
 """I9: which ensembles a restored cluster has. There is no I/O here."""
 
-from collections.abc import Container, Sequence
+from collections.abc import Container, Mapping, Sequence
 
 from msgspec.structs import replace
 
@@ -27,3 +27,26 @@ def select_restored_catalog(catalogs: Sequence[Catalog], stored_ensemble_ids: Co
         for ensemble in ensembles.values()
     )
     return replace(newest, last_id=max(catalog.last_id for catalog in catalogs), ensembles=tuple(restored))
+
+
+def rebuild_incomplete_ensembles(
+    catalog: Catalog, backup_catalog: Catalog, record_counts: Mapping[int, int]
+) -> Catalog:
+    """Return to `building` each ensemble that the backup lacks, and that has fewer records than one that it holds.
+
+    Such an ensemble has only what the surviving disks held, so it must not answer before the copy jobs have finished.
+    """
+    backup_ids = [item.id for item in backup_catalog.ensembles if item.is_ready and catalog.find_ensemble(item.id)]
+    if not backup_ids:
+        return catalog
+    source_id = max(backup_ids, key=lambda key: (key == backup_catalog.promoted_id, record_counts[key]))
+    incomplete_ids = {
+        item.id
+        for item in catalog.ensembles
+        if item.id not in backup_ids and record_counts[item.id] < record_counts[source_id]
+    }
+    ensembles = (
+        replace(item, ready_sequence=None) if item.id in incomplete_ids else item for item in catalog.ensembles
+    )
+    promoted_id = source_id if catalog.promoted_id in incomplete_ids else catalog.promoted_id
+    return replace(catalog, promoted_id=promoted_id, ensembles=tuple(ensembles))

@@ -50,6 +50,8 @@ _HEDGE_SECONDS = 0.25
 # No node answers sooner than this after it has lost writes. A supervisor waits as long before it restarts a process.
 MIN_RECOVERY_SECONDS = 1
 WATERMARK_KEY = "mark"
+# Its rank is the watermark at which a majority of the members last started with empty databases.
+LOST_MAJORITY_KEY = "lost-majority"
 ENTRY_PREFIX = "entry/"
 # The record of a finished erasure. An empty value means that a restore revoked the record.
 FINISHED_ERASURE_PREFIX = "erasure/"

@@ -14,6 +14,7 @@ from expunge.formats import EPOCH_SHIFT, ErasureDetails, LedgerEntry, LedgerHead
 from expunge.storage.ledger import (
     ENTRY_PREFIX,
     FINISHED_ERASURE_PREFIX,
+    LOST_MAJORITY_KEY,
     WATERMARK_KEY,
     Ledger,
     create_revocation_items,
@@ -45,6 +46,8 @@ class LedgerSource:
 
     # The item that names the cluster's ledger archive, if it has one.
     archive_items: list[LedgerItem] = field(default_factory=list)
+    # The rank of LOST_MAJORITY_KEY. A later watermark shows that a leader or a restore has dealt with the loss.
+    lost_majority_watermark: int | None = None
 
     def add_items(self, items: Iterable[LedgerItem]) -> None:
         contents = self.contents
@@ -63,6 +66,8 @@ class LedgerSource:
                 contents.revocation_epochs[item.key.removeprefix(FINISHED_ERASURE_PREFIX)] = get_revocation_epoch(item)
             elif item.key.startswith((VERSION_PREFIX, _BACKUP_MARKER_PREFIX)):
                 self.plain_items[item.key] = item
+            elif item.key == LOST_MAJORITY_KEY:
+                self.lost_majority_watermark = item.rank
             elif item.key == ARCHIVE_KEY:
                 self.archive_items.append(item)
 

@@ -93,10 +93,8 @@ class RecordMerge:
                 )
 
         shard_indexes = [index for ensemble in catalog.ensembles for index in ensemble.shard_indexes]
-        built_ids = {ensemble.id for ensemble in catalog.ensembles if ensemble.is_ready}
         for shard in map_in_threads(restore_shard, shard_indexes, self._compute_thread_count()):
-            is_built = get_ensemble_id(shard.copy.shard_index) in built_ids
-            result.copies.append(shard.copy if is_built else replace(shard.copy, results=[]))
+            result.copies.append(shard.copy)
             result.merged_keys |= shard.merged_keys
             result.damaged_keys |= shard.damaged_keys
             result.erasure_ids |= shard.erasure_ids

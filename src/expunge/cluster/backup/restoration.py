@@ -11,6 +11,7 @@ import asyncio
 import contextlib
 import logging
 import time
+from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Literal, TypeVar
@@ -34,7 +35,7 @@ from expunge.control import restore
 from expunge.control.acknowledgment import MAX_CLOCK_DRIFT
 from expunge.control.quorum import compute_majority_size
 from expunge.control.replicas import compute_quorum_size
-from expunge.control.restore_catalog import select_restored_catalog
+from expunge.control.restore_catalog import rebuild_incomplete_ensembles, select_restored_catalog
 from expunge.control.restore_plan import (
     LOST_LEDGER_ADVICE,
     LedgerContents,
@@ -130,6 +131,9 @@ class Restoration:
         self._other_ledgers = [read_backup_ledger(self._backup)] if self._backup else []
         self._evidence = self._disks.collect_evidence()
         self._check_specifications(stored_specification)
+        has_lost_majority = self._node_ledger.lost_majority_watermark == self._node_ledger.contents.commit_number
+        if has_lost_majority and self._options.accepted_loss != "all_nodes":
+            raise InvalidInputError(f"a majority of the members has lost its ledger, so {LOST_LEDGER_ADVICE}")
         is_backup_unknown = self._backup and self._backup.ledger.marker_key not in self._node_ledger.plain_items
         self._other_ledgers += await read_archived_ledgers(
             self._settings,
@@ -171,6 +175,7 @@ class Restoration:
         if old_state.version_history:
             await self._ledger.put_versions(old_state.version_history)
         records = await self._merge_records(plan, catalog, report_progress)
+        catalog = self._rebuild_incomplete_ensembles(catalog, records)
         # I6: the commit acknowledges erasures, so a predictor that was overlooked must have lost its lease.
         await asyncio.sleep(lease_end_time - time.monotonic())
 
@@ -182,7 +187,8 @@ class Restoration:
         state.add_shards(catalog, records.copies, self._settings.config.serving.threshold)
         # For an erasure that both have applied, the backup has the count.
         copies = [*records.copies, *(self._backup.shards if self._backup else ())]
-        results = [result for copy in copies for result in copy.results]
+        built_ids = {ensemble.id for ensemble in catalog.ensembles if ensemble.is_ready}
+        results = [result for copy in copies for result in copy.results if result.ensemble_id in built_ids]
         # An object of the old state that is gone was rewritten by a job whose results that state lacks.
         has_lost_results = records.find_missing_keys(self._disks, old_state.manifest_keys, old_state.batch_keys)
         counted_ids = set() if has_lost_results else {details.status.id for details in old_state.erasures}
@@ -228,6 +234,18 @@ class Restoration:
             load_ensemble_model(ensemble)  # A missing plug-in must fail before anything has changed.
         # The new revision supersedes every copy of an earlier catalog.
         return replace(catalog, revision=plan.epoch_start + 1) if any(item.revision for item in catalogs) else catalog
+
+    def _rebuild_incomplete_ensembles(self, catalog: Catalog, records: MergedRecords) -> Catalog:
+        if self._backup is None:
+            return catalog
+        record_counts: Counter[int] = Counter()
+        for copy in records.copies:
+            record_counts[get_ensemble_id(copy.shard_index)] += copy.record_count
+        new_catalog = rebuild_incomplete_ensembles(catalog, self._backup.catalog, record_counts)
+        if new_catalog.promoted_id != catalog.promoted_id:
+            names = catalog.get_ensemble(None).name, new_catalog.get_ensemble(None).name
+            logger.warning("ensemble %s has lost records and is built again, so %s is now promoted", *names)
+        return new_catalog
 
     def _create_plan(self, metadata: LedgerContents) -> RestorePlan:
         return plan_restore(

@@ -27,9 +27,9 @@ class ShardService:
         self._pin_semaphore = asyncio.Semaphore(MAX_CONCURRENT_PINS)
 
     @contextlib.asynccontextmanager
-    async def pin_shard(self, shard_index: int) -> AsyncIterator[Pin]:
+    async def pin_shard(self, shard_index: int, *, needs_all_records: bool = False) -> AsyncIterator[Pin]:
         async with self._pin_semaphore:
-            pin = await self._context.leader.call(PinShard(shard_index))
+            pin = await self._context.leader.call(PinShard(shard_index, needs_all_records))
             self._context.objects.set_nodes(pin.nodes)
             try:
                 yield pin
@@ -47,7 +47,7 @@ class ShardService:
 
     async def export_records(self, ensemble: EnsembleDefinition, shard_index: int) -> memoryview:
         """Return the shard's remaining records as an Arrow IPC stream."""
-        async with self.pin_shard(shard_index) as pin:
+        async with self.pin_shard(shard_index, needs_all_records=True) as pin:
             table = await self.read_records(ensemble.specification.ensemble, pin.snapshot)
             return await asyncio.to_thread(encode_arrow_records, table)
 

@@ -45,7 +45,7 @@ async def export_user_records(context: GatewayContext, shards: ShardService, use
     ensemble = await context.fetch_ensemble()
     users = hash_users([user_id], context, ensemble)
     objects = BlockingObjectAccess(context.objects, asyncio.get_running_loop())
-    async with shards.pin_shard(ensemble.shard_indexes[users.shard_indexes[0]]) as pin:
+    async with shards.pin_shard(ensemble.shard_indexes[users.shard_indexes[0]], needs_all_records=True) as pin:
         tombstones = await context.tombstones.load_index(pin.snapshot.ledger_head)
         arguments = (users.hashes, pin.snapshot, objects, tombstones, ensemble.specification.ensemble)
         return await asyncio.to_thread(lambda: encode_arrow_records(read_user_records(*arguments)))

@@ -16,14 +16,14 @@ from typing import Any, TypeVar
 from msgspec.structs import replace
 
 from expunge.config import NodeConfig, Quorum
-from expunge.control.quorum import LedgerReport
+from expunge.control.quorum import LedgerReport, has_majority
 from expunge.control.start_rule import is_disk_current
 from expunge.errors import ExpungeError, InvalidInputError, InvariantError, QuorumChangedError, UnavailableError
 from expunge.protocol import Request
 from expunge.services.ledger.database import DamagedLedgerError, LedgerDatabase, translate_errors
 from expunge.services.ledger.snapshot import SnapshotSource, download_snapshot
 from expunge.services.readiness import Readiness
-from expunge.storage.ledger import MIN_RECOVERY_SECONDS
+from expunge.storage.ledger import LOST_MAJORITY_KEY, MIN_RECOVERY_SECONDS, WATERMARK_KEY
 from expunge.storage.ledger_protocol import (
     ChangeCursor,
     ChangePage,
@@ -37,6 +37,7 @@ from expunge.storage.ledger_protocol import (
     ReadItems,
     ReadSnapshot,
     WriteItems,
+    create_item,
 )
 from expunge.storage.quorum_view import QuorumView
 from expunge.transport.rpc import Handler, RpcPool
@@ -129,11 +130,20 @@ class LedgerNode:
             await asyncio.sleep(_CATCH_UP_INTERVAL_SECONDS)
             if self._damage is not None:
                 raise self._damage
+        self._record_lost_majority()
         self._call_database(self._database.set_initialized)
         with contextlib.suppress(OSError):  # Without the file, the next process only waits for every peer again.
             self._start_id_path.touch(0o600)
             self._start_id_path.write_bytes(self._start_id.encode())
         self._is_caught_up.set()
+
+    def _record_lost_majority(self) -> None:
+        """Once empty members have copied the survivors, only this item tells a restore that writes may be missing."""
+        database, member_names = self._database, {node.name for node in self._view.get_quorum().members}
+        empty_names = [peer.name for peer, page in self._merged_peers.items() if not page.is_initialized]
+        if not database.is_initialized and has_majority([self._name, *empty_names], member_names):
+            for watermark in self._call_database(database.read_items, [WATERMARK_KEY]).items:
+                self._call_database(self._write_intact_items, [create_item(LOST_MAJORITY_KEY, watermark.rank, b"")])
 
     def _has_merged_enough_peers(self, accepts_majority: bool) -> bool:
         quorum = self._view.get_quorum()
