@@ -73,7 +73,23 @@ def acknowledge_long_after_the_outage(history: History, facts: Facts) -> None:
     queued_call.info = msgspec.structs.replace(queued_call.info, state="queued")
 
 
+def omit_counts_from_before_the_snapshot(history: History, facts: Facts) -> None:
+    for call in list_recovered_calls(facts, 0):
+        call.info = msgspec.structs.replace(call.info, matched_records=None)
+
+
+def report_zero_for_a_lost_count(history: History, facts: Facts) -> None:
+    """The erasure is seen only after the recovery, which may therefore have lost its count."""
+    calls = list_recovered_calls(facts, 0)
+    hidden_ids = set(map(id, facts.erasure_calls[0][1:])) - set(map(id, calls))
+    history.events = [item for item in history.events if id(item) not in hidden_ids and type(item) is not ReceiptCall]
+    for call in calls:
+        call.info = msgspec.structs.replace(call.info, matched_records=0)
+
+
 EXPECTED_MESSAGES = {
+    omit_counts_from_before_the_snapshot: "matched_records is null",
+    report_zero_for_a_lost_count: "matched_records is outside",
     lose_record_of_the_snapshot: "lacks the records",
     lose_record_of_a_surviving_disk: "lacks the records",
     list_erased_record: "has the erased records",
