@@ -78,7 +78,8 @@ of 16 calls or 2 ms, with four iterations between them. Slower models keep the t
 twice the capacity in refusals takes 11% of it.
 
 **Missed:** 10 ms beside `evaluate`. Half capacity has a p99 of 9 to 17 ms without `evaluate` too. After these runs, a chunk was made
-to wait up to 30 ms for a burst to drain, not for one batch.
+to wait up to 30 ms for a burst to drain, not for one batch. That gave 16 and 18 ms at a load average of 70 to 80, and was not measured on an idle
+machine.
 
 ## Gateway and store
 

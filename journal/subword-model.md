@@ -98,4 +98,18 @@ within a text. Merging a version takes 0.4 ms. A model has 1.5 MiB, and the sums
 | Davidson in 16 shards within 0.02 | Met: 0.001 below |
 | One shard above TF-IDF and fastText on average | **Missed:** 0.748, between fastText's 0.740 and TF-IDF's 0.757. TF-IDF makes many passes, without hash collisions, and is tuned for each data set. |
 | Requests on one core over nginx's: 0.5 | Met: 51,000-58,000 against 66,000-80,000 a second, 0.73 by medians (`peers/serving.py --model subword --systems expunge nginx --messages 1 --connection-counts 128 --seconds 2`) |
-| Medium wave over Vowpal Wabbit with the same features: 0.5 | **Not measured.** Vowpal Wabbit took 9.2, 10.2 and 12.5 s on 32 CPUs. Two runs of `wave_recovery.py --profile medium --model subword` were stopped at a limit of 95 s for the whole command, and the third filled the disk, which also held the peer's files and whatever those two had left. |
+| Medium wave over Vowpal Wabbit with the same features: 0.5 | **Missed:** 6.4 s against 9.2, 10.2 and 12.5 s on 32 CPUs, 0.63 of the median. One run of `wave_recovery.py --profile medium --model subword --shapes uniform`, not alternated with the peer; every check passed. |
+
+## The medium profile
+
+Two early runs were stopped at a limit of 95 s, and a third filled the disk. Neither was a defect of the cluster. A whole run takes
+127 s (import 54 s, purge 31 s) and up to 36 GB. The stopped runs had not deleted their data, and the peer's files took 20 GB of about
+84. The harness now cleans up after SIGTERM.
+
+A shard of 236,000 records has 60 MB of checkpoints, because a slice changes about 80% of the rows. `plan` had assumed those of
+`logistic`, under half as much. It now trains one slice of the configured model and encodes its delta. For checkpoints and weights
+that gives 62.1 MB against 61.8 MB written, and for the PyTorch example 169 MB against 167 MB.
+
+A wave job takes 180 ms of CPU, 116 ms of it in the kernel (`experiments/job_cost.py --model subword`). In the wave it held its slot for
+0.7 s, and the 16 slots used only 7.8 cores. The wave was the first after the import and wrote 7.7 GB of checkpoints to one disk, which is the
+likely wait. More slots and later waves were not measured.
