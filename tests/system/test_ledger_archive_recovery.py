@@ -77,6 +77,14 @@ def wait_for_refusal(cluster, expected_code):
         wait_until(lambda url=url: send_request(url, "GET", "/health/ready", None).status == 503)
 
 
+def restore_and_start(cluster):
+    get_json_output("restore", "--data-directory", cluster.data_directory, "--from-disks")
+    cluster.start()
+    # A restore from the disks keeps no model, so predictions are refused until the first shard is retrained.
+    with cluster.create_client() as client:
+        wait_until(lambda: client.get_status().voting_shards)
+
+
 def check_erased_users(cluster, user_ids, previous_version=0):
     with cluster.create_client() as client:
         assert client.predict(TEXTS).version > previous_version
@@ -184,8 +192,7 @@ def test_rollback_that_left_the_bucket_out_sweeps_nothing_and_is_restored_from_i
     cluster.start()
     wait_for_refusal(cluster, "metadata_rolled_back")
     cluster.stop()
-    get_json_output("restore", "--data-directory", cluster.data_directory, "--from-disks")
-    cluster.start()
+    restore_and_start(cluster)
     check_erased_users(cluster, ["u1"], version)
 
 
@@ -221,8 +228,7 @@ def test_outage_delays_only_purges_and_a_cold_start_and_a_fork_needs_a_restore(s
     (tmp_path / "link").replace(archive_directory)
     wait_for_refusal(cluster, "archive_forked")
     cluster.stop()
-    get_json_output("restore", "--data-directory", cluster.data_directory, "--from-disks")
-    cluster.start()
+    restore_and_start(cluster)
     check_erased_users(cluster, ["u1", "u2"], version)
 
 
