@@ -107,7 +107,8 @@ async def run_restore(target: Target, *flags: object, expects_lost_erasures: boo
     cluster.start_nodes(cluster.nodes, "--restore")
     await cluster.wait_until_listening("store")
     arguments = ["restore", *flags, "--config", cluster.config_path, "--data-directory", node.disk_directory]
-    if is_interrupted := target.generator.random() < _INTERRUPTION_PROBABILITY:
+    # An attempt that commits before it is killed would take the list of lost erasures with it.
+    if is_interrupted := target.generator.random() < _INTERRUPTION_PROBABILITY and not expects_lost_erasures:
         await interrupt_command(arguments, {}, target.generator.uniform(2, 7))
     result = await run_command(arguments, {})
     if expects_lost_erasures and not result["lost_erasure_ids"]:

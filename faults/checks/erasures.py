@@ -1,6 +1,7 @@
 """Checks of what the cluster reports of each erasure, in replies and in receipts: P1, P6 and the counts."""
 
 import bisect
+import functools
 from collections.abc import Iterator
 
 import numpy as np
@@ -119,8 +120,22 @@ def _list_resettable_fields(facts: Facts, earlier: ErasureReport, later: Erasure
     if earlier.info.purged_at is None:
         has_lost_metadata = any(restore.has_lost_metadata for restore in restores)
         return _ACKNOWLEDGMENT_FIELDS | _PURGE_FIELDS | _COUNT_FIELDS if has_lost_metadata else set()
-    purged_at = facts.get_event_time(earlier, earlier.info.purged_at)
-    return _PURGE_FIELDS if any((item.disks_rolled_back_to or np.inf) < purged_at for item in restores) else set()
+    snapshot_times = [item.disks_rolled_back_to for item in restores if item.disks_rolled_back_to]
+    purged_at = earlier.info.purged_at.timestamp()
+    return (
+        _PURGE_FIELDS if any(_find_last_reported_purge(facts, time) < purged_at for time in snapshot_times) else set()
+    )
+
+
+@functools.lru_cache(maxsize=32)
+def _find_last_reported_purge(facts: Facts, end_time: float) -> float:
+    """Return the highest `purged_at` that was reported before `end_time`.
+
+    The leader sets `purged_at` before its archive write and its commit, so a later snapshot may still lack the purge.
+    Purges commit in order, so it has all those through the last reported one.
+    """
+    reports = (item for items in facts.erasure_reports.values() for item in items if item.replied_at < end_time)
+    return max((item.info.purged_at.timestamp() for item in reports if item.info.purged_at), default=0)
 
 
 def _check_times(facts: Facts, number: int, reports: list[ErasureReport]) -> Iterator[Violation]:
@@ -145,11 +160,11 @@ def _check_received_time(facts: Facts, number: int) -> Iterator[Violation]:
     call = facts.erasure_calls[number][0]
     # A repeated request has the earlier time of the first, whose lower bound `_check_times` verifies.
     if call.info and call.client == "http" and facts.convert_time(call.info.received_at) > call.sent_at:
-        # Of concurrent requests for the same targets, the first to reach a leader sets the time.
+        # Of concurrent requests for the same targets, the first to reach a leader sets the time. It may be a retry.
         received_at = facts.convert_time(call.info.received_at)
-        delay_seconds = min(
-            abs(received_at - facts.get_send_time(other)) for other in facts.erasure_numbers[call.info.id]
-        )
+        other_numbers = facts.erasure_numbers[call.info.id] - {number}
+        send_times = [call.sent_at, *(item.sent_at for other in other_numbers for item in facts.erasure_calls[other])]
+        delay_seconds = received_at - max(time for time in send_times if time < received_at + CLOCK_TOLERANCE_SECONDS)
         if delay_seconds > _MAX_RECEIPT_DELAY_SECONDS and any(
             fault.kind in ("lose_leader", "outlast_deadline") and fault.started_at < call.sent_at < fault.ended_at
             for fault in facts.history.select_events(Fault)
