@@ -2,7 +2,7 @@
 
 import re
 from collections.abc import Callable, Iterator
-from functools import partial
+from functools import lru_cache, partial
 from typing import Annotated, Any
 
 import msgspec
@@ -24,8 +24,8 @@ DECODE_STEP_BYTES = 256 * 1024
 ENSEMBLE_FIELD = rb'"ensemble"\s*:\s*(?:"[^"\\]{0,255}"|null)\s*'
 LIST_OPENING_PATTERN = re.compile(rb'\s*\{\s*(?:%b,\s*)?"\w+"\s*:\s*\[' % ENSEMBLE_FIELD)
 LIST_CLOSING_PATTERN = re.compile(rb"\]\s*(?:,\s*%b)?\}\s*" % ENSEMBLE_FIELD)
-RESPONSE_TEMPLATE = (
-    b"HTTP/1.1 200 OK\r\nContent-Type: application/json\r\nContent-Length: %d\r\nExpunge-Version: %d\r\n\r\n%b"
+RESPONSE_HEAD_TEMPLATE = (
+    b"HTTP/1.1 200 OK\r\nContent-Type: application/json\r\nContent-Length: %d\r\nExpunge-Version: %d\r\n\r\n"
 )
 
 
@@ -47,10 +47,22 @@ decode_feature_body = msgspec.json.Decoder(FeatureBody).decode
 encode_json = msgspec.json.Encoder().encode
 
 
+@lru_cache(maxsize=256)
+def encode_response_parts(served: ServedVersion, list_bytes: int) -> list[bytes]:
+    """Return a response's bytes before, between and after its scores and labels, which have `list_bytes` in total.
+
+    Short requests have few distinct sizes, so nearly every call is a cache hit. An ensemble's name has no brackets.
+    """
+    prediction = Prediction(served.version, [], [], served.voting_shards, served.total_shards, served.ensemble_name)
+    parts = encode_json(prediction).split(b"[]")
+    parts[0] = RESPONSE_HEAD_TEMPLATE % (sum(map(len, parts)) + list_bytes, served.version) + parts[0]
+    return parts
+
+
 def encode_prediction(served: ServedVersion, scores: list[float], labels: list[int]) -> bytes:
-    version, voting_shards, total_shards, _, ensemble_name = served
-    body = encode_json(Prediction(version, scores, labels, voting_shards, total_shards, ensemble_name))
-    return RESPONSE_TEMPLATE % (len(body), version, body)
+    score_list, label_list = encode_json(scores), encode_json(labels)
+    prefix, separator, suffix = encode_response_parts(served, len(score_list) + len(label_list))
+    return b"".join((prefix, score_list, separator, label_list, suffix))
 
 
 def create_body_error(error: ValueError | msgspec.DecodeError) -> InvalidInputError:
@@ -149,4 +161,18 @@ def create_predict_handler(batcher: PredictionBatcher, feature_count: int, min_v
             )
             decode_next_part(connection, index, map(decode_inputs, split_body(body)), inputs, submit)
 
-    return handle_request
+    def handle_text_request(connection: HttpConnection, index: int, body: Body) -> None:
+        """A body of at most MAX_TEXT_BYTES that decodes needs no further check, which saves two calls."""
+        body_size = len(body)
+        try:
+            request = decode_text_body(body) if body_size <= MAX_TEXT_BYTES else None
+        except (msgspec.DecodeError, UnicodeError):
+            request = None
+        if request is None:
+            handle_request(connection, index, body)
+        else:
+            batcher.submit_request(
+                connection, index, request.texts, body_size, min_version, encode_prediction, request.ensemble
+            )
+
+    return handle_request if feature_count else handle_text_request

@@ -2,14 +2,17 @@
 
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
-from typing import Any, NamedTuple
+from typing import Any
 
 from expunge.catalog import FOUNDING_ENSEMBLE_NAME
 from expunge.errors import ExpungeError
 from expunge.services.predictor.connections import HttpConnection
 
 
-class ServedVersion(NamedTuple):
+@dataclass(frozen=True, slots=True, eq=False)
+class ServedVersion:
+    """Hashed by identity, because it is part of a cache key for every response."""
+
     version: int
     voting_shards: int
     total_shards: int

@@ -10,6 +10,7 @@ import math
 from collections import deque
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
+from typing import Any
 
 from expunge.config import Config
 from expunge.control.lease import Lease
@@ -103,8 +104,7 @@ class ScoringQueue:
                 self._tasks.create_task(self._calibrate_scorer(ensemble))
             self._uncalibrated_groups += groups
             return
-        inputs = groups[0].inputs if len(groups) == 1 else [value for group in groups for value in group.inputs]
-        body_bytes = sum(group.body_bytes for group in groups)
+        inputs, body_bytes = _concatenate_inputs(groups)
         if (
             not self._short_requests
             and scorer.can_run_inline(len(inputs), body_bytes)
@@ -166,8 +166,7 @@ class ScoringQueue:
         while self._short_requests:
             groups = self._take_short_batch()
             if loaded := self._select_version(groups, read_lease_clock()):
-                inputs = [value for group in groups for value in group.inputs]
-                body_bytes = sum(group.body_bytes for group in groups)
+                inputs, body_bytes = _concatenate_inputs(groups)
                 pinned_version = self._loader.pin_version()
                 scores = await self._scorer.run_batch(loaded.ensemble, inputs, body_bytes, self._executor)
                 self._send_scores(groups, loaded.served, scores)
@@ -266,6 +265,13 @@ class ScoringQueue:
                     connection.send_error(index, error)
                     answered_count -= 1
             self._metrics.count_answers(answered_count, end - group_start, read_lease_clock() - group.arrived_at)
+
+
+def _concatenate_inputs(groups: list[RequestGroup]) -> tuple[list[Any], int]:
+    """Return the inputs of `groups`, and the total size of their bodies."""
+    if len(groups) == 1:
+        return groups[0].inputs, groups[0].body_bytes
+    return [value for group in groups for value in group.inputs], sum(group.body_bytes for group in groups)
 
 
 def _count_requests(groups: list[RequestGroup]) -> int:
