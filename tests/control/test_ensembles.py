@@ -171,3 +171,49 @@ def test_later_ensemble_does_not_change_the_counts_of_an_earlier_erasure():
         finish_jobs(driver)
     status = driver.machine.erasures.unfinished[erasure_id].record.status
     assert (status.get_state(), status.matched_records, status.unmatched_count) == ("retrained", 1, 0)
+
+
+def count_jobs(driver, kind):
+    return sum(job.kind == kind for job in driver.list_jobs())
+
+
+def test_wave_cancels_the_build_jobs_that_have_left_their_slot_and_still_write():
+    driver = ControlDriver()
+    create_ensemble(driver)
+    while not count_jobs(driver, "train"):
+        finish_jobs(driver, ensemble_ids=())
+    attempt_id = driver.list_jobs()[0].attempt_id
+    driver.run_iteration(protocol.AnnounceJobEnd(attempt_id))
+    erase_user(driver, founding_index=0, local_index=3)
+    assert attempt_id in driver.machine.trainers.open_shards
+    for index in range(1, 8):
+        erase_user(driver, founding_index=index, local_index=3)
+    assert attempt_id not in driver.machine.trainers.open_shards
+
+
+def test_build_keeps_an_eighth_of_the_slots_until_the_rewrites_of_a_wave_have_started():
+    driver = ControlDriver(shard_count=32, trainer_count=8)
+    driver.erase(*list(range(32)) * 100)
+    driver.advance_time(1)
+    while count_jobs(driver, "train"):
+        finish_jobs(driver)
+    create_ensemble(driver)
+    for _ in range(3):
+        finish_jobs(driver)
+    assert (count_jobs(driver, "rewrite"), count_jobs(driver, "copy")) == (2, 1)
+    while rewrites := [job for job in driver.list_jobs() if job.kind == "rewrite"]:
+        driver.run_iteration(driver.create_result(rewrites[0]))
+    assert count_jobs(driver, "copy") == 8
+
+
+def test_build_regains_preempted_slots_as_its_jobs_finish():
+    driver = ControlDriver(shard_count=32, trainer_count=4)
+    create_ensemble(driver)
+    driver.advance_time(TICK_SECONDS)
+    driver.ingest_batch(range(28, 32))
+    for _ in range(4):
+        driver.advance_time(0.5)
+    assert count_jobs(driver, "copy") == 1
+    for _ in range(8):
+        finish_jobs(driver)
+    assert count_jobs(driver, "copy") == 4

@@ -25,12 +25,15 @@ SCAN_INTERVAL_SECONDS = 0.05
 MAX_SCANNED_SHARDS = 128
 GUARANTEED_SLOT_SHARE = 1 / 4
 # A wave gets every slot for this long, and then leaves this share, which lengthens it by 14% at most.
+# The share also applies to the wave's purge, because the next wave would have to wait for overdue rewrites.
 WAVE_PAUSE_SECONDS = 15
 WAVE_SLOT_SHARE = 1 / 8
 # A shorter job frees its slot soon enough by itself.
 MIN_PREEMPTED_JOB_SECONDS = 0.5
 # After a preemption, the slot stays with the promoted ensemble for this long, so that long jobs do not thrash.
 SLOT_RETURN_SECONDS = 10
+# Each job that starts returns this share of a slot too: frequent starts mean that slots become free without preemption.
+SLOT_RETURN_PER_JOB = 1 / 4
 REWRITE_SLOT_SHARE = 1 / 2
 # A purge waits this long for a build. Cleaning its shards for each erasure would rewrite their segments many times.
 MAX_BUILD_PURGE_DELAY_SECONDS = 120
@@ -65,8 +68,9 @@ class BackgroundDispatcher:
         self._conditions = scheduler.ClusterConditions(False, 0, 0)
         # Since when the promoted ensemble has needed every slot for erasures, or None.
         self._wave_start_time: float | None = None
-        # The running jobs that the last preemption left, and its time.
-        self._remaining_job_count, self._preemption_time = 0, -math.inf
+        self._is_purge_waiting = False
+        # The running jobs that the last preemption left, plus SLOT_RETURN_PER_JOB for each later one, and its time.
+        self._remaining_job_count, self._preemption_time = 0.0, -math.inf
         self._erasure_jobs = JobQueue(trainers)
         self._ingest_jobs = JobQueue(trainers)
         self._copy_jobs = JobQueue(trainers)
@@ -101,6 +105,10 @@ class BackgroundDispatcher:
         # The job that started last loses the least work.
         while len(running) > guaranteed_count and self._trainers.count_free_slots("train") < retrain_count:
             self._transitions.close_attempt(running.popitem()[0])
+        if not guaranteed_count and self._trainers.count_free_slots("train") < retrain_count:
+            # These have announced their end, but their queued writes would share the disks with the wave.
+            for shard in self._list_unfinished_jobs():
+                self._transitions.close_attempt(shard)
         if has_other_jobs and len(running) > guaranteed_count and not self._trainers.count_free_slots("train"):
             shard, attempt = running.popitem()
             if self._now >= attempt.start_time + MIN_PREEMPTED_JOB_SECONDS:
@@ -109,13 +117,14 @@ class BackgroundDispatcher:
         else:
             self._start_training_jobs(guaranteed_count - len(running))
 
-    def start_jobs(self) -> None:
-        """Call this after the promoted ensemble has started its jobs."""
+    def start_jobs(self, is_purge_waiting: bool) -> None:
+        """Call this after the promoted ensemble has started its jobs. `is_purge_waiting` if its rewrites are queued."""
+        self._is_purge_waiting = is_purge_waiting
         max_rewrite_count = math.ceil(self._trainers.count_slots("rewrite") * REWRITE_SLOT_SHARE)
         rewrite_count = max_rewrite_count - len(self._trainers.rewritten_shards)
         if self._wave_start_time is None or self._now >= self._wave_start_time + WAVE_PAUSE_SECONDS:
             self._start_queued_jobs("rewrite", self._rewrite_jobs, self._is_rewrite_due, rewrite_count)
-        if self._wave_start_time is None and self._trainers.count_free_slots("train"):
+        if self._wave_start_time is None and not is_purge_waiting and self._trainers.count_free_slots("train"):
             returned_count = (self._now - self._preemption_time) / SLOT_RETURN_SECONDS
             max_count = int(min(self._remaining_job_count + returned_count, self._trainers.count_slots("train")))
             self._start_training_jobs(max_count - len(self._list_running_jobs()))
@@ -123,7 +132,8 @@ class BackgroundDispatcher:
     def _count_guaranteed_slots(self) -> int:
         slot_count = self._trainers.count_slots("train")
         if self._wave_start_time is None:
-            return min(math.ceil(slot_count * GUARANTEED_SLOT_SHARE), max(0, slot_count - 1))
+            share = WAVE_SLOT_SHARE if self._is_purge_waiting else GUARANTEED_SLOT_SHARE
+            return min(math.ceil(slot_count * share), max(0, slot_count - 1))
         wave_seconds = self._now - self._wave_start_time
         # After a restore, the promoted ensemble may lack records until the others have copied theirs (P7). Those can be
         # deleted only afterwards, so a cluster that is too small for all of them must still finish the copies.
@@ -136,12 +146,18 @@ class BackgroundDispatcher:
 
     def _list_running_jobs(self) -> dict[Shard, Attempt]:
         """Return the jobs of this dispatcher that hold a training slot, oldest first."""
+        jobs = self._list_unfinished_jobs()
+        return {shard: attempt for shard, attempt in jobs.items() if self._trainers.holds_training_slot(attempt)}
+
+    def _list_unfinished_jobs(self) -> dict[Shard, Attempt]:
+        """Return the train, audit and copy jobs of this dispatcher that have no result, oldest first."""
         return {
             shard: attempt
             for shard in self._trainers.open_shards.values()
             if (attempt := shard.attempt)
             and (not shard.is_promoted or attempt.job.kind == "copy")
-            and self._trainers.holds_training_slot(attempt)
+            and attempt.job.kind != "rewrite"
+            and attempt.result is None
         }
 
     def _scan_shards(self, conditions: scheduler.ClusterConditions) -> None:
@@ -219,10 +235,11 @@ class BackgroundDispatcher:
         return scheduler.is_audit_due(self._config, shard, is_idle, self._now, self._unix_time)
 
     def _start_training_jobs(self, max_count: float) -> None:
-        max_count -= self._start_queued_jobs("copy", self._copy_jobs, self._is_copy_due, max_count)
-        max_count -= self._start_queued_jobs("train", self._erasure_jobs, self._is_erasure_job_due, max_count)
-        max_count -= self._start_queued_jobs("audit", self._audit_jobs, self._is_audit_due, max_count)
-        self._start_queued_jobs("train", self._ingest_jobs, self._is_ingest_job_due, max_count)
+        count = self._start_queued_jobs("copy", self._copy_jobs, self._is_copy_due, max_count)
+        count += self._start_queued_jobs("train", self._erasure_jobs, self._is_erasure_job_due, max_count - count)
+        count += self._start_queued_jobs("audit", self._audit_jobs, self._is_audit_due, max_count - count)
+        count += self._start_queued_jobs("train", self._ingest_jobs, self._is_ingest_job_due, max_count - count)
+        self._remaining_job_count += count * SLOT_RETURN_PER_JOB
 
     def _start_queued_jobs(
         self, kind: JobKind, queue: JobQueue, is_due: Callable[[Shard], bool], max_count: float

@@ -119,7 +119,7 @@ class Dispatcher:
         if is_review_due:
             self._start_backup_attempts()
         if self._background is not None:
-            self._background.start_jobs()
+            self._background.start_jobs(is_purge_waiting=bool(self._wave_rewrite_jobs))
         self._fences.update_countdown()
 
     def get_next_retry_time(self) -> float:
