@@ -6,6 +6,8 @@ from expunge.formats import BATCH_GROUP, is_model_key, parse_object_key
 
 # The group of the objects of `storage/partial_copies.py`.
 PARTIAL_COPY_GROUP = "partial-batches"
+# The name of a batch that a copy job wrote starts with this.
+COPIED_BATCH_PREFIX = "copy-"
 
 
 class ObjectKind(enum.Enum):

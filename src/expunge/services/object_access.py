@@ -10,6 +10,7 @@ from typing import Any, TypeVar, cast
 from expunge.errors import ExpungeError
 from expunge.formats import ByteRange, ObjectReference
 from expunge.services.trainer.segment_patches import SegmentPatcher
+from expunge.storage.durability import DISK_STEP_BYTES
 from expunge.storage.local_objects import LocalObjects
 from expunge.storage.object_protocol import ObjectRange, get_whole_range
 from expunge.storage.objects import ObjectStore
@@ -129,35 +130,38 @@ class _DeferredCall(Future[Result]):
 class _ReservedPackWriter:
     """Appends to the file that `reservation` creates. Until then it buffers, so that training does not wait."""
 
-    def __init__(self, local_objects: LocalObjects, key: str, reservation: Future[None]) -> None:
+    def __init__(self, local_objects: LocalObjects, key: str, reservation: Future[None], should_sync: bool) -> None:
         self._local_objects = local_objects
         self._key = key
         self._reservation = reservation
         self._buffer = bytearray()
-        self._size = 0
+        self._should_sync = should_sync
+        self._size = self._synced_size = 0
         self._result: Future[ObjectReference] = Future()
 
     def append(self, data: Data) -> None:
         self._size += len(data)
         aligned_size = len(data) - self._size % _PACK_ALIGNMENT_BYTES
         if aligned_size > 0 and self._reservation.done():
-            self._write_after_buffer(memoryview(data)[:aligned_size])
+            self._write_after_buffer(memoryview(data)[:aligned_size], self._size - self._synced_size >= DISK_STEP_BYTES)
             data = memoryview(data)[aligned_size:]
         self._buffer += data
 
     def finish(self) -> Future[ObjectReference]:
-        self._write_after_buffer(b"")
+        self._write_after_buffer(b"", is_step_complete=True)
         if not self._result.done():
             self._result.set_result(ObjectReference(self._key, self._size, b"", self._local_objects.node_name))
         return self._result
 
-    def _write_after_buffer(self, data: Data) -> None:
+    def _write_after_buffer(self, data: Data, is_step_complete: bool) -> None:
+        if should_sync := self._should_sync and is_step_complete:
+            self._synced_size = self._size
         buffer, self._buffer = self._buffer, bytearray()
         if self._result.done():
             return
         try:
             self._reservation.result()
-            self._local_objects.append_reserved(self._key, memoryview(buffer), data)
+            self._local_objects.append_reserved(self._key, memoryview(buffer), data, should_sync=should_sync)
         except ExpungeError as error:
             self._result.set_exception(error)
 
@@ -167,6 +171,8 @@ class LocalObjectAccess(BlockingObjectAccess):
 
     With `is_inline`, the calling thread does so. That takes less CPU time, and so less time when no core is idle.
     With `patcher`, a new segment is replicated as a patch of those that were read.
+    With `should_sync_packs`, packs leave no dirty pages. Those of a whole build would exceed the kernel's background
+    threshold, and their writeback would delay every fsync for seconds (journal/build-priority.md).
     """
 
     def __init__(
@@ -177,12 +183,14 @@ class LocalObjectAccess(BlockingObjectAccess):
         executor: ThreadPoolExecutor,
         is_inline: bool,
         patcher: SegmentPatcher | None = None,
+        should_sync_packs: bool = False,
     ) -> None:
         super().__init__(object_store, loop)
         self._local_objects = local_objects
         self._executor = executor
         self._is_inline = is_inline
         self._patcher = patcher
+        self._should_sync_packs = should_sync_packs
 
     def start_get(self, reference: ObjectReference) -> Future[Data]:
         if not self._local_objects.prefetch_file(reference.key):
@@ -212,9 +220,8 @@ class LocalObjectAccess(BlockingObjectAccess):
         return self.start_operation(self._object_store.put_group(objects, patches))
 
     def open_pack(self, key: str) -> PackWriter:
-        return _ReservedPackWriter(
-            self._local_objects, key, self.start_operation(self._local_objects.reserve_keys([key]))
-        )
+        reservation = self.start_operation(self._local_objects.reserve_keys([key]))
+        return _ReservedPackWriter(self._local_objects, key, reservation, self._should_sync_packs)
 
     def _read_object(self, reference: ObjectReference) -> Data:
         data: Data | None = self._local_objects.read_range(get_whole_range(reference))

@@ -9,7 +9,7 @@ import sys
 
 from expunge.config import NodeConfig
 from expunge.errors import AttemptClosedError
-from expunge.storage.durability import create_disk_error, write_all
+from expunge.storage.durability import create_disk_error, sync_descriptor, write_all
 from expunge.storage.object_files import CorruptCopyError, get_object_path, get_objects_directory, read_file_range
 from expunge.storage.object_protocol import ObjectRange, ReserveObjects
 from expunge.storage.partial_copies import read_partial_copy
@@ -55,7 +55,7 @@ class LocalObjects:
     def node_name(self) -> str:
         return self._node.name
 
-    def append_reserved(self, key: str, *parts: bytes | memoryview) -> None:
+    def append_reserved(self, key: str, *parts: bytes | memoryview, should_sync: bool = False) -> None:
         """Append to a recomputable object, once `reserve_keys` has returned for `key`."""
         try:
             # No descriptor stays open between calls, because it would keep the blocks of a swept file allocated.
@@ -63,6 +63,8 @@ class LocalObjects:
             try:
                 if (written_size := os.writev(descriptor, parts)) < sum(map(len, parts)):
                     write_all(descriptor, b"".join(parts)[written_size:])
+                if should_sync:
+                    sync_descriptor(descriptor)
             finally:
                 os.close(descriptor)
         except FileNotFoundError:

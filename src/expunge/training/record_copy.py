@@ -11,6 +11,7 @@ import pyarrow as pa
 
 from expunge.catalog import get_layouts, get_local_index
 from expunge.data.batches import EncodedBatch, encode_batch, encode_marker_batch
+from expunge.data.object_kinds import COPIED_BATCH_PREFIX
 from expunge.data.records import concatenate_records
 from expunge.data.revisions import create_markers, find_highest_revisions, merge_markers
 from expunge.formats import BATCH_GROUP, BatchObject, create_object_key
@@ -52,7 +53,7 @@ def _select_markers_to_send(context: JobContext, markers: np.ndarray) -> np.ndar
 
 
 def _write_batch(context: JobContext, number: int, batch: EncodedBatch) -> CopiedBatch:
-    key = create_object_key(BATCH_GROUP, context.job.attempt_id, f"copy-{number}")
+    key = create_object_key(BATCH_GROUP, context.job.attempt_id, f"{COPIED_BATCH_PREFIX}{number}")
     reference = context.objects.start_put(key, batch.data).result()
     return CopiedBatch(BatchObject(reference, batch.index_size, batch.index_digest), batch.shard_indexes, batch.routes)
 

@@ -1,13 +1,17 @@
 """Several objects in one call, and packs that a trainer appends to a reserved file."""
 
 import asyncio
+import os
 import random
+import threading
 
 import pytest
 
+from expunge.catalog import Catalog
 from expunge.errors import AttemptClosedError, UnavailableError
 from expunge.formats import ObjectReference
 from expunge.services.object_access import LocalObjectAccess
+from expunge.services.store import directory
 from expunge.services.trainer.segment_patches import SegmentPatcher
 from expunge.storage.local_objects import LocalObjects
 from expunge.storage.object_protocol import ObjectGroup
@@ -91,3 +95,46 @@ async def test_rewritten_segment_is_sent_as_a_patch_to_the_owners_with_a_valid_b
     await wait_until_async(lambda: len(cluster.list_holders(reference.key)) == 3)
     assert [cluster.get_path(index, reference.key).read_bytes() for index in range(3)] == [data] * 3
     assert sorted(name for name, request in requests if request == "WriteObjects") == ["node-1", "node-2"]
+
+
+@pytest.mark.parametrize(("should_sync_packs", "expected_mebibytes"), [(False, []), (True, [4, 8, 9])])
+async def test_pack_of_a_build_is_flushed_in_steps(
+    cluster: StoreCluster, monkeypatch, should_sync_packs: bool, expected_mebibytes: list[int]
+) -> None:
+    sizes = []
+    monkeypatch.setattr(
+        "expunge.storage.local_objects.sync_descriptor", lambda descriptor: sizes.append(os.fstat(descriptor).st_size)
+    )
+    local_objects = LocalObjects(cluster.pool, cluster.nodes[0], str(cluster.get_directory(0)))
+    objects, loop = cluster.open_objects(), asyncio.get_running_loop()
+    access = LocalObjectAccess(objects, loop, local_objects, None, True, should_sync_packs=should_sync_packs)
+    pack = access.open_pack("shard-0/1-checkpoints-0")
+    await asyncio.wrap_future(pack._reservation)
+    for _ in range(9):
+        pack.append(bytes(2**20))
+    pack.finish().result()
+    assert [size / 2**20 for size in sizes] == expected_mebibytes
+
+
+async def test_stalled_writes_of_a_build_delay_neither_a_model_nor_ingest(cluster: StoreCluster, monkeypatch) -> None:
+    may_finish, stalled_paths, replace_files = threading.Event(), [], directory.replace_files
+
+    def stall_build_files(files, **options) -> None:
+        if "-copy-" in (path := next(iter(files))) or "shard-4096" in path:
+            stalled_paths.append(path)
+            may_finish.wait(60)
+        replace_files(files, **options)
+
+    monkeypatch.setattr(directory, "replace_files", stall_build_files)
+    await cluster.sweep(last_attempt_id=0, catalog=Catalog(1, 1, 0, ()))
+    objects = cluster.open_objects()
+    keys = [f"{prefix}-{index}" for prefix in ("batches/1-copy", "shard-4096/2-segment") for index in range(8)]
+    build_writes = asyncio.gather(*(objects.put(key, b"records") for key in keys))
+    try:
+        await wait_until_async(lambda: len(stalled_paths) >= 12)
+        for key in ("shard-0/3-model", "batches/4-batch"):
+            await objects.put(key, b"data")
+        assert not build_writes.done()
+    finally:
+        may_finish.set()
+        await build_writes

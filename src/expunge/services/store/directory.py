@@ -17,8 +17,10 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
+from expunge.catalog import get_ensemble_id
+from expunge.data.object_kinds import COPIED_BATCH_PREFIX
 from expunge.errors import DiskFullError, InvalidInputError
-from expunge.formats import BATCH_GROUP, ObjectReference
+from expunge.formats import BATCH_GROUP, ObjectReference, parse_shard_group
 from expunge.services.store.references import References, get_group
 from expunge.storage.durability import (
     DISK_STEP_BYTES,
@@ -66,6 +68,8 @@ class ObjectDirectory:
         # Separate threads, so that a read does not wait for an fsync, nor a model for a large batch or a sweep.
         self._executors = [ThreadPoolExecutor(_THREAD_COUNT, "objects") for _ in range(4)]
         self._unsynced_executor, self._synced_executor, self._batch_executor, self._deletion_executor = self._executors
+        self._build_executor = ThreadPoolExecutor(_THREAD_COUNT, "build-objects")
+        self._executors.append(self._build_executor)
 
     async def open(self) -> None:
         """Build the index, and delete the temporary files of earlier processes."""
@@ -173,8 +177,7 @@ class ObjectDirectory:
             for key, size in sizes.items():
                 self._set_size(key, size if is_written else INVALID_SIZE)
 
-        synced_executor = self._batch_executor if group == BATCH_GROUP else self._synced_executor
-        executor = synced_executor if should_sync else self._unsynced_executor
+        executor = self._select_synced_executor(reference.key) if should_sync else self._unsynced_executor
         await self._run_operation(sizes, _run_in(executor, write_files), finish_write)
 
     async def reserve(self, keys: list[str]) -> None:
@@ -235,6 +238,15 @@ class ObjectDirectory:
             await asyncio.shield(operation)
         except OSError as error:
             raise create_disk_error(error) from error
+
+    def _select_synced_executor(self, key: str) -> ThreadPoolExecutor:
+        """Copy jobs and unpromoted shards have their own threads, so no other write queues behind a build."""
+        group, catalog = get_group(key), self._references.view.catalog
+        if group == BATCH_GROUP:
+            return self._build_executor if COPIED_BATCH_PREFIX in key else self._batch_executor
+        if catalog is None or (shard_index := parse_shard_group(group)) is None:
+            return self._synced_executor
+        return self._synced_executor if get_ensemble_id(shard_index) == catalog.promoted_id else self._build_executor
 
     def _set_size(self, key: str, size: int) -> None:
         group = get_group(key)

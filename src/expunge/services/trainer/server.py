@@ -152,6 +152,7 @@ class Trainer:
                 self._file_executor,
                 is_inline,
                 SegmentPatcher() if job.kind == "rewrite" else None,
+                should_sync_packs=not ensemble.is_ready,
             )
 
         def commit_checkpoints(manifest: ObjectReference) -> None:
