@@ -4,11 +4,12 @@ import pytest
 from msgspec import msgpack
 
 from expunge.catalog import MAX_SHARD_COUNT
+from expunge.control.restore_catalog import rebuild_incomplete_ensembles
 from expunge.control.state import get_result_key
 from expunge.data.sealing import ResultCipher
 from expunge.errors import EnsembleBusyError
 from expunge.formats import ShardResult
-from expunge.protocol import PinShard
+from expunge.protocol import DeleteEnsemble, PinShard
 from tests.control.test_ensembles import create_ensemble, finish_jobs
 from tests.support.control import TICK_SECONDS, ControlDriver
 
@@ -30,16 +31,37 @@ def test_copies_into_the_promoted_ensemble_keep_a_slot_during_a_wave():
     driver.advance_time(TICK_SECONDS)
     with pytest.raises(EnsembleBusyError):
         driver.run_iteration(PinShard(0, needs_all_records=True))
-    driver.erase(*range(8))
+    assert driver.machine.erasures.get_details(driver.erase(*range(8))).status.has_partial_counts
     assert sorted(job.kind for job in driver.list_jobs()) == ["copy", "train"]
 
 
-def test_sealed_result_of_a_restore_gets_the_digest_of_the_first_clean_model():
-    driver, cipher = create_driver(), ResultCipher(b"")
+def add_restored_result(driver, cipher):
     erasure_id = driver.erase(0)
     result = cipher.seal_result(ShardResult(erasure_id, MAX_SHARD_COUNT, 1, (1).to_bytes(4, "little"), 0), bytes(8))
     driver.stored[get_result_key(result)] = msgpack.encode(result)
     driver.replace_leader()
+    return erasure_id
+
+
+def test_deletion_drops_a_restored_result_that_has_no_digest_yet():
+    driver = create_driver()
+    erasure_id = add_restored_result(driver, ResultCipher(b""))
+    driver.run_iteration(DeleteEnsemble(1))
+    driver.replace_leader()
+    assert driver.machine.erasures.get_details(erasure_id).results == []
+
+
+@pytest.mark.parametrize(
+    ("counts", "promoted_id", "ready_ids"), [((99, 100), 0, [0, 1]), ((100, 50), 0, [0]), ((50, 100), 1, [1])]
+)
+def test_ensemble_that_has_lost_many_records_is_built_again(counts, promoted_id, ready_ids):
+    catalog = rebuild_incomplete_ensembles(create_driver().machine.shards.catalog, dict(enumerate(counts)))
+    assert (catalog.promoted_id, [item.id for item in catalog.ensembles if item.is_ready]) == (promoted_id, ready_ids)
+
+
+def test_sealed_result_of_a_restore_gets_the_digest_of_the_first_clean_model():
+    driver, cipher = create_driver(), ResultCipher(b"")
+    erasure_id = add_restored_result(driver, cipher)
     for _ in range(100):
         finish_jobs(driver)
     driver.replace_leader()

@@ -112,6 +112,7 @@ class EnsembleManager:
         if self._is_copy_source(ensemble_id):
             raise EnsembleBusyError(f"the records of ensemble {ensemble.name} are still being copied to another one")
         shards = self._shards.by_ensemble[ensemble_id]
+        self._erasures.drop_restored_results(shards)
         # The promoted ensemble was built without the records of earlier erasures, so it cannot count those.
         self._erasures.mark_partial_counts(shards, self._shards.promoted[0].ready_sequence)
         for shard in self._shards:

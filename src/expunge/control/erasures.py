@@ -142,12 +142,15 @@ class ErasureTracker:
         self._recent_id_count = self.count_recent_ids(now)
         self._recent_id_count += sum(id_count for id_count in id_counts if id_count <= MAX_INDIVIDUAL_ID_COUNT)
         self._last_admission_time = now
+        # Until the copies that follow a restore have ended, each ensemble may hold records that the others lack.
+        has_partial_counts = self._shards.pending_copy_counts[self._shards.catalog.promoted_id] > 0
         for record in records:
             record.status = replace(
                 record.status,
                 deadline_seconds=self._deadline_seconds,
                 requested_at=requested_times.get(record.status.id),
                 ensembles=self._ensembles,
+                has_partial_counts=has_partial_counts,
             )
             routes = erasure_routes.get(record.status.id, {})
             record.sealed_routes = self._cipher.seal_routes(routes, record.status.id)
@@ -270,6 +273,21 @@ class ErasureTracker:
             self._advance_erasure(erasure, unix_time)
         if not shard.untrained:
             self.untrained_shards.pop(shard.record.index, None)
+
+    def drop_restored_results(self, shards: Iterable[Shard]) -> None:
+        """Drop a restore's results for the deleted `shards`. Without a digest, each says that no record remains."""
+        for shard, erasure in ((item, pending) for item in shards for pending in item.untrained if pending.results):
+            erasure_id, index = erasure.record.status.id, shard.record.index
+            if get_ensemble_id(index) != FOUNDING_ENSEMBLE_ID:
+                index = self._result_cipher.compute_pseudonym(erasure_id, index)
+            if (position := self._restored_indexes.pop((erasure_id, index), None)) is None:
+                continue
+            self._write_batch.save(get_result_key(erasure.results[position]), None)
+            last_result = erasure.results.pop()
+            if position < len(erasure.results):
+                erasure.results[position] = last_result
+                if (erasure_id, last_result.shard_index) in self._restored_indexes:
+                    self._restored_indexes[erasure_id, last_result.shard_index] = position
 
     def mark_partial_counts(self, shards: Iterable[Shard], max_sequence: float) -> None:
         """Record that `shards` will never report on their pending erasures through `max_sequence`."""

@@ -6,6 +6,9 @@ from msgspec.structs import replace
 
 from expunge.catalog import Catalog
 
+# Of the largest ensemble's records. Complete ensembles differ slightly, as a backup copies shards at different times.
+MIN_RECORD_SHARE = 0.95
+
 
 def select_restored_catalog(catalogs: Sequence[Catalog], stored_ensemble_ids: Container[int]) -> Catalog:
     """Return the newest of the `catalogs` of the restore's sources: the metadata, the disks and a backup.
@@ -29,22 +32,11 @@ def select_restored_catalog(catalogs: Sequence[Catalog], stored_ensemble_ids: Co
     return replace(newest, last_id=max(catalog.last_id for catalog in catalogs), ensembles=tuple(restored))
 
 
-def rebuild_incomplete_ensembles(
-    catalog: Catalog, backup_catalog: Catalog, record_counts: Mapping[int, int]
-) -> Catalog:
-    """Return to `building` each ensemble that the backup lacks, and that has fewer records than one that it holds.
-
-    Such an ensemble has only what the surviving disks held, so it must not answer before the copy jobs have finished.
-    """
-    backup_ids = [item.id for item in backup_catalog.ensembles if item.is_ready and catalog.find_ensemble(item.id)]
-    if not backup_ids:
-        return catalog
-    source_id = max(backup_ids, key=lambda key: (key == backup_catalog.promoted_id, record_counts[key]))
-    incomplete_ids = {
-        item.id
-        for item in catalog.ensembles
-        if item.id not in backup_ids and record_counts[item.id] < record_counts[source_id]
-    }
+def rebuild_incomplete_ensembles(catalog: Catalog, record_counts: Mapping[int, int]) -> Catalog:
+    """Return to `building` each ensemble that has lost many records, so that it answers nothing until it has all."""
+    source_id = max((item.id for item in catalog.ensembles if item.is_ready), key=record_counts.__getitem__)
+    min_count = MIN_RECORD_SHARE * record_counts[source_id]
+    incomplete_ids = {item.id for item in catalog.ensembles if record_counts[item.id] < min_count}
     ensembles = (
         replace(item, ready_sequence=None) if item.id in incomplete_ids else item for item in catalog.ensembles
     )

@@ -236,12 +236,10 @@ class Restoration:
         return replace(catalog, revision=plan.epoch_start + 1) if any(item.revision for item in catalogs) else catalog
 
     def _rebuild_incomplete_ensembles(self, catalog: Catalog, records: MergedRecords) -> Catalog:
-        if self._backup is None:
-            return catalog
         record_counts: Counter[int] = Counter()
         for copy in records.copies:
             record_counts[get_ensemble_id(copy.shard_index)] += copy.record_count
-        new_catalog = rebuild_incomplete_ensembles(catalog, self._backup.catalog, record_counts)
+        new_catalog = rebuild_incomplete_ensembles(catalog, record_counts)
         if new_catalog.promoted_id != catalog.promoted_id:
             names = catalog.get_ensemble(None).name, new_catalog.get_ensemble(None).name
             logger.warning("ensemble %s has lost records and is built again, so %s is now promoted", *names)
