@@ -106,7 +106,7 @@ machines. Vowpal Wabbit took 2.77 and 2.98 s on the first, and the kernels alone
 | `dceed4e`, with and without mapping, on a contended host | 28 | 2.22, 2.29 | | 136, 114 | 63, 43 |
 
 In the last row the CPUs waited 26 to 51 s for the host, against 2 to 8 s in the others. No peer ran beside it, so it
-does not exclude a regression.
+does not exclude a regression. [Later runs](release-comparison.md) do.
 
 **The target of 0.4 is missed.** Of the 1.37 s, 0.12 s pass before the first job and 0.08 s after the last write. The
 trainers used 23.8 CPU seconds, the other roles 8.0, and 8.2 were idle. A job takes 156 ms against a roofline of 111.

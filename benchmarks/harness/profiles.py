@@ -116,7 +116,8 @@ PROFILES = {
     ),
     "small": Profile(),
     "many-shards": Profile(shards=1024, slots_per_node=4),
-    "medium": _MEDIUM,
+    # More slots hardly shorten a wave on 32 CPUs, and delay predictions (journal/release-comparison.md).
+    "medium": dataclasses.replace(_MEDIUM, slots_per_node=6),
     "full": _FULL,
     # Needs PyTorch, and examples/pytorch_model on PYTHONPATH.
     "neural": dataclasses.replace(
