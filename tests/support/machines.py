@@ -5,6 +5,7 @@ import os
 import re
 import shlex
 import shutil
+import signal
 import ssl
 import subprocess
 import urllib.error
@@ -111,6 +112,10 @@ class MachineCluster:
         for name in names:
             self.supervisors[name].wait()
             (self.get_data_directory(name) / "cluster.json").unlink(missing_ok=True)
+        # A child that started after the listing is in the group of its supervisor's guard, which was killed above.
+        for process in processes:
+            with suppress(ProcessLookupError):
+                os.killpg(process.pid, signal.SIGKILL)
 
     def stop_node(self, name: str) -> None:
         self.supervisors[name].terminate()
