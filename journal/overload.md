@@ -85,3 +85,23 @@ machine.
 
 - The gateway uses the predictor's batched accepts, and backups have their own pins.
 - A predictor whose store does not answer for a second reads a private copy of the model from another node.
+
+## Longer runs on smaller machines
+
+`benchmarks/overload.py --nodes 1` with seeds 1 to 3 and 10 s for each load, after cb4e930, on virtual machines with 8 CPUs whose
+hosts are shared.
+
+| | Seed 1 | 2 | 3 |
+|---|---|---|---|
+| Others' p99 beside the largest requests; beside pipelining, ms | 9.3; 3.6 | 8.7; 2.6 | 7.1; 2.7 |
+| Built-in model at 150,000 offered: answered a second; acknowledgment p50, ms | 42,800; 196 | 34,100; 263 | 36,400; 295 |
+| Plug-in: measured capacity, a second | 2,388 | 2,774 | 3,115 |
+| Half of it beside `evaluate`: p99, ms; refused | 7.0; none | 16; none | 238; 19% |
+| Half of it without `evaluate`, with erasures: p99, ms; refused | 21; none | 40; none | 216; 4% |
+| Three times: share of the capacity answered | 64% | 52% | 42% |
+| Acknowledgment p50 at half; at three times, ms | 22; 25 | 23; 24 | 27; 27 |
+
+These are worse than the 3 s runs above. With seed 3, half of the measured capacity already saturated the predictor, so either the
+core slowed down by half after that measurement, or the scoring queue has a slow mode. The runs do not separate the two. The next
+step is to record the model's CPU time for each input in every phase. Reaching 90% probably needs the refusals on another core
+than the model, which the built-in model would need as well.
