@@ -30,16 +30,16 @@ whoever reads the metadata store can link the shards of a lone erasure by timing
 
 ## Speed
 
-[The manual](../docs/ensembles.md#priority) has the one run at medium. Smaller runs of `benchmarks/ensemble_build.py`, on a shared machine:
+[build-priority.md](build-priority.md) has the runs at medium. Smaller runs of `benchmarks/ensemble_build.py`, on a shared machine:
 
 | Records, shards | Import | Build | Ingest to vote, p99 | Slowest acknowledgment |
 |---|---|---|---|---|
 | 3 million, 32 | 11.9 s | 11.0 s | 2.5 s | 0.22 s |
 | 7.5 million, 128 | 15.0 s | 11.4 s | 4.5 s | 0.23 s |
 
-Medium's 24 s to the vote and its 7.9 s acknowledgment are unexplained. A first guess was that copy jobs take each slot while
+Medium's 24 s to the vote and its 7.9 s acknowledgment were first attributed to the scheduler. The guess was that copy jobs take each slot while
 ingest jobs wait for their rate limit. In simulated time the longest wait was 5.06 s with and without reserved slots, so that change
-was dropped. A [stalled disk](disk-contention.md) is the next suspect, and was not measured.
+was dropped. The probable cause is the [writeback of checkpoints](build-priority.md).
 
 With one ensemble, `benchmarks/peers/serving.py` gave 54,500-56,900 requests a second on one core, against 57,200-60,200 for release
 0.1.0, in three alternating runs; without the token, both gave about 25,800. That compares all changes since the release, not this one alone.
