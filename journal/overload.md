@@ -78,8 +78,10 @@ of 16 calls or 2 ms, with four iterations between them. Slower models keep the t
 twice the capacity in refusals takes 11% of it.
 
 **Missed:** 10 ms beside `evaluate`. Half capacity has a p99 of 9 to 17 ms without `evaluate` too. After these runs, a chunk was made
-to wait up to 30 ms for a burst to drain, not for one batch. That gave 16 and 18 ms at a load average of 70 to 80, and was not measured on an idle
-machine.
+to wait up to 30 ms for a burst to drain, not for one batch. No gain from that has been shown. It gave 16 and 18 ms at a load average of
+70 to 80. Its one run on an idle machine was the worst of all: 36 ms beside `evaluate`, 171 ms beside erasures, and 50% of capacity
+answered, with acknowledgments at 32 ms against 23. That run measured a capacity of 3,228, so it also offered the most load. Three seconds
+may be too short to measure the capacity.
 
 ## Gateway and store
 
