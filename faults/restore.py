@@ -6,8 +6,12 @@ import shutil
 import time
 from collections.abc import AsyncIterator
 from contextlib import ExitStack, asynccontextmanager
+from pathlib import Path
 
+from expunge.data.object_kinds import PARTIAL_COPY_GROUP
 from expunge.formats import EPOCH_SHIFT
+from expunge.storage.objects import compute_digest
+from expunge.storage.partial_copies import split_partial_copy
 from faults.cluster import Backup, Cluster
 from faults.commands import CommandError, interrupt_command, run_command
 from faults.disk_search import decode_file
@@ -125,4 +129,12 @@ async def run_restore(target: Target, *flags: object, expects_lost_erasures: boo
 def list_surviving_texts(cluster: Cluster) -> list[str]:
     """Return the canary tokens in the complete objects of the stopped nodes."""
     paths = (node.objects_directory / key for node in cluster.nodes for key in list_object_keys(node))
-    return sorted({token for path in paths for token in decode_file(path.read_bytes()).tokens})
+    return sorted({token for path in paths for token in decode_file(_read_complete_bytes(path)).tokens})
+
+
+def _read_complete_bytes(path: Path) -> bytes:
+    """A partial copy is written in place, so a kill can leave its last range torn."""
+    if path.parent.name != PARTIAL_COPY_GROUP:
+        return path.read_bytes()
+    index, *ranges = map(bytes, split_partial_copy(path.read_bytes()) or [b""])
+    return b"".join(data for data in ranges if compute_digest(data) in index)
