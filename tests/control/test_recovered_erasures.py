@@ -123,3 +123,13 @@ def test_restore_adds_no_result_to_a_retrained_erasure():
     state = restore.RestoredState(FIRST_NUMBER, HEAD, 0)
     state.add_erasures([ENTRY], set(), {ERASURE.id: known}, [replace(create_result(3), shard_index=-1)], [])
     assert restore.load_erasures(state.take_changes().state) == [known]
+
+
+@pytest.mark.parametrize(
+    ("has_archive", "commit_number", "is_revoked"),
+    [(True, 1000, False), (False, 1000, True), (True, FIRST_NUMBER, True)],
+)
+def test_snapshot_between_an_append_and_its_commit_revokes_nothing(has_archive, commit_number, is_revoked):
+    nodes = LedgerContents(OLD.entries, commit_number, has_archive=has_archive)
+    plan = plan_restore(nodes, [OLD], DiskEvidence(1), accepts_lost_ledger=False)
+    assert bool(plan.revoked_statuses) == is_revoked

@@ -41,6 +41,8 @@ class LedgerContents:
     erasures: list[ErasureDetails] = field(default_factory=list)
     # By erasure id, the epoch of the restore that revoked its earlier statuses.
     revocation_epochs: dict[str, int] = field(default_factory=dict)
+    # Whether this copy names a ledger archive. After a rollback, its cluster then leads only in a new epoch.
+    has_archive: bool = False
 
 
 @dataclass(frozen=True)
@@ -202,11 +204,22 @@ def _find_untrue_ids(
     statuses: list[ErasureStatus], chain_entries: Mapping[str, LedgerEntry], epoch_start: int, nodes: LedgerContents
 ) -> set[str]:
     """Return the ids of the acknowledged `statuses` after which a version may have been served without the erasure."""
+    # A leader keeps committing while an append is in flight. A snapshot of that time has the entry and a later
+    # watermark without it, and is still a prefix of the same history.
+    pending_entries = [
+        entry
+        for head, entry in nodes.entries.items()
+        if nodes.has_archive
+        and head.sequence == nodes.head.sequence + 1
+        and entry.commit_number >> EPOCH_SHIFT == nodes.commit_number >> EPOCH_SHIFT
+    ]
 
     def was_forgotten(status: ErasureStatus) -> bool:
         entry = chain_entries.get(status.id)
         if entry is None or entry.commit_number == epoch_start or entry.sequence != status.sequence:
             return True
+        if entry in pending_entries:
+            return False
         # The nodes lost the entry, and committed on without it.
         return nodes.head.sequence < entry.sequence and nodes.commit_number > entry.commit_number
 

@@ -70,6 +70,7 @@ class LedgerSource:
                 self.lost_majority_watermark = item.rank
             elif item.key == ARCHIVE_KEY:
                 self.archive_items.append(item)
+                contents.has_archive = True
 
 
 async def read_node_ledger(ledger: Ledger, key_fingerprint: bytes) -> LedgerSource:
