@@ -60,3 +60,34 @@ reducers' tree came later: a wave of 50,000 on 100 machines took 1.56 s without 
 900,000 records, one slot each; 48 machines had 8 cores and 52 had 2. Import and training took 14.5 s. Three waves of 5,000 took
 1.66 s (the first after the import, with every check), 1.46 s and 1.35 s. In the first, the jobs ended at 0.8 s, and two
 groups took 0.45 and 0.3 s to load.
+
+## Three whole runs, and the release
+
+c7d34bb on three clusters of 16 machines at the same time, with the seeds 1 to 3:
+`wave_recovery.py --profile full --hedge-seconds 0.05 --quiet-seconds 10`. Every check passed, and no prediction failed.
+37dd66a ran once, ten minutes earlier, on 16 other machines with its 4 slots each. The builds did not alternate.
+
+| | Run 1 | Run 2 | Run 3 | 37dd66a |
+|---|---|---|---|---|
+| Recovery: new, adjacent, uniform, s | 5.77, 3.38, 3.36 | 4.09, 3.24, 3.74 | 5.48, 4.64, 3.77 | 14.7, 13.9, 12.3 |
+| Wave purged, s | 16, 25, 32 | 15, 26, 29 | 15, 29, 30 | 32, 94, 107 |
+| Prediction p99 before the wave, ms | 84, 35, 22 | 68, 87, 49 | 74, 33, 44 | 101, 62, 82 |
+| nginx's p99 on the same machines, before the run, ms | 21 | 37 | 46 | |
+| Prediction p99 in the wave, ms | 115, 51, 48 | 65, 63, 52 | 84, 60, 57 | 322, 473, 215 |
+| Acknowledgment p50 before the wave, ms | 699, 107, 105 | 690, 103, 94 | 699, 115, 119 | 947, 235, 234 |
+| The same in the wave, ms | 927, 254, 261 | 698, 248, 255 | 824, 325, 255 | 1,432, 1,222, 1,460 |
+| Individual purge p50, s | 2.7, 0.8, 0.6 | 2.0, 0.6, 0.7 | 2.5, 0.7, 0.7 | 29, 19, 21 |
+| Ingest to vote p99, wave included, s | 9.6, 6.5, 6.3 | 8.1, 6.5, 6.7 | 10.0, 7.8, 6.3 | 28, 34, 34 |
+| Lowest vote | 1,021 | 1,021 | 1,020 | 841 |
+| Import: durable, trained, s | 243, 324 | 275, 332 | 322, 370 | 347, 378 |
+| Afterwards, with history checks only: a second wave of new accounts, s | 1.68 | 1.97 | 2.02 | |
+| Ingest to vote p99 before that wave (105 samples), s | 4.9 | 4.9 | 5.1 | |
+| Then a uniform wave with a machine killed, s | 8.91, the leader's | 6.62 | 8.87, the leader's | |
+
+**The worst wave is the first one, and its shape is not the cause:** the same shape later took under half as long. It starts
+about 15 s after the import. On the one machine that I examined, the trainers used under one core in it, and the store used 0.7
+cores before any load. The deletion of the import's batches is the likely cause, but I did not trace it.
+
+In the quiet periods with a p99 of 84, 68 and 87 ms, the generator itself sent 39, 20 and 60 ms late at its p99. The audit took
+6.8 to 6.9 s, against 5.3 s in [the release's own run](full-scale.md#sixteen-machines). Private memory afterwards, on three machines: predictor 139-156 MB,
+reducer 311-349 MB, trainer 512-915 MB, store 534-1,192 MB, leader 88 MB.
