@@ -29,6 +29,13 @@ The changes were not measured separately. Medium on four 8-core virtual machines
 |---|---|---|---|---|---|
 | On (new machines) | 80.6; 101.9 | 2.06, 1.85; 3.48, 2.22 | 1.46 | 0.20; 2.0 | 5.8; 12.2 |
 | Off | 75.1; 84.4 | 2.59, 1.55; 1.68, 1.98 | 0.88 | 0.14; 0.60 | 4.5; 6.3 |
+| On | 72.1; 84.7 | 2.78, 1.54; 2.43, 2.38 | 1.11 | 0.19; 0.83 | 5.2; 7.5 |
+
+**On separate machines the changes gained nothing, and the run without them had the lowest latencies.** That run had no stall to remove.
+In the last run the copy took 42.0 s instead of 47.8 s, and the training 42.7 s instead of 36.6 s, as more slots and the flushes would
+predict. The faster return of slots is the first suspect for the latencies. The first wave after an import is slow, which lowers every
+ratio: against the second wave alone they are 1.54, 1.18 and 1.56. The changes stay for the stall on a shared disk. The deciding
+measurement, alternating runs of each change on one idle machine, was not made.
 
 On one 32-core machine at a load average of 94 to 172, with the changes, the slowest acknowledgment took 1.3 s, the p99 of ingest to
 vote was 10.0 s, and the build took 90.5 s against 48.4 s. The run without them was interrupted before its report.
