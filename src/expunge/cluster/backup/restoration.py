@@ -239,6 +239,12 @@ class Restoration:
         record_counts: Counter[int] = Counter()
         for copy in records.copies:
             record_counts[get_ensemble_id(copy.shard_index)] += copy.record_count
+        if self._backup:
+            # Records that are newer than the backup can outweigh a lost shard, so an ensemble with one counts as empty.
+            backup_ids = {item.id for item in self._backup.catalog.ensembles if item.is_ready}
+            for ensemble in catalog.ensembles:
+                if ensemble.id not in backup_ids and not all(map(self._disks.manifests.get, ensemble.shard_indexes)):
+                    record_counts[ensemble.id] = 0
         new_catalog = rebuild_incomplete_ensembles(catalog, record_counts)
         if new_catalog.promoted_id != catalog.promoted_id:
             names = catalog.get_ensemble(None).name, new_catalog.get_ensemble(None).name
