@@ -1,9 +1,10 @@
 # The independent check of the promises
 
-The check was made four times, each time by a model that wrote none of the product. The first built the harness;
+The check was made five times, each time by a model that wrote none of the product. The first built the harness;
 [its findings](fault-harness-findings.md) have three bugs. The second listed the promises again from the finished
 documents, reviewed the late changes, and ran new workloads. The third did the same after the last speed changes, and the
-fourth after the last fixes. [Its runs](#the-runs-at-3d570fc) cover the released code. `faults/README.md` has the commands.
+fourth after the last fixes. [Its runs](#the-runs-at-3d570fc) cover release 0.1.0, and
+[the fifth](#the-fifth-check-release-020) covers release 0.2.0. `faults/README.md` has the commands.
 
 ## The problem: a truth that does not come from the cluster
 
@@ -63,11 +64,150 @@ versions that a client saw were recomputed in full. The canary, order and retent
 | | A node restarts without downtime | `restart_node` sends SIGTERM under load, and P4 applies. |
 | Guarantees | Clock offsets do not matter | Jumps of up to +25 hours and -3 days, on separate machines. Clock rates are left to the simulation. |
 
-These are tested, but not under random faults: S3, TLS, an existing etcd, `--trust-disk`, restores with a lost ledger,
-added nodes, the `network` model, vectors and plug-ins, `idle_priority`, previews, receipts and reports, the Open
+These are tested, but not under random faults: TLS, `--trust-disk`,
+added nodes, the `network` model, vectors and plug-ins, `idle_priority`, previews, reports, the Open
 Inference routes, token scopes, file imports, and the SDK after a `fork` or with an invalid server certificate. Nothing here
 measures resource use over days. Nothing checks P5's "on any CPU" beyond x86-64, as Guarantees says. Nothing checks that
 the shards of a `retrained` erasure vote, because a later erasure may have fenced them again.
+
+## The fifth check: release 0.2.0
+
+Recovery, the quorum, the data path and serving had all changed since 37dd66a, and workers, ensembles and revisions were new.
+The promises above still apply. [Operator faults](operator-faults.md) lists those of backups and receipts. These were added:
+
+| Page | Statement | Checked by |
+|---|---|---|
+| Guarantees | A full queue refuses, and loses nothing that it accepted | Five `fill_*` faults, each with a failover at the limit. |
+| Quorum | A change survives any crash; at least three members remain; five resume without one | `change_quorum`, `resume_without_member`, `misuse_quorum`, and recoveries during and across a change. |
+| Workers | A worker stores nothing, and no purge waits for one | Worker faults, and a search of its directories. Clients ask its predictor too. |
+| Ensembles | Erasures cover every ensemble; a promotion is one version; every restore recovers them | Shadow traffic under all checks, `replace_ensemble`, `misuse_ensembles` and `recover_across_promotion`. |
+| Secrets | No request fails in a rotation; a step out of order is refused; older backups restore | `rotate_secrets` and `recover_across_rotation`, for `internal_token` only. |
+| Records | Only the highest revision remains | `--revisions` keeps sending lower ones with the opposite label, and P5 would see any. |
+
+Not checked under faults: retention, a correction that arrives after its record, TLS, and the rotation of the other secrets.
+The campaigns' segments are too small to be replicated as patches. Only the peak load runs have larger ones, and end with an audit.
+
+### What it found
+
+Each bug has a regression test. "Reading" means that it was found in the code, while a schedule was written or a report explained.
+
+| | Found by | Bug | Fix |
+|---|---|---|---|
+| 1 | Known | The API gave a lower bound as `matched_records` if a job's results were lost. | The counts stay null, as in a receipt. A flag beside the number would have left older clients with a wrong one. |
+| 2 | Known | An erasure stayed `purged` after a restore of old disks. | The restore reopens it if a disk holds one of its records, or if both the ledger and the metadata predate its purge. Its second purge outranks the first in the ledger. |
+| 3 | Seed 2107 | Fix 2 failed on `s3` after an interrupted restore, whose first attempt had repaired the ledger. | The reopened records are written in one transaction with the watermark. |
+| 4 | Seeds 1002, 1007 | **One damaged checkpoint failed every restore**, after the new epoch had begun. A kill can leave one. | The error of a ranged read stays in its future, where the caller skips the checkpoint. |
+| 5 | Seeds 1007, 1113 | A restore left out records that the surviving disk held only in a partial copy of a batch. | It merges the verified ranges. |
+| 6 | Seed 1119 | **After a restore of a backup from before a promotion, the promoted ensemble served and exported 54 of 1,266 records** until its copy jobs had run. | That ensemble is built again, and the backup's is promoted. Exports are refused until the copies end. |
+| 7 | Seeds 1006, 1012, 2008, 2163 | A receipt had no digest for a second ensemble's shard, which reads "no record remains". | The first job after a restore supplies the digest. Builds report nothing, and a retrained erasure gains no result. |
+| 8 | Seed 2010 | **A node that had missed two rotation steps stopped the other nodes' stores and gateways.** | A peer that refuses the token counts as down. |
+| 9 | Seed 2107 | Three empty nodes founded etcd before the fourth, with the only disk, told them the real members. | With `--restore`, founding waits for every configured node. |
+| 10 | Reading, seed 2004 | Two concurrent restores could choose one epoch and the same object keys, and both report success. | A restore takes the leader's key. |
+| 11 | Reading | The automatic recovery, and a restore under `up`, could acknowledge an erasure within the lease of a worker's predictor. | Both wait one lease. |
+| 12 | Reading | An old disk kept start counters from before a restore had founded etcd anew, so a later power loss could stop every member. | Every rejoin forgets them. |
+| 13 | Following the documents | Empty ledgers copied the survivor at any start, after which a restore no longer required `--allow-lost-ledger`. | They record the loss in the ledger. |
+| 14 | Seed 1119 again | Fix 6 missed a restore without a backup, after which an incomplete ensemble answered shadow traffic. | Any ensemble with under 95% of the largest one's records is built again. |
+| 15 | Seeds 1119, 1313 | An erasure that arrived while restored ensembles exchanged records got the count of the fullest, which was too low. | Its counts are null. |
+| 16 | Seeds 2464, 2468 | Fix 7 missed an ensemble that was deleted before its first job after the restore. | The deletion drops those results. |
+| 17 | Seeds 2472, 3006 | A snapshot during a ledger append looked like a fork, so a restore acknowledged purged erasures again, with other times and no counts. The cause was read from the code and the times, and reproduced in a unit test. | With an archive, the entry just after the watermark is no evidence of a fork within one epoch. |
+| 18 | Seed 3013 | Newer records outweighed a lost shard in the totals of fix 14, and the shard voted without its older records for a few seconds. | An ensemble that the backup lacks is built again if any shard has no manifest. |
+
+For 2, deleting the old objects inside the restore would cover every case. It was not built, because an operator could then no longer
+undo a mistaken `--discard-newer-records` before the start.
+
+**Wrong guesses.** A frozen worker seemed able to renew its lease from rolled-back metadata. A test on real processes passed without any
+fix, because a lapsed registration id is never used again. And `misuse_ensembles` timed out five times, which I blamed on starved copy
+jobs. Two scheduling changes followed: after a restore the copies keep one slot, and an erasure does not cancel an unpromoted shard's
+copy. The starvation is real in a unit test, but the timeouts went on. The schedule drew 12 promotions for each deletion, and a refused
+promotion waits 30 s. The deletions now have their own client, with the same limit.
+
+### Changes to the checks
+
+| Change | Why |
+|---|---|
+| A lost count may be null, and may no longer be too low. | It replaces an excuse with a check. |
+| Rolled-back disks are searched from the first moment after any recovery. In exchange, `purged` may be repeated whenever the disks predate the purge. | Before, most such disks were searched only after a sweep. |
+| After a rollback, a reply may be from the old epoch for one lease after the nodes stopped. | Only a worker is alive then. P2 and the order of versions still apply. |
+| A repeated request may have the earlier `received_at`, and the lost counts, of the first. | Both are one erasure. A late `received_at` is still reported, and so is one before the first request. |
+| `received_at` may be the time of a retry of another request for the same targets. | The rule was already that the first request to reach a leader sets it. |
+| A purge must survive a rollback if it, or a later one, was reported before the snapshot. | The old rule used `purged_at`, which is set up to 1.7 s before the commit. It demanded what no snapshot holds. |
+| Counts may be null for an erasure between a restore of several ensembles and the first export. | That is fix 15. A number must still be right. |
+| Only the complete ranges of a partial copy count as surviving records. | In seed 3019 a copy held one of a user's two records, so its range was torn, and no digest could confirm it. |
+| An export is repeated while it is refused. | The fault's timeout applies, and the export must still be complete. |
+| `recover_across_quorum_change` no longer puts back the etcd directories of only the old members. | That is a loss of etcd's majority, which the cluster refused as documented. |
+| `rotate_secrets` restarts a forgotten leader 20 s after another node has gone two steps ahead. | It is the documented action, and the other node must survive until then. |
+
+The four earlier changes under [Wrong checks](operator-faults.md#wrong-checks) were reviewed, and hold. `lose_ledger` accepts
+`ledger_rolled_back` only if the restore then names a lost erasure, and P1 still fails if that erasure had been acknowledged.
+
+### Queues at their limits
+
+Three nodes and the clients shared 4 cores. The last column runs from the end of the flood until the sampled erasures were purged.
+
+| Queue | First 429 | Backlog drained after the failover |
+|---|---|---|
+| Unpurged erasures | At 500,000 | 53 s |
+| A gateway's ids, in requests of 100,000 | Within 32 concurrent requests; 3.1 million ids were accepted | 14 to 18 s |
+| Batches | At 4,096 | 1 to 2 s |
+| Predictions | With 3,000 connections | 1 s |
+| Waiting requests | Not reached: the limit of open files allowed 20,000 of 100,000 | 13 to 14 s |
+
+### Runs
+
+Each campaign had its own virtual machine of 4 cores, with network namespaces and loop devices. For a seed that ends in the number *i*,
+the backend is `s3`, `managed_etcd`, `s3` or `existing_etcd` by *i* mod 4. It has a worker if *i* mod 3 is 0, five nodes if that is 1,
+`count_weighted` if *i* mod 5 is below 2, and `--ensembles` if *i* mod 7 is above 3. From 1100 on, it has `--revisions` if *i* mod 6 is below 2.
+A plus marks a commit with uncommitted fixes.
+
+| Commit | Seeds | Runs | Passed | Operator or directed faults | Ordinary faults |
+|---|---|---|---|---|---|
+| 713fda7 | 1000 to 1021 | 22 | 10 | 358 | 335 |
+| f3f7993+ | From 1103 to 1121 | 16 | 7 | 264 | 250 |
+| d667103 | From 1203 to 1221 | 9 | 8 | 108 | 108 |
+| 32daddf+ | From 1303 to 1321 | 17 | 15 | 119 | 130 |
+| 3430b79+ to 32daddf+ | Chosen kinds, from 2000 to 2472, and 1119 again | 41 | 23 | 182 | 51 |
+| **844dcb2** | 3003 to 3021, without 3008 and 3011 | 17 | 14 | 319 | 292 |
+| **844dcb2** | Every directed kind, 4000 to 4011 | 12 | 11 | 53 | 0 |
+| 2eaa791 (fix 17) | 5000 to 5021, without 5004 and 5013. Even seeds: only `roll_back_cluster` on s3 | 20 | 20 | 110 | 60 |
+| 8fc3933 (fix 18) | 6013: `lose_most_disks` and `replace_ensemble` | 1 | 1 | 3 | 4 |
+
+At 844dcb2, the random runs checked 24,884 erasures, 895,861 predictions with 20.9 million scores of erased canaries, 17,708 recomputed
+versions, 29,895 receipts and 14,570 disk searches. Seeds 3006 and 3013 found bugs 17 and 18, and seed 3019 a wrong check. Seed 4000 ran out
+of its 540 s: filling the queue took about 450 s, twice as long as with seed 2000, and the 500,000 erasures were purged about 70 s after that.
+Whether the machine or the code was slower is not known. **No whole round followed fixes 17 and 18**, which change only the restore.
+Seed 6013 drew its restores before its ensemble replacements, so only the regression test covers fix 18.
+
+**Five machines**, with 48 shards, a 2 s lease and no archive. No promise was broken.
+
+| Commit | Seed | Faults | Erasures | Predictions | Recomputed versions |
+|---|---|---|---|---|---|
+| 24ad6af | 1501 | 5 power losses, 3 partitions, 3 pauses | 1,708 | 95,140 | 2,303 |
+| 844dcb2 | 3501 | 9 power losses (five at once, after which one machine stayed off for 30 s), 5 partitions, 5 pauses | 751 | 37,432 | 830 |
+
+**Peak load** at 844dcb2, on the same machines with the default model `subword`: 41,500 predictions and 5 erasures a second. None of the 9.6
+million generator requests, 360,000 SDK predictions or 1,200 erasures failed, and the audit passed.
+
+| Fault | The machine held | Generator p99.9 | SDK p99.9 | Longest acknowledgment |
+|---|---|---|---|---|
+| None | | 71 ms | 94 ms | 0.27 s |
+| Power loss | both leaders | 258 ms | 219 ms | 8.19 s |
+| Cut off | no leader | 147 ms | 183 ms | 5.51 s |
+| Frozen | both leaders | 223 ms | 165 ms | 8.34 s |
+| Frozen | etcd's leader | 136 ms | 131 ms | 5.83 s |
+| Power loss | no leader | 228 ms | 149 ms | 5.46 s |
+
+These tails are two to four times those of 0.1.0 with `logistic`, and one misses the target of 250 ms. An earlier run at d667103 also failed
+no request, but reached 327 and 614 ms when the leader lost power. A first run, whose client machine had 4 cores and not 8, was overloaded
+before any fault (SDK median 550 ms). After the second fault its generator failed 3.9 million requests and never recovered; the SDK failed none.
+
+### Open
+
+- Seed 1312 could not promote an ensemble within 180 s. Its three slots were saturated, so the unpromoted ensemble never reached the vote's
+  floor. The refusal is documented, and only more slots end it.
+- Seed 1110 got `ledger_rolled_back`, and the restore then named no lost erasure. An interrupted attempt may have committed first, or the
+  archive held a deposed leader's entry for the same erasure. Neither is proven. The harness no longer interrupts that restore, and it has not recurred.
+- Without a backup, an ensemble that has lost under 5% of its records still answers until the copies arrive.
+- Fix 17 assumes that a cluster whose ledger names an archive still uses one.
 
 ## Does the checker find bugs?
 
