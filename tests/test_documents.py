@@ -81,3 +81,9 @@ def test_readme_links_to_every_page():
 def test_reference_lists_every_command():
     reference = (REPOSITORY_DIRECTORY / "docs" / "reference.md").read_text()
     assert [name for name, _, _ in COMMANDS if not re.search(rf"`{name}[` ]", reference)] == []
+
+
+def test_journal_index_links_to_every_entry():
+    index = (REPOSITORY_DIRECTORY / "journal" / "README.md").read_text()
+    names = [page.removeprefix("journal/") for page in PAGES if page.startswith("journal/")]
+    assert [name for name in names if f"({name})" not in index] == ["README.md"]

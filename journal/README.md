@@ -1,0 +1,131 @@
+# Journal
+
+Each entry records one decision: the problem, the options with their numbers, and what failed. An entry describes the code of its
+time; [the manual](../README.md#documentation) describes today's. [Goals](goals.md) lists every goal with its latest figure.
+
+Older entries say fold, supplement, mark, turn, lone erasure and fresh job for compact, delta segment, commit watermark,
+iteration, individual erasure and ingest job.
+
+## Ids, imports and receipts
+
+- [One check for every id](id-spellings.md)
+- [Totals and files of records in erasure lists](erasure-list-checks.md)
+- [Reading users' files](file-import.md)
+- [Hashes of users and records](record-hashes.md)
+- [Receipts, previews and lists of ids](receipts-and-bulk-erasure.md)
+- [Receipts and reports that stay true](true-receipts.md)
+
+## The ledger and recovery
+
+- [The ledger as a hash chain, and what detects a rollback](ledger-chain.md)
+- [The ledger: replication, and keeping it out of the way of object I/O](ledger-replication.md)
+- [The ledger archive](ledger-archive.md)
+- [Tombstones in mapped runs, and a ledger that is ten years old](tombstone-runs.md)
+- [Backup and restore](backup-and-restore.md)
+- [Backups that a restore accepts](consistent-backups.md)
+- [One restore](one-restore.md)
+
+## The leader
+
+- [One driver for production, the simulation and the planner](one-driver.md)
+- [How the leader stores its state](control-state-layout.md)
+- [Admitting single erasure requests](erasure-admission.md)
+- [Elections with a full admission queue](failover-backlog.md)
+- [The deadline without a leader, and what else belongs to a version](deadline-countdown.md)
+- [Invalid weights and failed audits](audit-repair.md)
+- [Versions of formats and of the protocol](protocol-versions.md)
+- [Defaults that apply only to a new cluster](founding-defaults.md)
+
+## Quorum and membership
+
+- [The etcd client: consensus reads, hedging and mutual TLS](etcd-client.md)
+- [A managed etcd member that returns with an old or empty disk](managed-etcd-rejoin.md)
+- [Quorums of five, and members that change](quorum-changes.md)
+- [Membership, and disks that leave](membership.md)
+
+## Object storage
+
+- [Segment format](segment-format.md)
+- [Checkpoint format](checkpoint-format.md)
+- [The replicated object store: sweeping and repair](object-store-sweep-and-repair.md)
+- [Background work on a shared disk](disk-contention.md)
+- [Damaged, removed and full disks, and the soak](disk-failures-and-soak.md)
+- [The `s3` object store](s3-object-store.md)
+- [One owner for each bucket prefix](bucket-ownership.md)
+- [A PUT that outlives its store](late-uploads.md)
+
+## The speed of a wave
+
+- [The data path of a job](job-data-path.md)
+- [Reduce first, then broadcast](sum-distribution.md)
+- [Where new records wait, and what a purge waits for](ingest-placement.md)
+- [Scheduling a wave that lasts seconds](short-waves.md)
+- [One erasure's acknowledgment, and the predictions that it stalls](individual-erasure-latency.md)
+- [The wave at full size, after the new data path](full-scale-wave.md)
+- [The structure of a train job](train-job.md)
+- [The rate of versions](version-rate.md)
+- [One machine: 0.2.0 against 0.1.0 and the baseline](release-comparison.md)
+
+## Slow models
+
+- [Scheduling a wave](scheduling.md)
+- [Placement, shard count and slices: their effect on recovery](placement-and-slices.md)
+- [Slice length, time slices and the training schedule](slice-schedules.md)
+- [Workers](workers.md)
+- [A wave with the PyTorch example](neural-wave.md)
+
+## Serving
+
+- [The predictor's HTTP path](predictor-http.md)
+- [The predictor's lease and version loading](predictor-lease.md)
+- [Requests without a token: version checks](version-checks.md)
+- [The slowest predictions during a wave](predictor-tail-latency.md)
+- [Fairness and overload](overload.md)
+- [Failover in the SDK](sdk-failover.md)
+- [Served weights and their aggregation](fused-ensemble.md)
+- [Serving models that are not built in](plug-in-serving.md)
+- [One score from a batched plug-in, and the PyTorch example](plug-in-determinism.md)
+
+## Models and accuracy
+
+- [The subword model and `count_weighted`](subword-model.md)
+- [Features and learning rates of the built-in models](model-defaults.md)
+- [The training kernel](model-kernels.md)
+- [Shard count, placement and aggregation: their effect on accuracy](sharding-and-aggregation.md)
+- [The confidence weights](confidence-weights.md)
+- [Keeping a campaign under `id_block` with a model that is not linear](output-aggregation.md)
+
+## The life of a model and of a record
+
+- [Several ensembles on one ledger](ensembles.md)
+- [Revisions](revisions.md)
+- [Retention](retention.md)
+- [What a build takes from the served ensemble](build-priority.md)
+
+## Operations
+
+- [One health verdict](health-verdict.md)
+- [What the on-call engineer sees, and what it costs the leader](monitoring.md)
+- [The supervisor](supervisor.md)
+- [One systemd unit for each node](systemd-deployment.md)
+- [Rotating secrets](secret-rotation.md)
+- [Proxies, ports and read-only installations](proxies-and-start-up.md)
+
+## Testing, and what it found
+
+- [The deterministic simulation](simulation.md)
+- [What the fault harness found](fault-harness-findings.md)
+- [Operator faults in the fault harness](operator-faults.md)
+- [The independent check of the promises](promise-check.md)
+- [Review against etcd, S3, HTTP and the Open Inference Protocol](protocol-review.md)
+- [Reading the whole tree before the release](release-read.md)
+- [The duration of CI](ci-duration.md)
+- [The benchmark harness and the peers](benchmark-harness.md)
+- [Synthetic data](synthetic-data.md)
+
+## Measurements of earlier versions
+
+- [The baseline](baseline.md)
+- [Wave recovery speed](wave-recovery-speed.md)
+- [The full profile on separate machines](full-scale.md)
+- [Final measurements](final-measurements.md)
