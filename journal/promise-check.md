@@ -170,12 +170,17 @@ A plus marks a commit with uncommitted fixes.
 | **844dcb2** | Every directed kind, 4000 to 4011 | 12 | 11 | 53 | 0 |
 | 2eaa791 (fix 17) | 5000 to 5021, without 5004 and 5013. Even seeds: only `roll_back_cluster` on s3 | 20 | 20 | 110 | 60 |
 | 8fc3933 (fix 18) | 6013: `lose_most_disks` and `replace_ensemble` | 1 | 1 | 3 | 4 |
+| **8fc3933** | 7000 to 7035 | 36 | 36 | 360 | 144 |
 
 At 844dcb2, the random runs checked 24,884 erasures, 895,861 predictions with 20.9 million scores of erased canaries, 17,708 recomputed
 versions, 29,895 receipts and 14,570 disk searches. Seeds 3006 and 3013 found bugs 17 and 18, and seed 3019 a wrong check. Seed 4000 ran out
 of its 540 s: filling the queue took about 450 s, twice as long as with seed 2000, and the 500,000 erasures were purged about 70 s after that.
-Whether the machine or the code was slower is not known. **No whole round followed fixes 17 and 18**, which change only the restore.
+Whether the machine or the code was slower is not known. Fixes 17 and 18 change only the restore.
 Seed 6013 drew its restores before its ensemble replacements, so only the regression test covers fix 18.
+
+The last row is a whole random round after the last fix, with `--fault-count 4 --operator-fault-count 10`. By the seed's offset modulo 3,
+the backend was `s3`, `managed_etcd` or `existing_etcd`. By the offset modulo 7, a run added nothing, `--aggregation count_weighted`,
+`--worker-count 1`, `--ensembles`, `--node-count 5`, nothing or `--revisions`. The directed, five-machine and peak-load runs were not repeated.
 
 **Five machines**, with 48 shards, a 2 s lease and no archive. No promise was broken.
 
