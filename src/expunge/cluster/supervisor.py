@@ -214,11 +214,12 @@ def run_deployment(deployment: Deployment, on_ready: Callable[[ClusterDescriptio
     (deployment.data_directory / DESCRIPTION_FILE_NAME).unlink(missing_ok=True)
     processes = deployment.list_processes()
     check_machine(processes)
-    check_archive_location(processes[0], is_new_directory=read_stored_cluster(deployment.data_directory) is None)
+    is_new_directory = read_stored_cluster(deployment.data_directory) is None
+    check_archive_location(processes[0], is_new_directory=is_new_directory)
     soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     open_file_limit = MAX_OPEN_FILES if hard_limit == resource.RLIM_INFINITY else min(MAX_OPEN_FILES, hard_limit)
     resource.setrlimit(resource.RLIMIT_NOFILE, (max(soft_limit, open_file_limit), hard_limit))
-    is_new_cluster = read_stored_cluster(deployment.data_directory) is None
+    is_new_cluster = is_new_directory
     if deployment.node_name and is_new_cluster:
         # Without an answer, the node starts with the defaults of a new cluster, and restarts if they prove wrong.
         source = asyncio.run(fetch_leader_specification(deployment.list_processes()[0]))

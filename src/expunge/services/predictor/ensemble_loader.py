@@ -11,6 +11,7 @@ from expunge.catalog import FOUNDING_ENSEMBLE_ID, EnsembleDefinition, get_local_
 from expunge.config import TrainingSpecification
 from expunge.control.lease import NO_VERSION
 from expunge.errors import ExpungeError
+from expunge.format_versions import is_legacy_protocol
 from expunge.formats import VoterPage, parse_object_key, parse_shard_group
 from expunge.models.ensemble import Ensemble, ServedEnsemble, create_ensemble
 from expunge.models.fused_ensemble import FusedEnsemble
@@ -23,7 +24,6 @@ from expunge.services.predictor.committed_versions import CommittedVersion, Load
 from expunge.services.predictor.model_loader import ModelLoader
 from expunge.services.predictor.sum_loader import SumLoader
 from expunge.services.sums.peers import SumPeers
-from expunge.services.sums.protocol import MIN_PROTOCOL_VERSION
 from expunge.storage.objects import ObjectStore
 
 logger = logging.getLogger(__name__)
@@ -143,7 +143,7 @@ class EnsembleLoader:
     def _load_latest_version(self) -> None:
         if self._loader is None:
             return
-        if self._protocol_version >= MIN_PROTOCOL_VERSION and self._sum_loader is not None:
+        if not is_legacy_protocol(self._protocol_version) and self._sum_loader is not None:
             self._loader.close()
             self._loader, self._sum_loader = self._sum_loader, None
             self._record_prefetch(self._known_prefetch_number)

@@ -12,8 +12,6 @@ from expunge.formats import Message, ObjectReference
 from expunge.protocol import Request
 from expunge.transport.rpc import BulkRequest
 
-MIN_PROTOCOL_VERSION = 2
-
 
 class EncodedSum(Message, frozen=True):
     checksum: int
