@@ -29,6 +29,6 @@ The price is that the last node's upgrade cannot be undone, except from a backup
 
 ## Test
 
-`tests/compatibility/test_rolling_upgrade.py` takes the released source from the git history, rather than from a vendored
+The rolling-upgrade test (deleted in 0.3.0) takes the released source from the git history, rather than from a vendored
 copy that could drift. "No retraining" cannot be asserted of shards that are being erased from, so the traffic avoids one
 shard, whose training count must not change, and whose released checkpoints must load afterwards.

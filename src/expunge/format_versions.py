@@ -24,12 +24,11 @@ class Format:
             )
 
 
-# The requests between processes, and the control state in the metadata store.
-#
-# During a rolling upgrade the nodes implement different versions, and the cluster's protocol version is the lowest of
-# them. No process sends or stores what that version lacks. The leader raises it once every node has reported a higher
-# one, and from then on refuses the older build.
-PROTOCOL = Format(2)
+# The requests between processes. A process talks only to those of the same version.
+PROTOCOL_VERSION = 3
+
+# The leader's state in the metadata store. A leader that finds an older version migrates every shard's objects.
+CONTROL_STATE_FORMAT = Format(3)
 
 # Objects, which any node may read.
 BATCH_FORMAT = Format(2)
@@ -49,8 +48,3 @@ QUORUM_FILE_FORMAT = Format(1)
 # The summary of a backup, and the archive files beside it.
 BACKUP_FORMAT = Format(1)
 BACKUP_ARCHIVE_FORMAT = Format(1)
-
-
-def is_legacy_protocol(protocol_version: int) -> bool:
-    """Return whether a cluster with `protocol_version` may still have a node of release 0.1.0."""
-    return protocol_version < 2

@@ -93,7 +93,7 @@ class ModelReference(Message, frozen=True):
     erasure_sequence: int
     batch_number: int
     record_count: int
-    # See `models/checksums.py`. None if the ensemble is not fused, or release 0.1.0 trained or committed the model.
+    # See `models/checksums.py`. None if the ensemble is not fused, or until a model of release 0.1.0 is migrated.
     checksum: int | None = None
 
 
@@ -238,9 +238,10 @@ class VersionHeader(Message, frozen=True):
     page_versions: list[int]
     # The label is 1 from this score up. None until a leader later than the first release has committed a version.
     threshold: float | None = None
-    # These two change without a new version.
+    # This changes without a new version.
     countdown: Countdown | None = None
-    protocol_version: int = 1
+    # Unused. Stored headers have a value at this index.
+    reserved: int = 0
     catalog: Catalog | None = None
 
 

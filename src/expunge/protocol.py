@@ -74,8 +74,6 @@ class Job(Message, frozen=True):
     attempt_id: int
     kind: JobKind
     snapshot: ShardSnapshot
-    # The cluster's protocol version, which limits the formats that the job may write.
-    protocol_version: int = 1
     # The shard's ensemble. None while the catalog is the founding one.
     ensemble: EnsembleDefinition | None = None
     copy_targets: tuple[EnsembleDefinition, ...] = ()
@@ -123,7 +121,8 @@ class FinishShardJob(Request[None], frozen=True):
     manifest: ObjectReference
     record_count: int
     has_erased_records: bool
-    # The remaining fields describe a train job. `model` is None if no records remain.
+    # The remaining fields describe a train job. `model` is None if no records remain. A rewrite job sets
+    # `model` only if it has migrated the voting model, whose weights stay the same.
     model: ModelReference | None = None
     results: tuple[ShardResult, ...] = ()
     slice_count: int = 0
@@ -216,11 +215,10 @@ class VersionUpdate(Message, frozen=True):
     header: VersionHeader
     pages: dict[int, VoterPage]
     prefetch_number: int
-    prefetch: list[ObjectReference]
     nodes: list[NodeConfig]
     # With a new `prefetch_number`: every announced model that is not yet committed, by shard index.
     announced_voters: dict[int, Voter | None] = field(default_factory=dict)
-    # From protocol version 2 on, these replace `pages` if `known_version` is recent. See `control/deltas.py`.
+    # These replace `pages` if `known_version` is recent. See `control/deltas.py`.
     page_deltas: dict[int, PageDelta] = field(default_factory=dict)
 
 
@@ -265,7 +263,6 @@ class SweepView(Message, frozen=True):
     shards: list[ShardReferences]
     batches: list[ObjectReference]
     nodes: list[NodeConfig]
-    protocol_version: int = 1
     unread_data: UnreadData | None = None
     # These two concern the receiving store alone. `control/membership.py` defines the terms.
     is_draining: bool = False
@@ -286,8 +283,6 @@ class PollSweep(Request[SweepView], frozen=True):
     missing_copy_count: int = 0
     lost_keys: tuple[str, ...] = ()
     free_bytes: int = 0
-    # The highest protocol version that the node's build implements.
-    protocol_version: int = 1
     # The store refuses batches.
     is_disk_full: bool = False
     # The processes that the node is configured to run.
@@ -317,7 +312,6 @@ class IngestAttempt(Message, frozen=True):
     attempt_id: int
     ledger_head: LedgerHead
     nodes: list[NodeConfig]
-    protocol_version: int = 1
     # The batch holds its records in the layout of each of these ensembles.
     catalog: Catalog | None = None
     cutoff_day: int = 0
@@ -517,9 +511,4 @@ class GetVersionHistory(Request[VersionHistory], frozen=True):
 
 
 class ProbeLeader(Request[ClusterIdentity], frozen=True):
-    """Raises NotLeaderError unless this controller leads and has committed recently.
-
-    Every process finds the leader with this request, so a build that is too old for the cluster stops here.
-    """
-
-    protocol_version: int = 1
+    """Raises NotLeaderError unless this controller leads and has committed recently."""

@@ -9,7 +9,7 @@ import tempfile
 from pathlib import Path
 
 from expunge.cluster.temporary import TemporaryCluster
-from expunge.format_versions import PROTOCOL
+from expunge.format_versions import CONTROL_STATE_FORMAT
 from tests.support.commands import get_json_output, run_expunge
 from tests.support.ensembles import build_ensemble
 from tests.support.in_memory_shard import create_record
@@ -48,5 +48,5 @@ def exclude_logs(member: tarfile.TarInfo) -> tarfile.TarInfo | None:
 if __name__ == "__main__":
     with tempfile.TemporaryDirectory() as name:
         create_fixture(Path(name))
-        with tarfile.open(Path(__file__).with_name(f"format-{PROTOCOL.version}.tar.xz"), "x:xz") as archive:
+        with tarfile.open(Path(__file__).with_name(f"format-{CONTROL_STATE_FORMAT.version}.tar.xz"), "x:xz") as archive:
             archive.add(name, ".", filter=exclude_logs)

@@ -2,17 +2,17 @@
 
 import json
 import tarfile
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
 
 from expunge.cluster.temporary import TemporaryCluster
-from expunge.format_versions import PROTOCOL
 from tests.compatibility.create_fixture import RECEIPT_FILE_NAMES, SUPERSEDED_RECORD, TEXTS
 from tests.support.commands import get_json_output
 from tests.support.in_memory_shard import create_record
 from tests.support.system import MODEL_TABLE, SHARD_COUNT, create_config, get_settled_digests
-from tests.support.waiting import WAIT_SECONDS
+from tests.support.waiting import WAIT_SECONDS, wait_until
 
 
 def extract_fixture(format_version: int, output_directory: Path) -> dict:
@@ -20,6 +20,18 @@ def extract_fixture(format_version: int, output_directory: Path) -> dict:
     with tarfile.open(Path(__file__).with_name(f"format-{format_version}.tar.xz")) as archive:
         archive.extractall(output_directory, filter="data")
     return json.loads((output_directory / "expected.json").read_text())
+
+
+def is_migrated(data_directory: Path) -> bool:
+    """Return whether the sweep has deleted the dense models and the many checkpoint objects of format 1."""
+    directories = [data_directory / f"node-0/objects/shard-{index}" for index in range(SHARD_COUNT)]
+    with suppress(FileNotFoundError):
+        return all(
+            max(path.stat().st_size for path in directory.glob("*-model")) < 512 * 1024
+            and len(list(directory.glob("*-checkpoint*"))) <= 2
+            for directory in directories
+        )
+    return False
 
 
 @pytest.mark.parametrize("file_name", RECEIPT_FILE_NAMES)
@@ -32,7 +44,7 @@ def test_stored_receipt_that_names_ensembles_verifies(tmp_path, file_name):
 
 
 @pytest.mark.parametrize("is_restored", [False, True])
-@pytest.mark.parametrize("format_version", range(PROTOCOL.oldest_version, PROTOCOL.version + 1))
+@pytest.mark.parametrize("format_version", [1, 2])
 def test_stored_cluster_serves_remembers_and_erases(tmp_path, format_version, is_restored):
     expected = extract_fixture(format_version, tmp_path)
     cluster = TemporaryCluster(tmp_path / "data", create_config().removeprefix(MODEL_TABLE), node_count=1)
@@ -50,6 +62,8 @@ def test_stored_cluster_serves_remembers_and_erases(tmp_path, format_version, is
             assert get_settled_digests(client) == expected["digests"]
             client.wait_until_settled(WAIT_SECONDS, ensemble="second")
             assert client.predict(TEXTS, ensemble="second").scores == expected["second_scores"]
+        wait_until(lambda: is_migrated(cluster.data_directory))
+        assert client.predict(TEXTS).scores == expected["scores"]
         erasure = client.get_erasure(expected["erasure_id"])
         assert (erasure.state, erasure.matched_records) == ("purged", 7)
         assert client.ingest([create_record("u0", 1, "replayed")]).suppressed == 1

@@ -58,13 +58,6 @@ def erase_user(driver, founding_index, local_index):
     return erasure.id
 
 
-def test_creation_needs_protocol_version_2():
-    driver = ControlDriver()
-    driver.machine.header.protocol_version = 1
-    with pytest.raises(ConflictError, match="protocol_version=1"):
-        create_ensemble(driver)
-
-
 def test_creation_is_idempotent_and_refuses_conflicts(driver):
     version = driver.machine.versions.header.version
     create_ensemble(driver)

@@ -13,12 +13,10 @@ WAVE_SECONDS = 1.5
 
 @pytest.mark.parametrize(
     ("history", "expected_state"),
-    [("dead", "retrained"), ("held poll", "queued"), ("registered again", "queued"), ("old protocol", "queued")],
+    [("dead", "retrained"), ("held poll", "queued"), ("registered again", "queued")],
 )
 def test_acknowledgment_one_lease_after_the_last_reply(history, expected_state):
     driver = ControlDriver(trainer_count=8)
-    if history == "old protocol":
-        driver.machine.header.protocol_version = 1
     driver.run_iteration(REGISTRATION, poll := protocol.PollVersion("predictor", 0, 0, 0, 0))
     if history == "held poll":
         driver.run_iteration(protocol.PollVersion("predictor", 0, 0, 0, 0))

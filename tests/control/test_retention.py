@@ -78,13 +78,6 @@ def test_new_cluster_accepts_the_setting_but_not_for_a_restored_backup(driver):
     assert record_cutoff(driver) == 990
 
 
-def test_retention_waits_for_the_upgrade_of_every_node(driver):
-    configure_retention(driver, 10)
-    driver.machine.header.protocol_version = 1
-    with pytest.raises(ConflictError, match="protocol_version"):
-        driver.run_iteration(protocol.ConfirmRetention(10))
-
-
 def test_shards_take_turns_and_keep_voting_across_leaders(driver):
     shard_indexes = []
     for _ in range(8):

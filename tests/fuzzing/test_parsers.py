@@ -50,10 +50,11 @@ from expunge.storage.object_files import get_object_path
 from expunge.storage.object_protocol import ObjectRange
 from expunge.storage.objects import compute_digest
 from expunge.storage.partial_copies import encode_partial_copy, get_partial_copy_key, read_partial_copy
-from expunge.training.released_deltas import ReleasedDeltaEncoder, apply_released_delta
+from expunge.training.old_formats.delta_v1 import apply_delta_v1
 from expunge.training.state_delta import DeltaEncoder, apply_delta
 from expunge.transport.frames import FrameProtocol
 from tests.support.arrow_streams import encode_stream
+from tests.support.delta_v1 import DeltaEncoderV1
 from tests.support.fake_serving import SECRETS, encode_request
 
 EXAMPLE_COUNT = os.environ.get("EXPUNGE_FUZZ_EXAMPLES")
@@ -293,9 +294,7 @@ STATE = {"weights": np.arange(200, dtype=np.float32).reshape(100, 2), "step": np
 
 @fuzz
 @pytest.mark.parametrize("stride", [7, 70])
-@pytest.mark.parametrize(
-    ("encoder_class", "apply"), [(DeltaEncoder, apply_delta), (ReleasedDeltaEncoder, apply_released_delta)]
-)
+@pytest.mark.parametrize(("encoder_class", "apply"), [(DeltaEncoder, apply_delta), (DeltaEncoderV1, apply_delta_v1)])
 @given(st.data())
 def test_checkpoint_delta_never_writes_outside_the_state(
     encoder_class, apply, stride: int, data: st.DataObject

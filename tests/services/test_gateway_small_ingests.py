@@ -8,9 +8,7 @@ import pytest
 
 from expunge.config import EnsembleConfig
 from expunge.data.json_records import decode_json_bodies, decode_json_records
-from expunge.errors import ConflictError, InvalidInputError
-from expunge.formats import LedgerHead
-from expunge.protocol import CommitBatch, IngestAttempt, OpenIngest
+from expunge.errors import InvalidInputError
 from expunge.services.gateway.ingest import Ingestor
 
 DAMAGED_RECORD = {"user_id": "bob ", "text": "hello", "label": 0}
@@ -33,19 +31,3 @@ async def test_result_does_not_depend_on_concurrent_bodies(other_bodies):
         except InvalidInputError as error:
             assert str(result) == str(error)
     assert decode_json_bodies(bodies[-len(values) :], EnsembleConfig()) == results[-len(values) :]
-
-
-async def test_revision_is_refused_outside_any_group_until_every_node_is_upgraded():
-    requests = []
-
-    async def call_leader(request, timeout_seconds=None):
-        requests.append(request)
-        return IngestAttempt(7, LedgerHead(), [], protocol_version=1)
-
-    ingestor = Ingestor(SimpleNamespace(ensemble=EnsembleConfig(), leader=SimpleNamespace(call=call_leader)))
-    task = asyncio.create_task(ingestor.decoding_queue.process_groups())
-    record = {"user_id": "u1", "record_id": "r1", "revision": 1, "text": "hello", "label": 0}
-    with pytest.raises(ConflictError, match="protocol_version=1"):
-        await ingestor.ingest_json(json.dumps({"records": [record]}).encode())
-    task.cancel()
-    assert requests == [OpenIngest(), CommitBatch(7, None, b"", is_bulk=False)]

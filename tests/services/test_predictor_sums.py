@@ -1,4 +1,4 @@
-"""A predictor of a fused ensemble at protocol version 2, against fakes of the leader and a reducer."""
+"""A predictor of a fused ensemble, against fakes of the leader and a reducer."""
 
 import asyncio
 import random
@@ -46,7 +46,7 @@ def plane(monkeypatch):
     monkeypatch.setattr("expunge.services.sums.peers.LEVEL_TIMEOUT_SECONDS", 60)
     monkeypatch.setattr("expunge.services.predictor.sum_loader.MAX_REDUCER_OUTAGE_SECONDS", 0.1)
     plane = FakeControlPlane(create_config())
-    plane.protocol_version, plane.stores = 2, FakeReducer(plane)
+    plane.stores = FakeReducer(plane)
     plane.commit_version({index: plane.create_model(index) for index in range(12)})
     return plane
 
@@ -92,17 +92,6 @@ async def test_predictor_sums_the_models_itself_if_no_reducer_returns_the_right_
     plane.stores.is_up, plane.stores.is_corrupting = is_store_up, True
     async with start_predictor(tmp_path, plane=plane) as running:
         await check_version(running, {index: plane.create_model(100 + index) for index in range(5)})
-
-
-async def test_predictor_asks_for_no_sum_until_the_cluster_is_upgraded(tmp_path, plane):
-    plane.protocol_version = 1
-    plane.commit_version({0: None})
-    async with start_predictor(tmp_path, plane=plane) as running:
-        await check_version(running, {index: plane.create_model(100 + index) for index in range(6)})
-        assert not plane.stores.requests
-        plane.protocol_version = 2
-        await check_version(running, {1: None})
-        assert len(plane.stores.requests) == 1
 
 
 async def test_scores_match_their_version_while_loads_finish_in_any_order(tmp_path, plane, monkeypatch):

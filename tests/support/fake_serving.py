@@ -54,8 +54,6 @@ class UnreachableStores:
 class FakeControlPlane:
     """Plays the leader (`call`), the metadata store (`read`) and the object store (`map` and `get`)."""
 
-    protocol_version = 1
-
     def __init__(self, config: Config) -> None:
         self.stores: Any = UnreachableStores()
         self.specification = config.get_specification()
@@ -101,7 +99,7 @@ class FakeControlPlane:
             self.values[key] = msgspec.msgpack.encode(page)
             if not page.voters:
                 del self.values[key]
-        self.header = VersionHeader(version, page_versions, protocol_version=self.protocol_version)
+        self.header = VersionHeader(version, page_versions)
         self.values[formats.VERSION_KEY] = msgspec.msgpack.encode(self.header)
         self._wake_polls()
         return version
@@ -142,7 +140,7 @@ class FakeControlPlane:
         changed_indexes = [i for i, version in enumerate(self.header.page_versions) if version > request.known_version]
         pages = {index: self._get_page(index) for index in changed_indexes}
         voters = dict(enumerate(map(formats.Voter, self._prefetch)))
-        return protocol.VersionUpdate(self.header, pages, self._prefetch_number, self._prefetch, [], voters)
+        return protocol.VersionUpdate(self.header, pages, self._prefetch_number, [], voters)
 
     async def read(self, keys: Sequence[str]) -> list[bytes | None]:
         self.read_count += 1

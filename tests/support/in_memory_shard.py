@@ -17,7 +17,7 @@ from expunge.data.records import REVISION_FIELD, get_record_schema, validate_rec
 from expunge.data.shard_manifest import ShardManifest
 from expunge.data.tombstones import TombstoneIndex, compute_key_fingerprint, compute_tombstones
 from expunge.errors import DiskFullError, ExpungeError, ObjectUnavailableError
-from expunge.format_versions import LEDGER_ENTRY_FORMAT, PROTOCOL
+from expunge.format_versions import LEDGER_ENTRY_FORMAT
 from expunge.formats import (
     Batch,
     BatchObject,
@@ -139,7 +139,6 @@ class InMemoryShard:
         self.specification = specification
         self.shard_index = shard_index
         self.key = key
-        self.protocol_version = PROTOCOL.version
         self.objects = InMemoryObjects()
         self.tombstones = TombstoneIndex(key)
         self.ledger_entries: list[LedgerEntry] = []
@@ -182,7 +181,7 @@ class InMemoryShard:
         )
 
     def create_job(self, kind: JobKind, erasure_sequence: int | None = None) -> Job:
-        return Job(next(self._attempt_ids), kind, self.create_snapshot(erasure_sequence), self.protocol_version)
+        return Job(next(self._attempt_ids), kind, self.create_snapshot(erasure_sequence))
 
     def create_context(self, job: Job, **options: Any) -> JobContext:
         defaults = {"commit_checkpoints": self.commit_checkpoints, "model": load_model(self.specification)}

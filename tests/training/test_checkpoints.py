@@ -7,16 +7,15 @@ from expunge.models.incremental import create_row_bitmap, is_incremental
 from expunge.models.registry import BUILT_IN_MODELS, load_model
 from expunge.models.weights import compute_weights_digest
 from expunge.training import checkpoint_packs
-from expunge.training.released_deltas import ReleasedDeltaEncoder, apply_released_delta
+from expunge.training.old_formats.delta_v1 import apply_delta_v1
 from expunge.training.state_delta import DeltaEncoder, apply_delta, copy_state
+from tests.support.delta_v1 import DeltaEncoderV1
 from tests.support.in_memory_shard import InMemoryShard, compute_expected_digest, create_record
 
 SPECIFICATIONS = [TrainingSpecification(EnsembleConfig(), ModelConfig(name=name)) for name in BUILT_IN_MODELS]
 
 
-@pytest.mark.parametrize(
-    ("encoder_class", "apply"), [(DeltaEncoder, apply_delta), (ReleasedDeltaEncoder, apply_released_delta)]
-)
+@pytest.mark.parametrize(("encoder_class", "apply"), [(DeltaEncoder, apply_delta), (DeltaEncoderV1, apply_delta_v1)])
 @pytest.mark.parametrize("dtype", [np.bool_, np.int8, np.float16, np.float32, np.float64])
 @pytest.mark.parametrize("shape", [(), (0,), (63,), (64,), (1001,), (333, 2), (7, 5, 3)])
 def test_delta_restores_the_bits_of_any_array(encoder_class, apply, dtype, shape: tuple[int, ...]) -> None:

@@ -135,11 +135,9 @@ def test_every_history_gives_the_weights_of_a_fresh_run(seed: int, monkeypatch: 
         (checkpoints, "SMALL_PACK_BYTES", [0]),
     ]:
         monkeypatch.setattr(module, name, history.random.choice([getattr(module, name), *small_values]))
-    upgrade_step = history.random.choice([0, 0, 30])
     operations = [history.ingest, history.erase, history.train] * 2
     operations += [history.abandon_training, history.rewrite, history.lose_checkpoint, history.audit, history.export]
-    for step in range(60):
-        history.shard.protocol_version = 1 if step < upgrade_step else 2
+    for _ in range(60):
         history.random.choice(operations)()
         history.shard.sweep()
     history.train()

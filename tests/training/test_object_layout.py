@@ -24,26 +24,6 @@ def test_small_shard_has_four_small_objects_and_a_checkpoint_for_each_slice(shar
     assert sum(map(len, shard.objects.data.values())) < 64 * 1024
 
 
-def test_released_layout_keeps_its_checkpoints_while_a_rewrite_migrates_it(records) -> None:
-    shard = InMemoryShard()
-    shard.protocol_version = 1
-    for part in (records[:100], records[100:101], records):
-        shard.ingest(part)
-        shard.train()
-    assert list_object_kinds(shard) == ["CHECKPOINT"] * 6 + ["MANIFEST", "MODEL"] + ["SEGMENT"] * 6
-    assert shard.read_manifest().format_version == 1
-    shard.protocol_version = 2
-    # The node with the checkpoints is still restarting during the first rewrite.
-    unavailable = {key: shard.objects.data.pop(key) for key in list(shard.objects.data) if "checkpoint" in key}
-    shard.rewrite()
-    shard.objects.data |= unavailable
-    shard.rewrite()
-    assert list_object_kinds(shard) == ["CHECKPOINT", "MANIFEST", "MODEL", "SEGMENT"]
-    shard.erase(erasure=["s5-u9"])
-    report = shard.train()
-    assert (report.trained_slice_count, report.model.weights_digest) == (1, compute_expected_digest(records[:-2]))
-
-
 @pytest.mark.parametrize("feature_count", [0, 16])
 def test_slice_beyond_every_size_limit_is_stored_and_trained_in_parts(monkeypatch, feature_count: int) -> None:
     class RecordingModel(LogisticModel):

@@ -15,7 +15,6 @@ from msgspec.structs import replace
 
 from expunge.config import Config, EnsembleConfig, ModelConfig, ProcessSettings, TrainingSpecification, load_config
 from expunge.errors import ExpungeError
-from expunge.format_versions import PROTOCOL
 from expunge.formats import ClusterIdentity
 from expunge.protocol import ProbeLeader
 from expunge.services.identity import IDENTITY_KEY
@@ -93,9 +92,7 @@ async def fetch_leader_specification(settings: ProcessSettings) -> TrainingSpeci
     try:
         for node in open_quorum_view(settings).get_quorum().members:
             with suppress(ExpungeError):
-                identity = await pool.call(
-                    node.host, node.get_port("controller"), ProbeLeader(PROTOCOL.version), PROBE_TIMEOUT_SECONDS
-                )
+                identity = await pool.call(node.host, node.get_port("controller"), ProbeLeader(), PROBE_TIMEOUT_SECONDS)
                 return identity.specification
         return None
     finally:

@@ -10,10 +10,9 @@ import random
 from collections.abc import Iterable
 
 from expunge.cluster.deployment import Deployment, write_quorum_file
-from expunge.config import FIRST_QUORUM_GENERATION, MIN_QUORUM_SIZE, NodeConfig, Quorum
-from expunge.errors import ExpungeError, InvalidInputError
+from expunge.config import FIRST_QUORUM_GENERATION, NodeConfig, Quorum
+from expunge.errors import ExpungeError
 from expunge.storage.durability import create_disk_error
-from expunge.storage.ledger_protocol import GetQuorum
 from expunge.storage.quorum_view import DeclareDiskCurrent, ExchangeQuorum
 from expunge.transport.quorum import gather_replies
 from expunge.transport.rpc import RpcPool
@@ -107,22 +106,9 @@ async def fetch_quorum_records(
     """Send `quorum` to the supervisors of `nodes`, and return the record of each that answers."""
 
     async def fetch_record(node: NodeConfig) -> Quorum:
-        try:
-            port = node.get_port("supervisor")
-            return (await pool.call(node.host, port, ExchangeQuorum(quorum), PEER_TIMEOUT_SECONDS)).quorum
-        except InvalidInputError:
-            return released_quorum
-        except ExpungeError:
-            if quorum.is_founded():
-                raise
-        # With an existing etcd, a supervisor of release 0.1.0 does not listen, and only its ledger reveals it.
-        try:
-            return await pool.call(node.host, node.get_port("ledger"), GetQuorum(), PEER_TIMEOUT_SECONDS)
-        except InvalidInputError:
-            return released_quorum
+        port = node.get_port("supervisor")
+        return (await pool.call(node.host, port, ExchangeQuorum(quorum), PEER_TIMEOUT_SECONDS)).quorum
 
-    # Release 0.1.0 lacks both requests, and its quorum is fixed.
-    released_quorum = Quorum(FIRST_QUORUM_GENERATION, deployment.config.cluster.nodes[:MIN_QUORUM_SIZE])
     return await gather_replies(fetch_record, nodes)
 
 

@@ -28,7 +28,6 @@ from expunge.control.shards import ShardTransitions
 from expunge.control.state import Shard
 from expunge.control.versions import VersionTracker
 from expunge.errors import ConflictError, EnsembleBusyError, InvalidInputError
-from expunge.format_versions import is_legacy_protocol
 from expunge.formats import EPOCH_SHIFT
 from expunge.protocol import CreateEnsemble
 
@@ -67,11 +66,6 @@ class EnsembleManager:
         """A repeat with the same specification succeeds, and changes nothing."""
         catalog = self._shards.catalog
         check_ensemble_name(request.name)
-        if is_legacy_protocol(self._header.protocol_version):
-            raise ConflictError(
-                f"the cluster has protocol_version={self._header.protocol_version}, and a second ensemble needs"
-                " 2: upgrade and start every node first"
-            )
         for key in CLUSTER_WIDE_KEYS:
             if getattr(request.specification.ensemble, key) != (value := getattr(self._config.ensemble, key)):
                 raise InvalidInputError(f"[ensemble] {key} belongs to the cluster, and must be {value!r} or omitted")

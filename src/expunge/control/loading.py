@@ -16,7 +16,7 @@ from expunge.control.state import ERASURE_PREFIX, HEADER_KEY, RESULT_PREFIX, Hea
 from expunge.control.stored_erasures import StoredErasures
 from expunge.control.write_batch import WriteBatch, load_values
 from expunge.data.sealing import RouteCipher
-from expunge.format_versions import PROTOCOL
+from expunge.format_versions import CONTROL_STATE_FORMAT
 
 
 @dataclass(frozen=True)
@@ -60,7 +60,7 @@ class StateLoader:
         """The result shares its erasure records with this loader, which is invalid once a leader changes them."""
         config, values = self._config, dict(self._other_values)
         header = next(load_values(values, HEADER_KEY, HeaderRecord), HeaderRecord())
-        PROTOCOL.check_version(header.protocol_version, "the control state")
+        CONTROL_STATE_FORMAT.check_version(header.format_version, "the control state")
         write_batch, shards = WriteBatch(), load_shards(values, config, now)
         erasures = ErasureTracker(
             write_batch, values, shards, self._tombstone_key, config.erasure.deadline_seconds, now

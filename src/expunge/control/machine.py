@@ -31,7 +31,7 @@ from expunge.control.trainers import TrainerPool
 from expunge.control.versions import VersionTracker
 from expunge.control.write_batch import Changes, load_values
 from expunge.errors import EnsembleBusyError, InvariantError, NotFoundError
-from expunge.format_versions import PROTOCOL, is_legacy_protocol
+from expunge.format_versions import CONTROL_STATE_FORMAT
 from expunge.formats import LedgerEntry, LedgerHead
 from expunge.protocol import JobKind, ShardReferences, SweepView
 
@@ -91,6 +91,8 @@ class ControlMachine:
         self.required_watermark = CommitWatermark(0, self.header.ledger_head)
         self.commit_watermark = 0
         self._timeout_check_time = -math.inf
+        if self.header.format_version < CONTROL_STATE_FORMAT.version:
+            self._start_migration()
 
     def _create_dispatcher(self) -> Dispatcher:
         return Dispatcher(
@@ -149,7 +151,6 @@ class ControlMachine:
             case protocol.PollSweep():
                 self.purge.record_sweep(self.membership.record_poll(request, self.now), request)
                 self._handle_lost_objects(request.lost_keys)
-                self._advance_protocol_version()
             case protocol.RegisterPredictor():
                 self.predictors.register_predictor(request, self.now)
             case protocol.ReleasePredictor():
@@ -178,7 +179,6 @@ class ControlMachine:
                     attempt_id,
                     self.header.ledger_head,
                     nodes,
-                    self.header.protocol_version,
                     self.shards.stored_catalog,
                     self.retention.compute_due_cutoff(self.unix_time),
                 )
@@ -263,16 +263,12 @@ class ControlMachine:
             if shard.record.model is not None and shard.record.model.reference.key in keys:
                 self.transitions.record_lost_model(shard)
 
-    def _advance_protocol_version(self) -> None:
-        """Adopt the highest protocol version that every node has reported. A node that is down delays this."""
-        if self.header.protocol_version < PROTOCOL.version:
-            reports = [member.report for member in self.membership.members.values()]
-            common_version = min(PROTOCOL.version, *(report.protocol_version if report else 0 for report in reports))
-            if common_version > self.header.protocol_version:
-                self.header.protocol_version = common_version
-                self._save_header()
-                for shard in self.shards:  # A rewrite job migrates the shard's objects to the current layout.
-                    self.transitions.request_rewrite(shard, self.now)
+    def _start_migration(self) -> None:
+        """The new format version and the shards' flags are committed together, so a failover loses no migration."""
+        self.header.format_version = CONTROL_STATE_FORMAT.version
+        self._save_header()
+        for shard in self.shards:
+            self.transitions.request_migration(shard, self.now)
 
     # The end of an iteration
 
@@ -285,7 +281,7 @@ class ControlMachine:
         if self.now >= self._timeout_check_time + TIMEOUT_CHECK_INTERVAL_SECONDS:
             self._handle_timeouts()
         self.dispatcher.schedule_iteration(self.now, self.unix_time)
-        self.versions.finish_iteration(self.header.protocol_version)
+        self.versions.finish_iteration()
         self.erasures.acknowledge_erasures(
             self.predictors, self.commit_watermark, self.archive, self.now, self.unix_time
         )
@@ -311,8 +307,7 @@ class ControlMachine:
         self.transitions.remove_timed_out_trainers(self.now)
         self.transitions.fail_hung_jobs(self.now)
         self.predictors.remove_timed_out_predictors(self.now)
-        # A predictor of protocol version 1 stops answering when its key is missing.
-        if self.erasures.unacknowledged and not is_legacy_protocol(self.header.protocol_version):
+        if self.erasures.unacknowledged:
             self.predictors.suspend_unresponsive_predictors()
         self.ingest.close_expired_attempts(self.now)
         self.ensembles.review_ensembles(self.unix_time)
@@ -329,7 +324,6 @@ class ControlMachine:
             self._create_attempt_id(),
             kind,
             create_snapshot(shard, kind, self.header),
-            self.header.protocol_version,
             catalog.find_ensemble(get_ensemble_id(shard.record.index)) if catalog else None,
             tuple(filter(None, map(self.shards.catalog.find_ensemble, target_ids))),
         )
@@ -363,7 +357,6 @@ class ControlMachine:
             ],
             list({batch.object.reference for batch in batches}),
             self.membership.list_storage_nodes(),
-            self.header.protocol_version,
             self.unread_data,
             catalog=self.shards.stored_catalog,
         )

@@ -4,7 +4,6 @@ from typing import Any
 
 from expunge import protocol
 from expunge.control.machine import ControlMachine
-from expunge.format_versions import is_legacy_protocol
 
 POLL_TYPES = (
     protocol.PollJobs,
@@ -76,11 +75,8 @@ def _answer_predictor(
     if not has_changes and not is_expired:
         return None
     machine.predictors.record_reply(request, now)
-    # Only a predictor of release 0.1.0 needs this besides `voters`.
-    has_released_nodes = is_legacy_protocol(header.protocol_version)
-    prefetch = machine.publisher.list_announced_models(request.known_prefetch_number) if has_released_nodes else []
     deltas = machine.versions.find_page_deltas(request.known_version)
     pages = machine.versions.get_changed_pages(request.known_version) if deltas is None else {}
     nodes = machine.membership.list_storage_nodes()
     voters = machine.publisher.get_announced_voters() if prefetch_number != request.known_prefetch_number else {}
-    return protocol.VersionUpdate(header, pages, prefetch_number, prefetch, nodes, voters, deltas or {})
+    return protocol.VersionUpdate(header, pages, prefetch_number, nodes, voters, deltas or {})

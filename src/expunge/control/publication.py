@@ -14,7 +14,7 @@ from expunge.control.shards import ShardTransitions
 from expunge.control.state import Attempt, Shard
 from expunge.control.trainers import TrainerPool
 from expunge.control.write_batch import WriteBatch
-from expunge.formats import ObjectReference, Voter
+from expunge.formats import Voter
 
 # Within these bounds, the interval between groups is a multiple of the time that the predictors took to load the last.
 MIN_ANNOUNCEMENT_INTERVAL_SECONDS = 0.1
@@ -69,13 +69,6 @@ class ModelPublisher:
         # Computed at most once after each iteration, for the polls of all predictors.
         self._announced_voters: dict[int, Voter | None] | None = None
         self.prefetch_number = leader_term * PREFETCH_NUMBERS_PER_COMMIT
-
-    def list_announced_models(self, known_prefetch_number: int) -> list[ObjectReference]:
-        return [
-            attempt.result.model.reference
-            for _, attempt in self._list_attempts()
-            if attempt.prefetch_number > known_prefetch_number and attempt.result and attempt.result.model
-        ]
 
     def announce_fences(self, shards: Iterable[Shard]) -> None:
         """Replace the shards that are about to be fenced, so that the predictors compute their sum in advance.

@@ -21,7 +21,6 @@ from expunge.control.state import Shard
 from expunge.control.trainers import TrainerPool
 from expunge.control.write_batch import load_values
 from expunge.errors import ConflictError
-from expunge.format_versions import is_legacy_protocol
 
 RETENTION_KEY = "retention"
 SECONDS_PER_DAY = 86_400
@@ -79,8 +78,6 @@ class RetentionManager:
                 f"the leader's [retention] max_age_days is {self._max_age_days or 'not set'}, not {max_age_days}: set"
                 " it on every node and restart them first"
             )
-        if is_legacy_protocol(self._header.protocol_version):
-            raise ConflictError("retention needs protocol_version=2: upgrade and start every node first")
         self._save_acceptance(AcceptedRetention(max_age_days, int(unix_time // SECONDS_PER_DAY)))
 
     def review_retention(self, now: float, unix_time: float) -> None:
@@ -117,7 +114,7 @@ class RetentionManager:
 
     def _is_accepted(self, unix_time: float) -> bool:
         header, accepted = self._header, self._accepted
-        if self._max_age_days is None or is_legacy_protocol(header.protocol_version):
+        if self._max_age_days is None:
             return False
         if header.last_batch_number == 0:
             return True

@@ -44,7 +44,7 @@ def load_shards(stored: Mapping[str, bytes], config: Config, now: float) -> Shar
             record,
             paced_training_seconds=record.slice_count * config.training.min_slice_seconds,
             untrained_time=None if record.untrained_batch_number is None else now,
-            unclean_time=now if record.clean_sequence < record.trained_sequence else None,
+            unclean_time=now if record.clean_sequence < record.trained_sequence or record.needs_migration else None,
         )
         for record in load_values(stored, SHARD_PREFIX, ShardRecord)
     )
@@ -122,10 +122,11 @@ class ShardTransitions:
         if job.is_pipelined:
             self._trainers.release_slot_early(shard, shard.attempt)
 
-    def request_rewrite(self, shard: Shard, now: float) -> None:
-        """Schedule a rewrite job like that after a wave. An earlier train job or failover cancels the request."""
-        if shard.record.manifest is not None and shard.unclean_time is None:
-            shard.unclean_time = now
+    def request_migration(self, shard: Shard, now: float) -> None:
+        """Make a rewrite job due, which stores the shard's objects in the current formats."""
+        if shard.record.manifest is not None:
+            shard.record.needs_migration, shard.unclean_time = True, now
+            self._save_shard(shard)
 
     def open_backup_attempt(self, shard: Shard, job: Job, trainer: Trainer, now: float) -> None:
         self._trainers.assign_job(shard, job, trainer, is_backup=True)
@@ -244,6 +245,10 @@ class ShardTransitions:
     ) -> None:
         if attempt.job.snapshot.batches:
             shard.record.untrained_batch_number = shard.get_untrained_batch_number()
+        # I3: the shard may have been fenced since the job read the model that it has migrated.
+        if result.model is not None and shard.record.model == attempt.job.snapshot.model:
+            self._replace_model(shard, result.model)
+        shard.record.needs_migration = False
         self._commit_manifest(shard, attempt, result, now, unix_time)
 
     def _commit_manifest(
@@ -256,6 +261,7 @@ class ShardTransitions:
         record.compacted_batch_number = attempt.job.snapshot.batch_number
         if not result.has_erased_records:
             record.clean_sequence = record.trained_sequence
+        if not result.has_erased_records and not record.needs_migration:
             shard.unclean_time = None
         elif shard.unclean_time is None:
             shard.unclean_time = now

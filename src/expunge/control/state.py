@@ -12,7 +12,7 @@ from dataclasses import dataclass, field
 import msgspec
 from msgspec import Struct
 
-from expunge.format_versions import PROTOCOL
+from expunge.format_versions import CONTROL_STATE_FORMAT
 from expunge.formats import (
     TOMBSTONE_BYTES,
     Batch,
@@ -35,8 +35,8 @@ UNREAD_DATA_KEY = "unread-data"
 
 
 class HeaderRecord(Struct, array_like=True):
-    # The protocol version that every node implements. It never falls, and a build with a lower one cannot lead.
-    protocol_version: int = PROTOCOL.version
+    # A build that does not read this version cannot lead.
+    format_version: int = CONTROL_STATE_FORMAT.version
     ledger_head: LedgerHead = LedgerHead()
     # No leader has issued a higher attempt id.
     reserved_attempt_id: int = 0
@@ -78,6 +78,8 @@ class ShardRecord(Struct, array_like=True):
     cutoff_day: int = 0
     trained_cutoff_day: int = 0
     undated_count: int = 0
+    # An earlier release stored the shard's objects, and no rewrite job has been committed since.
+    needs_migration: bool = False
 
 
 class ErasureRecord(Struct, array_like=True, gc=False):

@@ -11,7 +11,6 @@ from expunge.control.deltas import DeltaLog, create_page_deltas
 from expunge.control.shard_table import ShardTable
 from expunge.control.state import Shard
 from expunge.control.write_batch import WriteBatch, load_values
-from expunge.format_versions import is_legacy_protocol
 from expunge.formats import (
     VERSION_KEY,
     Countdown,
@@ -95,7 +94,7 @@ class VersionTracker:
         ):
             self._countdown = countdown
 
-    def finish_iteration(self, protocol_version: int) -> None:
+    def finish_iteration(self) -> None:
         """Make one new version of all the changes of this iteration."""
         stored_revision = self.header.catalog.revision if self.header.catalog else 0
         if (
@@ -109,8 +108,6 @@ class VersionTracker:
             self._write_batch.save(f"step/{version}", VersionStep(version, self._steps[version]))
         elif self._countdown != self.header.countdown:
             self._save_header(replace(self.header, countdown=self._countdown))
-        if protocol_version != self.header.protocol_version:
-            self._save_header(replace(self.header, protocol_version=protocol_version))
 
     def start_version(self, version: int, changed_pages: set[int]) -> None:
         for page_index in changed_pages:
@@ -133,9 +130,7 @@ class VersionTracker:
         return {index: page for index, page in self._pages.items() if self.header.page_versions[index] > known_version}
 
     def find_page_deltas(self, known_version: int) -> dict[int, PageDelta] | None:
-        """Return None if `known_version` is not recent, or a predictor of release 0.1.0 may be running."""
-        if is_legacy_protocol(self.header.protocol_version):
-            return None
+        """Return None if `known_version` is not recent."""
         return self._recent_pages.find_delta(known_version)
 
     def has_history_to_archive(self) -> bool:

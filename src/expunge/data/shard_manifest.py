@@ -6,8 +6,6 @@ independent of slices: one may hold many small slices, or a part of a large one.
 
 from expunge.formats import ByteRange, Message, ObjectReference
 
-# From this format version on, slices share segments and checkpoints share packs.
-PACKED_MANIFEST_VERSION = 2
 # Undated slices start at -2**31, and no date is even 2**20 days before 1970.
 _MIN_DATED_SLICE = -(2**20)
 
@@ -92,10 +90,6 @@ class ShardManifest(Message, frozen=True):
     marker_runs: tuple[ObjectReference, ...] = ()
     # The first word (uint64) of the hash of each user whose segments may still hold a superseded record.
     revised_users: bytes = b""
-
-    @property
-    def is_packed(self) -> bool:
-        return self.format_version >= PACKED_MANIFEST_VERSION
 
     def list_segments(self) -> list[ObjectReference]:
         return [segment.reference for partition in self.partitions for segment in partition.list_segments()]

@@ -6,7 +6,6 @@ from typing import Protocol
 
 from expunge.config import NodeConfig, ProcessSettings
 from expunge.errors import NotLeaderError, RolledBackError, UnavailableError
-from expunge.format_versions import PROTOCOL
 from expunge.protocol import ProbeLeader, Reply, Request
 from expunge.services.identity import check_identity, create_identity
 from expunge.storage.quorum_view import open_quorum_view
@@ -123,7 +122,7 @@ class LeaderClient:
     async def _probe_controller(self, node: NodeConfig) -> NodeConfig | UnavailableError:
         try:
             identity = await self._pool.call(
-                node.host, node.get_port("controller"), ProbeLeader(PROTOCOL.version), PROBE_TIMEOUT_SECONDS
+                node.host, node.get_port("controller"), ProbeLeader(), PROBE_TIMEOUT_SECONDS
             )
         except UnavailableError as error:
             return error

@@ -20,7 +20,7 @@ class WriteObject(BulkRequest[None], frozen=True):
 
 
 class WriteObjects(BulkRequest[None], frozen=True):
-    """Store durable copies of objects of one group, in order, from protocol version 2 on. `data` joins them."""
+    """Store durable copies of objects of one group, in order. `data` joins them."""
 
     references: list[ObjectReference]
     data: memoryview

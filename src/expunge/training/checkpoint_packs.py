@@ -79,8 +79,7 @@ class _PendingWrite(NamedTuple):
 class CheckpointWriter:
     """Checkpoints are recomputable, so one whose write fails is left out of the result."""
 
-    def __init__(self, context: JobContext, is_packed: bool) -> None:
-        self.is_packed = is_packed
+    def __init__(self, context: JobContext) -> None:
         self.pack_size = 0
         self.failure_count = 0
         self._context = context
@@ -95,14 +94,13 @@ class CheckpointWriter:
 
     def open_pack(self) -> None:
         """Calling this early hides the time in which the store creates the file."""
-        if self.is_packed:
-            self._get_pack()
+        self._get_pack()
 
     def append(
         self, chain_key: bytes, data: Data, *, is_full: bool, is_durable: bool, known_digest: bytes = b""
     ) -> None:
         """Write a checkpoint. The caller may overwrite `data` afterwards."""
-        if is_durable or not self.is_packed:
+        if is_durable:
             key = self._context.create_key(f"checkpoint-{next(self._object_numbers)}")
             future = self._context.objects.start_put(key, bytes(data), is_durable=is_durable)
             self._add_write(_PendingWrite(future, len(data), [_WrittenCheckpoint(chain_key, is_full, None)]))
@@ -139,8 +137,7 @@ class CheckpointWriter:
 
     def migrate_entries(self, entries: list[CheckpointEntry]) -> None:
         """Write the checkpoints of format 1 among `entries` to a pack. The originals remain valid."""
-        if self.is_packed:
-            self.copy_checkpoints([entry for entry in entries if entry.pack_range is None and not entry.is_durable])
+        self.copy_checkpoints([entry for entry in entries if entry.pack_range is None and not entry.is_durable])
 
     def close_pack(self) -> None:
         """Later checkpoints go to another pack."""

@@ -15,7 +15,7 @@ from expunge.models.weights import decode_weights, encode_weights
 from expunge.training.checkpoint_packs import CheckpointWriter, read_checkpoints
 from expunge.training.context import JobContext
 from expunge.training.objects import Data
-from expunge.training.released_deltas import ReleasedDeltaEncoder, apply_released_delta
+from expunge.training.old_formats.delta_v1 import apply_delta_v1
 from expunge.training.state_delta import DELTA_MAGIC, DeltaEncoder, apply_delta, copy_state
 
 # A full checkpoint bounds the deltas that one load reads: their size relative to the state, and their number.
@@ -125,7 +125,7 @@ class CheckpointChain:
             elif data[: len(DELTA_MAGIC)] == DELTA_MAGIC:
                 apply_delta(state, data)
             else:
-                apply_released_delta(state, data)
+                apply_delta_v1(state, data)
         return state, entries
 
     def _create_writable_state(self) -> State:
@@ -134,8 +134,6 @@ class CheckpointChain:
 
     def _create_encoder(self, state: State) -> DeltaEncoder:
         model = self._context.model
-        if not self._writer.is_packed:
-            return ReleasedDeltaEncoder(state)
         if is_incremental(model):
             return DeltaEncoder(state, model.sparse_array_names, create_row_bitmap(model, state))
         return DeltaEncoder(state)

@@ -1,18 +1,15 @@
 """Collects a job's durable objects into groups, each of which takes one call and one round of fsyncs on a store."""
 
 from collections import deque
-from collections.abc import Sequence
 from concurrent.futures import Future
-from typing import Any
 
 from blake3 import blake3
 
 from expunge.data.shard_manifest import ShardManifest
-from expunge.format_versions import is_legacy_protocol
 from expunge.formats import ObjectReference
 from expunge.training.context import JobContext
 from expunge.training.manifests import encode_manifest
-from expunge.training.objects import Data, start_separate_puts
+from expunge.training.objects import Data
 
 _MAX_GROUP_BYTES = 4 * 1024**2
 _MAX_GROUP_OBJECTS = 64
@@ -25,7 +22,7 @@ class DurableWrites:
         # The rewrites after a wave saturate the disks, and each queued segment delays every model.
         self._max_pending_count = 1 if is_background else _MAX_PENDING_GROUPS
         self._group: list[tuple[ObjectReference, Data]] = []
-        self._pending_writes: deque[Sequence[Future[Any]]] = deque()
+        self._pending_writes: deque[Future[None]] = deque()
 
     def add_object(self, name: str, data: Data, known_digest: bytes = b"") -> ObjectReference:
         """Return the reference of an object that is durable after the next `flush` or `write_manifest`."""
@@ -53,13 +50,9 @@ class DurableWrites:
     def _start_group(self) -> None:
         if self._group:
             self._wait_for_writes(self._max_pending_count - 1)
-            if is_legacy_protocol(self._context.job.protocol_version):
-                self._pending_writes.append(start_separate_puts(self._context.objects, self._group))
-            else:
-                self._pending_writes.append([self._context.objects.start_put_group(self._group)])
+            self._pending_writes.append(self._context.objects.start_put_group(self._group))
             self._group = []
 
     def _wait_for_writes(self, max_pending_count: int) -> None:
         while len(self._pending_writes) > max_pending_count:
-            for write in self._pending_writes.popleft():
-                write.result()
+            self._pending_writes.popleft().result()

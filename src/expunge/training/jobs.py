@@ -7,8 +7,7 @@ from collections.abc import Sequence
 from msgspec.structs import replace
 
 from expunge.data.shard_manifest import CheckpointEntry, ShardManifest
-from expunge.errors import ExpungeError, InvalidInputError, InvariantError
-from expunge.format_versions import MANIFEST_FORMAT, is_legacy_protocol
+from expunge.errors import ExpungeError, InvalidInputError, InvariantError, ObjectUnavailableError
 from expunge.formats import ModelReference
 from expunge.models.base import State
 from expunge.models.checksums import compute_voter_checksum
@@ -22,6 +21,7 @@ from expunge.training.checkpoints import CheckpointChain
 from expunge.training.context import JobContext
 from expunge.training.durable_writes import DurableWrites
 from expunge.training.manifests import count_undated_records, read_manifest
+from expunge.training.old_formats.model_v1 import is_model_v1, migrate_model_v1
 from expunge.training.record_copy import copy_records
 from expunge.training.shard_update import ShardUpdate
 from expunge.training.slice_training import group_slices, train_parts
@@ -44,8 +44,6 @@ def run_job(context: JobContext) -> FinishShardJob | FinishAudit | FinishCopy:
     if context.job.kind == "copy":
         return copy_records(context)
     manifest = read_manifest(context.job.snapshot, context.objects)
-    if not is_legacy_protocol(context.job.protocol_version):
-        manifest = replace(manifest, format_version=MANIFEST_FORMAT.version)
     if context.job.snapshot.ignores_checkpoints:
         manifest = replace(manifest, checkpoints=[])
     return _rewrite_shard(context, manifest) if context.job.kind == "rewrite" else _train_shard(context, manifest)
@@ -53,18 +51,30 @@ def run_job(context: JobContext) -> FinishShardJob | FinishAudit | FinishCopy:
 
 def _rewrite_shard(context: JobContext, manifest: ShardManifest) -> FinishShardJob:
     writes = DurableWrites(context, is_background=True)
-    checkpoint_writer = CheckpointWriter(context, manifest.is_packed)
+    checkpoint_writer = CheckpointWriter(context)
     update = ShardUpdate(context, manifest, writes, keeps_obsolete_records=True)
     # Checkpoints outside the current chain stay: an interrupted train job may have committed them.
     kept_entries = checkpoint_writer.copy_stale_entries(manifest.checkpoints)
     checkpoint_writer.migrate_entries(kept_entries)
     entries = {entry.chain_key: entry for entry in (*kept_entries, *checkpoint_writer.wait_for_entries())}
-    return _write_manifest(context, writes, replace(update.manifest, checkpoints=list(entries.values())))
+    model = _migrate_model(context, writes)
+    report = _write_manifest(context, writes, replace(update.manifest, checkpoints=list(entries.values())))
+    return replace(report, model=model)
+
+
+def _migrate_model(context: JobContext, writes: DurableWrites) -> ModelReference | None:
+    """Return None if the model is current or lost. A train job replaces a lost one, which must not stop a purge."""
+    if (model := context.job.snapshot.model) is None or not is_model_v1(context, model):
+        return None
+    try:
+        return migrate_model_v1(context, writes, model, context.objects.start_get(model.reference).result())
+    except ObjectUnavailableError:
+        return None
 
 
 def _train_shard(context: JobContext, manifest: ShardManifest) -> FinishShardJob:
     snapshot = context.job.snapshot
-    writes, checkpoint_writer = DurableWrites(context), CheckpointWriter(context, manifest.is_packed)
+    writes, checkpoint_writer = DurableWrites(context), CheckpointWriter(context)
     checkpoint_writer.open_pack()
     update = ShardUpdate(context, manifest, writes)
     record_counts = [entry.record_count for entry in update.manifest.slices]
@@ -138,7 +148,7 @@ def _write_model(
         raise InvalidInputError(f"the model was not published: {error}")
     checksum = compute_voter_checksum(context.specification, model, weights)
     # Predictors share a mapping of each model that is not fused, and a sparse array would need a copy in each.
-    encode = encode_sparse_weights if manifest.is_packed and checksum is not None else encode_weights
+    encode = encode_sparse_weights if checksum is not None else encode_weights
     return ModelReference(
         writes.add_object("model", encode(weights, describe_environment(model))),
         compute_weights_digest(weights),

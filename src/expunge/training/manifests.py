@@ -2,13 +2,13 @@
 
 import msgspec
 
-from expunge.data.shard_manifest import PACKED_MANIFEST_VERSION, ShardManifest, is_dated_slice
+from expunge.data.shard_manifest import ShardManifest, is_dated_slice
 from expunge.errors import ExpungeError, InvariantError
 from expunge.format_versions import MANIFEST_FORMAT
 from expunge.formats import Message
 from expunge.protocol import ShardSnapshot
 from expunge.training.objects import Data, ObjectAccess
-from expunge.training.released_manifests import decode_released_manifest, encode_released_manifest
+from expunge.training.old_formats.manifest_v1 import decode_manifest_v1
 
 
 class _Header(Message, frozen=True):
@@ -20,14 +20,14 @@ _DECODER = msgspec.msgpack.Decoder(ShardManifest)
 
 
 def encode_manifest(manifest: ShardManifest) -> bytes:
-    return msgspec.msgpack.encode(manifest) if manifest.is_packed else encode_released_manifest(manifest)
+    return msgspec.msgpack.encode(manifest)
 
 
 def decode_manifest(data: Data, key: str, error_type: type[ExpungeError] = InvariantError) -> ShardManifest:
     """Raises msgspec.DecodeError, or `error_type` for an unknown format version."""
     format_version = _HEADER_DECODER.decode(data).format_version
     MANIFEST_FORMAT.check_version(format_version, key, error_type)
-    return _DECODER.decode(data) if format_version >= PACKED_MANIFEST_VERSION else decode_released_manifest(data)
+    return decode_manifest_v1(data) if format_version == 1 else _DECODER.decode(data)
 
 
 def decode_shard_manifest(data: Data, key: str, shard_index: int) -> ShardManifest:
@@ -40,7 +40,7 @@ def decode_shard_manifest(data: Data, key: str, shard_index: int) -> ShardManife
 def read_manifest(snapshot: ShardSnapshot, objects: ObjectAccess) -> ShardManifest:
     """Return the manifest of `snapshot`, or an empty one if the shard has none."""
     if snapshot.manifest is None:
-        return ShardManifest(MANIFEST_FORMAT.oldest_version, snapshot.shard_index, 0, [], [], [])
+        return ShardManifest(MANIFEST_FORMAT.version, snapshot.shard_index, 0, [], [], [])
     data = objects.start_get(snapshot.manifest).result()
     return decode_shard_manifest(data, snapshot.manifest.key, snapshot.shard_index)
 

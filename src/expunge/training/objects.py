@@ -39,9 +39,10 @@ class ObjectAccess(Protocol):
         """Write an object."""
 
     def start_put_group(self, objects: list[tuple[ObjectReference, Data]]) -> Future[None]:
-        """Write durable objects of one shard, at protocol version 2. No disk gets a manifest before its segments."""
-        for write in start_separate_puts(self, objects):
-            write.result()
+        """Write durable objects of one shard. No disk gets a manifest before its segments."""
+        for stage in split_write_stages(objects):
+            for write in [self.start_put(reference.key, data) for reference, data in stage]:
+                write.result()
         return create_completed_future(None)
 
     def open_pack(self, key: str) -> PackWriter:
@@ -59,18 +60,6 @@ class BufferedPackWriter:
 
     def finish(self) -> Future[ObjectReference]:
         return self._objects.start_put(self._key, memoryview(self._buffer), is_durable=False)
-
-
-def start_separate_puts(
-    access: ObjectAccess, objects: list[tuple[ObjectReference, Data]]
-) -> list[Future[ObjectReference]]:
-    """Write a group with one call for each object. Wait for all stages but the last, and return its writes."""
-    writes: list[Future[ObjectReference]] = []
-    for stage in split_write_stages(objects):
-        for write in writes:
-            write.result()
-        writes = [access.start_put(reference.key, data) for reference, data in stage]
-    return writes
 
 
 def split_write_stages(objects: Sequence[tuple[ObjectReference, Data]]) -> list[Sequence[tuple[ObjectReference, Data]]]:

@@ -1,7 +1,7 @@
 """Builds the partitions of a new manifest in training order, from kept partitions and from records.
 
 Consecutive small slices share a segment and a large slice has several, so neither the number of a shard's files nor the
-memory of a job depends on the size of its slices. Manifest format 1 has exactly one partition for each slice.
+memory of a job depends on the size of its slices.
 """
 
 import itertools
@@ -40,9 +40,8 @@ def _estimate_row_offsets(table: pa.Table) -> np.ndarray:
 
 
 class SegmentWriter:
-    def __init__(self, writes: DurableWrites, is_packed: bool) -> None:
+    def __init__(self, writes: DurableWrites) -> None:
         self._writes = writes
-        self._is_packed = is_packed
         self._partitions: list[Partition] = []
         self._segment_numbers = itertools.count()
         # The records that later ones may join in a segment, and the key at which their range starts.
@@ -64,7 +63,7 @@ class SegmentWriter:
                 self._write_partition(table.slice(first_row, end_row - first_row), start)
                 first_row, start = end_row, key
         self._unwritten, self._unwritten_start = table.slice(first_row), start
-        if self._is_packed and offsets[-1] - offsets[first_row] > MAX_SHARED_BYTES // 2:
+        if offsets[-1] - offsets[first_row] > MAX_SHARED_BYTES // 2:
             self.finish()  # Later records would seldom fit, and trying them costs a copy.
 
     def write_segment(self, table: pa.Table) -> Segment:
@@ -87,8 +86,6 @@ class SegmentWriter:
     def _list_split_keys(self, keys: RecordKeys, offsets: np.ndarray) -> list[RecordKey]:
         """Return the keys at which segments start, in ascending order."""
         slice_indexes, first_rows = keys.list_slices()
-        if not self._is_packed:
-            return [RecordKey(index, 0) for index in slice_indexes]
         slice_offsets = itertools.pairwise(offsets[[*first_rows, -1]].tolist())
         split_keys, segment_offset = [], 0
         for index, (offset, end_offset) in zip(slice_indexes, slice_offsets, strict=True):

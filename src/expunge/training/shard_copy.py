@@ -25,6 +25,7 @@ from expunge.training.context import JobContext
 from expunge.training.durable_writes import DurableWrites
 from expunge.training.manifests import count_undated_records, read_manifest
 from expunge.training.objects import Data, ObjectAccess, PackWriter, read_objects
+from expunge.training.old_formats.model_v1 import is_model_v1, migrate_model_v1
 from expunge.training.shard_update import ShardUpdate
 
 logger = logging.getLogger(__name__)
@@ -69,7 +70,6 @@ class ShardCopier(ObjectAccess):
         """Compact the batches of `snapshot`, apply its tombstones, and copy the result.
 
         The new manifest keeps the `erasure_sequence` of the old one, so the next train job reports the later erasures.
-        It also keeps its format version, so a backup during a rolling upgrade opens with either release.
         """
         context = JobContext(
             job=Job(self.attempt_id, "rewrite", snapshot),
@@ -93,11 +93,13 @@ class ShardCopier(ObjectAccess):
             or self.tombstones.is_shard_named(snapshot.shard_index, model.erasure_sequence, snapshot.erasure_sequence)
         ):
             model = None
+        elif is_model_v1(context, model):
+            model = migrate_model_v1(context, writes, model, model_data)
         else:
             model = replace(model, reference=writes.add_object("model", model_data))
 
         slices, new_manifest = update.manifest.slices, self._copy_records(writes, update.manifest)
-        chain = CheckpointChain(context, update.manifest, CheckpointWriter(context, manifest.is_packed))
+        chain = CheckpointChain(context, update.manifest, CheckpointWriter(context))
         chain.copy_checkpoints()
         new_manifest = replace(
             new_manifest, erasure_sequence=manifest.erasure_sequence, checkpoints=chain.wait_for_entries()

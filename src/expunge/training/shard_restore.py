@@ -24,7 +24,6 @@ from expunge.data.records import concatenate_records, select_record_columns
 from expunge.data.revisions import merge_markers
 from expunge.data.shard_manifest import ShardManifest
 from expunge.data.tombstones import TombstoneIndex, compute_user_hashes
-from expunge.format_versions import MANIFEST_FORMAT
 from expunge.formats import Batch, BatchObject, ByteRange, LedgerHead, ObjectReference, ShardCopy, get_shard_group
 from expunge.models.base import Model
 from expunge.protocol import ShardSnapshot
@@ -127,9 +126,7 @@ class ShardRestorer:
             snapshot = replace(snapshot, manifest=backup.copy.manifest, model=backup.copy.model)
             source.sources[backup.copy.manifest] = backup.objects
         trained_sequence = backup.copy.trained_sequence if backup else self.finished_sequence
-        manifest = replace(
-            read_manifest(snapshot, copier), format_version=MANIFEST_FORMAT.version, erasure_sequence=trained_sequence
-        )
+        manifest = replace(read_manifest(snapshot, copier), erasure_sequence=trained_sequence)
         backup_references = manifest.list_references() + ([snapshot.model.reference] if snapshot.model else [])
 
         merged_keys: set[str] = set()

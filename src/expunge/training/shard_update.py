@@ -68,7 +68,7 @@ class ShardUpdate:
         self._writes = writes
         self._keeps_obsolete_records = keeps_obsolete_records
         self._reader = self._create_reader(snapshot, manifest)
-        self._writer = SegmentWriter(writes, manifest.is_packed)
+        self._writer = SegmentWriter(writes)
         self._slices = {entry.index: entry for entry in manifest.slices}
         # The digest so far and the record count of each slice that was read.
         self._hashers: dict[int, tuple[blake3, int]] = {}
@@ -148,8 +148,7 @@ class ShardUpdate:
             self._purged_positions.update(
                 position for position, partition in enumerate(manifest.partitions) if partition.has_erased_records
             )
-            if manifest.is_packed:
-                self._merged_positions = find_mergeable_partitions(manifest.partitions)
+            self._merged_positions = find_mergeable_partitions(manifest.partitions)
             positions |= self._purged_positions | self._merged_positions
         elif (first_position := next(erased_positions, None)) is not None:
             # The later partitions are read for training anyway, so their user filters would save nothing.
@@ -201,11 +200,6 @@ class ShardUpdate:
         if new_records is None or not record_range.is_whole_partition:
             return not record_range.is_whole_partition
         base, *deltas = record_range.segments
-        if (
-            not self._old_manifest.is_packed
-            and get_record_keys(new_records).list_slices()[0] != base.entry.slice_indexes
-        ):
-            return True
         delta_row_count = new_records.num_rows + sum(delta.reader.row_count for delta in deltas)
         return bool(delta_row_count > _MAX_DELTA_SHARE * base.reader.row_count)
 

@@ -18,6 +18,7 @@ import msgspec
 
 from expunge.config import TlsConfig
 from expunge.errors import ExpungeError, InvalidInputError, UnauthorizedError, UnavailableError, create_error
+from expunge.format_versions import PROTOCOL_VERSION
 from expunge.protocol import Request
 from expunge.transport.frames import MAX_BODY_BYTES, Body, FrameProtocol, encode_body
 from expunge.transport.tls import create_client_context, create_server_context
@@ -29,8 +30,11 @@ Handler = Callable[[Any], Awaitable[Any]]
 # By the name of the request's class.
 _Routes = dict[str, tuple[msgspec.msgpack.Decoder[Any], Handler]]
 
-# The version of the framing alone. The requests inside the frames follow `format_versions.PROTOCOL`.
-_HANDSHAKE_LABEL = "expunge/1"
+_HANDSHAKE_LABEL = f"expunge/{PROTOCOL_VERSION}"
+_PROTOCOL_MISMATCH_MESSAGE = (
+    f"the protocol is not {_HANDSHAKE_LABEL}, so the two processes run different releases: stop every node and worker,"
+    " and install the same release on all"
+)
 _HANDSHAKE_CALL_ID = 0
 _HANDSHAKE_TIMEOUT_SECONDS = 30
 _MAX_TOKEN_BYTES = 4096
@@ -164,7 +168,7 @@ class _ServerConnection(FrameProtocol):
             self.max_body_bytes = MAX_BODY_BYTES
             self._handshake_timer.cancel()
         else:
-            message = f"the internal token differs, or the protocol is not {_HANDSHAKE_LABEL}"
+            message = "the internal token differs" if label == _HANDSHAKE_LABEL else _PROTOCOL_MISMATCH_MESSAGE
             self._send_error(_HANDSHAKE_CALL_ID, label, UnauthorizedError(message))
             self.transport.close()
 

@@ -33,7 +33,7 @@ async def placed(tmp_path, monkeypatch):
     batch = encode_batch(table, {0: ENSEMBLE}, bytes(16), TombstoneIndex(bytes(16)), 0)
     async with run_store_cluster(tmp_path, NODE_COUNT) as cluster:
         objects = cluster.open_objects()
-        attempt = IngestAttempt(1, LedgerHead(), cluster.nodes, protocol_version=2)
+        attempt = IngestAttempt(1, LedgerHead(), cluster.nodes)
         placement = batch_placement.BatchPlacement()
         placement.start_writes(objects, batch, BATCH_KEY, attempt)
         reference = await objects.put(BATCH_KEY, batch.data)

@@ -15,7 +15,6 @@ from expunge.client.sync_client import Client
 from expunge.control.health import (
     CONTACT_TIMEOUT_SECONDS,
     PROBLEM_SEVERITIES,
-    add_verdict,
     compute_health,
     create_status_error,
 )
@@ -154,17 +153,11 @@ def print_status_error(body: StatusErrorBody, as_json: bool) -> None:
         print_error(body.error, body.code, as_json)
 
 
-def get_status(client: Client) -> ClusterStatus:
-    status = client.get_status()
-    # Before a rolling upgrade has reached the gateway or the leader, neither computes a verdict.
-    return status if status.health else add_verdict(status)
-
-
 def wait_until_healthy(client: Client, timeout_seconds: float, ignored_codes: Sequence[str] = ()) -> ClusterStatus:
     start_time = problem_time = time.monotonic()
     while True:
         try:
-            status = get_status(client)
+            status = client.get_status()
             problems = [problem for problem in status.problems if problem.code not in ignored_codes]
         except (UnavailableError, OverloadedError) as error:
             problems = create_status_error(error).problems
@@ -216,7 +209,7 @@ def run_status(
             status = wait_until_healthy(client, wait_seconds, ignore)
         else:
             try:
-                status = get_status(client)
+                status = client.get_status()
             except (UnavailableError, OverloadedError) as error:
                 print_status_error(create_status_error(error), json)
                 return 1

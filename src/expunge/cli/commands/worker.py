@@ -18,7 +18,7 @@ from expunge.client.gateways import Gateways
 from expunge.client.session import HttpRequest, HttpSession, decode_reply
 from expunge.cluster.processes import THREAD_COUNT_VARIABLES
 from expunge.errors import InvalidInputError
-from expunge.format_versions import PROTOCOL
+from expunge.format_versions import PROTOCOL_VERSION
 from expunge.services.worker.protocol import ENROLLMENT_PATH, Enrollment, EnrollmentRequest
 
 MAX_PROCESS_COUNT = 1024
@@ -64,9 +64,9 @@ def run_worker(
         port = _select_port(host, port)
     request = EnrollmentRequest(has_trainers=slots > 0, predictor_host=host if predictors else None)
     enrollment = asyncio.run(_fetch_enrollment(address, request, connection.timeout_seconds))
-    if enrollment.protocol_version != PROTOCOL.version:
+    if enrollment.protocol_version != PROTOCOL_VERSION:
         raise InvalidInputError(
-            f"the cluster has protocol version {enrollment.protocol_version}, and this build has {PROTOCOL.version}"
+            f"the cluster has protocol version {enrollment.protocol_version}, and this build has {PROTOCOL_VERSION}"
         )
     # The numerical libraries read these variables when they are imported.
     os.environ.update(dict.fromkeys(THREAD_COUNT_VARIABLES, "1"))

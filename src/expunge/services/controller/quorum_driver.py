@@ -15,8 +15,7 @@ import msgspec
 from expunge.config import FIRST_QUORUM_GENERATION, NodeConfig, ProcessSettings, Quorum, QuorumChange, Service
 from expunge.control.machine import ControlMachine
 from expunge.control.quorum import advance_change, find_ledger_blocker, plan_request
-from expunge.errors import ExpungeError, InvalidInputError, UnavailableError
-from expunge.format_versions import is_legacy_protocol
+from expunge.errors import ExpungeError, UnavailableError
 from expunge.protocol import ChangeQuorum, QuorumProgress, Reply, Request
 from expunge.storage.ledger_protocol import GetLedgerReport
 from expunge.storage.metadata import MetadataStore
@@ -55,11 +54,6 @@ class QuorumDriver:
         return QuorumProgress(quorum, self._wait_reason if quorum.change else None)
 
     async def handle_request(self, request: ChangeQuorum, machine: ControlMachine) -> QuorumProgress:
-        if is_legacy_protocol(machine.header.protocol_version):
-            raise InvalidInputError(
-                "the quorum can change only after every node runs this release: upgrade the others, and run"
-                " `expunge remove-node` for any that is lost"
-            )
         stored_data, quorum = await self._read_quorum()
         nodes = {node.name: node for node in (*self._cluster.nodes, *quorum.members)}
         nodes |= {node.name: node for node in machine.membership.list_storage_nodes()}

@@ -13,7 +13,6 @@ from typing import TYPE_CHECKING
 
 from expunge.config import NodeConfig, ProcessSettings
 from expunge.errors import ExpungeError, NotLeaderError
-from expunge.format_versions import PROTOCOL
 from expunge.protocol import ProbeLeader
 from expunge.storage.ledger_protocol import ReadItems
 from expunge.storage.quorum_view import open_quorum_view
@@ -83,9 +82,7 @@ class QuorumProbe:
     async def _probe_controller(self, node: NodeConfig) -> None:
         # A standby answers with NotLeaderError.
         with contextlib.suppress(NotLeaderError):
-            await self._pool.call(
-                node.host, node.get_port("controller"), ProbeLeader(PROTOCOL.version), PROBE_TIMEOUT_SECONDS
-            )
+            await self._pool.call(node.host, node.get_port("controller"), ProbeLeader(), PROBE_TIMEOUT_SECONDS)
 
     async def _probe_ledger(self, node: NodeConfig) -> None:
         """A ledger node answers a read only after it has caught up with its peers."""

@@ -13,7 +13,7 @@ import msgspec
 from expunge import formats, protocol
 from expunge.config import ProcessSettings
 from expunge.control.leader_lease import MIN_TAKEOVER_SECONDS
-from expunge.errors import ExpungeError, InvariantError, NotLeaderError, RolledBackError, UnavailableError
+from expunge.errors import ExpungeError, NotLeaderError, RolledBackError, UnavailableError
 from expunge.services.controller.archive_client import RollbackSuspectedError
 from expunge.services.controller.leadership import Leadership
 from expunge.services.controller.quorum_driver import QuorumDriver
@@ -55,12 +55,6 @@ class Controller:
     async def answer_probe(self, request: protocol.ProbeLeader) -> formats.ClusterIdentity:
         if time.monotonic() > self._get_leadership().leader.last_commit_time + TAKEOVER_SECONDS:
             raise NotLeaderError(f"{self._settings.node.name} cannot commit to the metadata store")
-        cluster_version = self._get_leadership().leader.machine.header.protocol_version
-        if request.protocol_version < cluster_version:
-            raise InvariantError(
-                f"the cluster uses protocol version {cluster_version}, and this node implements only"
-                f" {request.protocol_version}; upgrade the node"
-            )
         return self._identity
 
     def _get_leadership(self) -> Leadership:

@@ -11,7 +11,6 @@ from collections import defaultdict
 from expunge.control.replicas import get_placement_group, select_owners
 from expunge.data.batches import EncodedBatch
 from expunge.errors import ExpungeError
-from expunge.format_versions import is_legacy_protocol
 from expunge.formats import ByteRange, get_shard_group
 from expunge.protocol import IngestAttempt
 from expunge.storage.objects import ObjectStore
@@ -44,8 +43,7 @@ class BatchPlacement:
 
     def start_writes(self, objects: ObjectStore, batch: EncodedBatch, key: str, attempt: IngestAttempt) -> None:
         """Nothing waits for the writes, so a slow or dead node does not delay ingest."""
-        # A store of release 0.1.0 would sweep a partial copy at once.
-        if is_legacy_protocol(attempt.protocol_version) or len(batch.data) > MAX_BATCH_BYTES:
+        if len(batch.data) > MAX_BATCH_BYTES:
             return
 
         async def write_copy(node_name: str, ranges: list[ByteRange]) -> None:

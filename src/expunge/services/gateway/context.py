@@ -1,10 +1,7 @@
 """The connections that the parts of a gateway share."""
 
-import contextlib
-
 from expunge.catalog import Catalog, EnsembleDefinition, resolve_catalog
 from expunge.config import ProcessSettings
-from expunge.errors import InvalidInputError
 from expunge.protocol import GetCatalog
 from expunge.services.leader_client import LeaderClient
 from expunge.services.node_ledger import NodeLedger
@@ -33,9 +30,7 @@ class GatewayContext:
 
     async def fetch_catalog(self, timeout_seconds: float = 10) -> Catalog:
         """Return a catalog with every change that was answered before this call."""
-        # A leader of release 0.1.0 refuses the request, and has only the founding ensemble.
-        with contextlib.suppress(InvalidInputError):
-            self.catalog = await self.leader.call(GetCatalog(), timeout_seconds)
+        self.catalog = await self.leader.call(GetCatalog(), timeout_seconds)
         return self.catalog
 
     async def fetch_ensemble(self, name: str | None = None) -> EnsembleDefinition:

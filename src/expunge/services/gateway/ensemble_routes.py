@@ -12,7 +12,7 @@ from starlette.responses import Response
 from expunge import api, protocol
 from expunge.catalog import Catalog, EnsembleDefinition, check_ensemble_name
 from expunge.config import TrainingSpecification
-from expunge.errors import ConflictError, EnsembleBusyError, InvalidInputError, NotFoundError
+from expunge.errors import EnsembleBusyError, InvalidInputError, NotFoundError
 from expunge.services.gateway.context import GatewayContext
 from expunge.services.gateway.http import Endpoint, create_json_response, decode_body, decode_query, read_body
 from expunge.services.openapi import Contract
@@ -29,8 +29,7 @@ class EnsembleQuery(Struct):
 
 
 class _StatusFields(Struct):
-    # None from a leader of release 0.1.0.
-    ensembles: list[api.EnsembleStatus] | None = None
+    ensembles: list[api.EnsembleStatus]
 
 
 async def fetch_requested_shard(context: GatewayContext, request: Request) -> tuple[EnsembleDefinition, int]:
@@ -112,8 +111,6 @@ class EnsembleRoutes:
 
     async def _fetch_statuses(self) -> list[api.EnsembleStatus]:
         status = msgspec.json.decode(await self._context.leader.call(protocol.GetClusterStatus()), type=_StatusFields)
-        if status.ensembles is None:
-            raise ConflictError("the leader runs a release without ensembles: upgrade every node first")
         return status.ensembles
 
     async def _change_catalog(self, request: protocol.Request[Catalog]) -> Catalog:

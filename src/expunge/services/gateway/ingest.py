@@ -12,8 +12,7 @@ from expunge.data.arrow_records import decode_arrow_records
 from expunge.data.batches import EncodedBatch, encode_batch
 from expunge.data.json_records import decode_json_bodies, decode_json_records
 from expunge.data.records import concatenate_records
-from expunge.errors import AttemptClosedError, ConflictError, ExpungeError, UnavailableError
-from expunge.format_versions import is_legacy_protocol
+from expunge.errors import AttemptClosedError, ExpungeError, UnavailableError
 from expunge.formats import BATCH_GROUP, BatchObject, create_object_key
 from expunge.protocol import CommitBatch, IngestAttempt, OpenIngest
 from expunge.services.gateway.batch_placement import BatchPlacement
@@ -35,17 +34,12 @@ class Ingestor:
         self.decoding_queue = GroupQueue(self._decode_bodies, MIN_THREAD_BYTES, MAX_QUEUED_BYTES)
         self._decoding_lock = asyncio.Lock()
         self._placement = BatchPlacement()
-        self._accepts_revisions = False
 
     async def ingest_json(self, body: bytes) -> IngestResult:
         if len(body) < MIN_THREAD_BYTES:
             table = await self._decode_small_body(body)
         else:
             table = await asyncio.to_thread(decode_json_records, body, self._context.ensemble)
-        if not self._accepts_revisions and "revision" in table.schema.names:
-            # The refusal of this table must not fail the other requests of a group.
-            (result,) = await self._ingest_tables([table])
-            return result
         return await self.queue.submit_item(table, len(body) + REQUEST_OVERHEAD_BYTES)
 
     async def _decode_small_body(self, body: bytes) -> pa.Table:
@@ -94,12 +88,6 @@ class Ingestor:
 
     async def _write_batch(self, table: pa.Table, attempt: IngestAttempt) -> tuple[EncodedBatch, BatchObject | None]:
         context = self._context
-        self._accepts_revisions = not is_legacy_protocol(attempt.protocol_version)
-        if not self._accepts_revisions and "revision" in table.schema.names:
-            raise ConflictError(
-                f"the cluster has protocol_version={attempt.protocol_version}, which has no revisions: upgrade and"
-                " start every node first"
-            )
         tombstones = await context.tombstones.load_index(attempt.ledger_head)
         layouts = (
             get_layouts(attempt.catalog.ensembles) if attempt.catalog else {FOUNDING_ENSEMBLE_ID: context.ensemble}

@@ -28,8 +28,7 @@ from expunge.api import ClusterStatus, Health, StatusErrorBody
 from expunge.config import TlsConfig
 from expunge.control.health import PROBLEM_SEVERITIES, create_status_error
 from expunge.errors import OverloadedError, UnavailableError
-from expunge.protocol import ACKNOWLEDGMENT_BOUNDS_SECONDS, ClusterActivity, GetActivity
-from expunge.services.gateway.status import read_status_json
+from expunge.protocol import ACKNOWLEDGMENT_BOUNDS_SECONDS, ClusterActivity, GetActivity, GetClusterStatus
 from expunge.services.leader_client import LeaderClient
 
 # Longer than a takeover, so that a change of leader does not fail a scrape.
@@ -61,7 +60,7 @@ class GatewayMetrics(Collector):
         """Return the metrics in Prometheus's text format."""
         try:
             status_data, activity = await asyncio.gather(
-                read_status_json(self._leader, STATUS_TIMEOUT_SECONDS),
+                self._leader.call(GetClusterStatus(), STATUS_TIMEOUT_SECONDS),
                 self._leader.call(GetActivity(), STATUS_TIMEOUT_SECONDS),
             )
         except (UnavailableError, OverloadedError) as error:

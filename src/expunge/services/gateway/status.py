@@ -2,12 +2,10 @@
 
 from typing import Annotated
 
-import msgspec
 from msgspec import Meta, Struct
 from starlette.responses import Response
 
-from expunge.api import ClusterStatus, Health
-from expunge.control.health import add_verdict, create_status_error
+from expunge.control.health import create_status_error
 from expunge.errors import OverloadedError, UnavailableError
 from expunge.protocol import GetClusterStatus
 from expunge.services.gateway.http import create_json_response
@@ -21,23 +19,10 @@ class StatusQuery(Struct):
     ensemble: str | None = None
 
 
-class _HealthField(Struct):
-    health: Health | None = None
-
-
-async def read_status_json(leader: LeaderClient, timeout_seconds: float, ensemble_name: str | None = None) -> bytes:
-    data = await leader.call(GetClusterStatus(ensemble_name), timeout_seconds)
-    if msgspec.json.decode(data, type=_HealthField).health is not None:
-        return data
-    # During a rolling upgrade, the leader may run a release that computes no verdict.
-    return msgspec.json.encode(add_verdict(msgspec.json.decode(data, type=ClusterStatus)))
-
-
 async def create_status_response(leader: LeaderClient, query: StatusQuery) -> Response:
     try:
-        return Response(
-            await read_status_json(leader, query.timeout_seconds, query.ensemble), media_type="application/json"
-        )
+        data = await leader.call(GetClusterStatus(query.ensemble), query.timeout_seconds)
+        return Response(data, media_type="application/json")
     except (UnavailableError, OverloadedError) as error:
         response = create_json_response(create_status_error(error), error.http_status)
         response.headers["Retry-After"] = "1"

@@ -11,7 +11,7 @@ from expunge.api import PredictorList
 from expunge.config import ClusterConfig
 from expunge.data.keys import derive_key, derive_training_keys
 from expunge.errors import ForbiddenError
-from expunge.format_versions import PROTOCOL
+from expunge.format_versions import PROTOCOL_VERSION
 from expunge.services.authorization import parse_bearer_token
 from expunge.services.gateway.context import GatewayContext
 from expunge.services.gateway.http import Endpoint, create_json_response, decode_body, read_body
@@ -52,7 +52,7 @@ class WorkerRoutes:
         body = decode_body(await read_body(request, MAX_BODY_BYTES), EnrollmentRequest)
         settings = self._settings
         enrollment = Enrollment(
-            protocol_version=PROTOCOL.version,
+            protocol_version=PROTOCOL_VERSION,
             config=replace(settings.config, cluster=ClusterConfig(tuple(self._context.nodes))),
             model_version=settings.model_version,
             relay_token=derive_relay_token(self._select_worker_token(request), create_identity(settings)),

@@ -197,8 +197,6 @@ class LedgerNode:
                     self._call_database(self._database.install_download, peer.name, snapshot.cursor)
                     return True
                 has_answer = True
-            except InvalidInputError:  # Release 0.1.0 lacks the request.
-                has_answer = True
             except ExpungeError as error:
                 logger.debug("cannot copy the ledger of %s: %s", peer.name, error)
             finally:

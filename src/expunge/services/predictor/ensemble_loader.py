@@ -11,8 +11,7 @@ from expunge.catalog import FOUNDING_ENSEMBLE_ID, EnsembleDefinition, get_local_
 from expunge.config import TrainingSpecification
 from expunge.control.lease import NO_VERSION
 from expunge.errors import ExpungeError
-from expunge.format_versions import is_legacy_protocol
-from expunge.formats import VoterPage, parse_object_key, parse_shard_group
+from expunge.formats import VoterPage
 from expunge.models.ensemble import Ensemble, ServedEnsemble, create_ensemble
 from expunge.models.fused_ensemble import FusedEnsemble
 from expunge.models.registry import load_model
@@ -68,17 +67,13 @@ class EnsembleLoader:
             self._record_prefetch,
             report_failure,
         )
-        self._known_prefetch_number = 0
-        self._protocol_version = 1
         # The latest version, with the voters of all ensembles and with only this one's.
         self._shared_version = self._version = CommittedVersion(NO_VERSION)
         # None until the model is loaded.
         self._loader: ModelLoader | SumLoader | None = None
-        # Replaces `_loader` once every store computes sums.
-        self._sum_loader: SumLoader | None = None
         self._preparation: asyncio.Task[None] | None = None
         if definition.id == FOUNDING_ENSEMBLE_ID:  # The process has compiled its kernels at its start.
-            self._create_loaders(create_ensemble(definition.specification))
+            self._create_loader(create_ensemble(definition.specification))
         else:
             self._preparation = resources.tasks.create_task(self._prepare_model())
 
@@ -88,8 +83,8 @@ class EnsembleLoader:
         if self._loader is not None:
             self._loader.close()
 
-    def add_version(self, version: CommittedVersion, protocol_version: int) -> None:
-        previous, self._shared_version, self._protocol_version = self._shared_version, version, protocol_version
+    def add_version(self, version: CommittedVersion) -> None:
+        previous, self._shared_version = self._shared_version, version
         pages = {
             index: self._version.pages[index] if page is previous.pages.get(index) else self._select_page(page)
             for index, page in version.pages.items()
@@ -98,11 +93,9 @@ class EnsembleLoader:
         self._load_latest_version()
 
     def prefetch_models(self, update: VersionUpdate) -> None:
-        self._known_prefetch_number, indexes = update.prefetch_number, self._definition.shard_indexes
         if self._loader is not None:
-            models = [item for item in update.prefetch if parse_shard_group(parse_object_key(item.key)[0]) in indexes]
             voters = self._select_shards(update.announced_voters)
-            self._loader.prefetch_models(replace(update, prefetch=models, announced_voters=voters))
+            self._loader.prefetch_models(replace(update, announced_voters=voters))
 
     async def release_unused_models(self) -> None:
         if self._loader is not None:
@@ -125,29 +118,25 @@ class EnsembleLoader:
 
         while self._loader is None:
             try:
-                self._create_loaders(await asyncio.to_thread(create_empty_ensemble))
+                self._create_loader(await asyncio.to_thread(create_empty_ensemble))
             except Exception as error:
                 reason = error if isinstance(error, ExpungeError) else type(error).__name__
                 logger.error("cannot load the model of ensemble %s: %s", self._definition.name, reason)
                 await asyncio.sleep(MODEL_RETRY_SECONDS)
         self._load_latest_version()
 
-    def _create_loaders(self, ensemble: Ensemble) -> None:
+    def _create_loader(self, ensemble: Ensemble) -> None:
         node_name, objects_directory, object_store, sum_peers, tasks = self._resources
-        self._loader = ModelLoader(ensemble, object_store, self._listener, tasks)
         if isinstance(ensemble, FusedEnsemble):
-            self._sum_loader = SumLoader(
+            self._loader = SumLoader(
                 ensemble.fusion, node_name, objects_directory, object_store, sum_peers, self._listener, tasks
             )
+        else:
+            self._loader = ModelLoader(ensemble, object_store, self._listener, tasks)
 
     def _load_latest_version(self) -> None:
-        if self._loader is None:
-            return
-        if not is_legacy_protocol(self._protocol_version) and self._sum_loader is not None:
-            self._loader.close()
-            self._loader, self._sum_loader = self._sum_loader, None
-            self._record_prefetch(self._known_prefetch_number)
-        self._loader.add_version(self._version)
+        if self._loader is not None:
+            self._loader.add_version(self._version)
 
     def _record_prefetch(self, prefetch_number: int) -> None:
         self.loaded_prefetch_number = prefetch_number

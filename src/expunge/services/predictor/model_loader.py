@@ -1,6 +1,6 @@
 """Loads an ensemble from the model of every voter.
 
-An ensemble that is not fused needs this, and so does any while the cluster has a store that computes no sums.
+An ensemble that is not fused needs this.
 
 A mapping shows whatever its file holds now. So a voter that is evaluated for each input is copied to sealed memory,
 once for each machine. The models that a fused ensemble adds or subtracts are verified again after it has read them, and
@@ -114,7 +114,7 @@ class ModelLoader:
         self._apply_newest_loaded_version()
 
     def prefetch_models(self, update: VersionUpdate) -> None:
-        references = update.prefetch or [voter.reference for voter in update.announced_voters.values() if voter]
+        references = [voter.reference for voter in update.announced_voters.values() if voter]
         deadline = read_lease_clock() + PREFETCH_RETENTION_SECONDS
         self._prefetch_deadlines.update((reference.key, deadline) for reference in references)
         missing_keys = self._start_loads(references)

@@ -108,7 +108,7 @@ class VersionLoader:
                 self._loaders[definition.id] = EnsembleLoader(
                     definition, self._resources, self._record_load, self._record_prefetch, self._report_failure
                 )
-            self._loaders[definition.id].add_version(self._latest, header.protocol_version)
+            self._loaders[definition.id].add_version(self._latest)
         return True
 
     def prefetch_models(self, update: VersionUpdate) -> None:

@@ -10,7 +10,6 @@ from typing import Any
 from expunge.config import ProcessSettings
 from expunge.control.deltas import apply_view_delta
 from expunge.errors import ForbiddenError, NotFoundError, UnavailableError
-from expunge.format_versions import PROTOCOL
 from expunge.protocol import PollSweep, Request, SweepView
 from expunge.services.leader_client import LeaderClient
 from expunge.services.store.bucket_directory import BucketDirectory
@@ -187,7 +186,6 @@ class Store:
             missing_copy_count=self._repairer.get_missing_copy_count(),
             lost_keys=self._repairer.list_lost_keys(),
             free_bytes=self._directory.get_free_bytes(),
-            protocol_version=PROTOCOL.version,
             model_error=self._settings.model_error,
             trainer_count=config.training.slots_per_node if "trainer" in roles else 0,
             predictor_count=config.serving.processes_per_node if "predictor" in roles else 0,

@@ -1,4 +1,4 @@
-"""The calls that a reducer answers, from protocol version 2 on.
+"""The calls that a reducer answers.
 
 A request names its voters in full, so it needs no earlier request, and any reducer can answer it. A call raises
 AttemptClosedError if a model is swept, ObjectUnavailableError if no copy of one can be read, and OverloadedError if a

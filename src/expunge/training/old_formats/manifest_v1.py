@@ -1,11 +1,9 @@
-"""Manifest format 1, in which each slice and each checkpoint has objects of its own.
-
-It is read for ever, and written while the cluster's protocol version is 1.
-"""
+"""Manifest format 1, in which each slice and each checkpoint has objects of its own."""
 
 import msgspec
 
 from expunge.data.shard_manifest import CheckpointEntry, Partition, Segment, ShardManifest, SliceEntry
+from expunge.format_versions import MANIFEST_FORMAT
 from expunge.formats import ByteRange, Message, ObjectReference
 from expunge.training.objects import Data
 
@@ -43,34 +41,14 @@ class _Manifest(Message, frozen=True):
 _DECODER = msgspec.msgpack.Decoder(_Manifest)
 
 
-def decode_released_manifest(data: Data) -> ShardManifest:
+def decode_manifest_v1(data: Data) -> ShardManifest:
+    """Return the equivalent manifest of the current format, with one partition for each slice."""
     stored = _DECODER.decode(data)
     return ShardManifest(
-        stored.format_version,
+        MANIFEST_FORMAT.version,
         stored.shard_index,
         stored.erasure_sequence,
         [SliceEntry(item.index, item.digest, item.record_count) for item in stored.slices if item.record_count],
         stored.checkpoints,
         [item.create_partition() for item in stored.slices],
     )
-
-
-def encode_released_manifest(manifest: ShardManifest) -> bytes:
-    entries, slices = {entry.index: entry for entry in manifest.slices}, []
-    for partition in manifest.partitions:
-        base, delta = partition.base, partition.delta
-        (index,) = base.slice_indexes
-        entry = entries.get(index, SliceEntry(index, b"", 0))
-        slices.append(
-            _Slice(
-                index,
-                base.reference,
-                entry.digest,
-                entry.record_count,
-                partition.has_erased_records,
-                base.user_filter,
-                _DeltaSegment(delta.reference, delta.user_filter, delta.row_count) if delta else None,
-            )
-        )
-    header = manifest.format_version, manifest.shard_index, manifest.erasure_sequence
-    return msgspec.msgpack.encode(_Manifest(*header, slices, manifest.checkpoints))

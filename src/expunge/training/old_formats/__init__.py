@@ -1,0 +1,1 @@
+"""Readers of the objects that earlier releases stored. Nothing writes these formats."""

@@ -1,0 +1,65 @@
+"""A leader that finds the control state of an earlier release migrates every shard's objects."""
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from expunge.control.state import HEADER_KEY
+from expunge.errors import InvariantError
+from expunge.format_versions import CONTROL_STATE_FORMAT
+from tests.support.control import ControlDriver, create_reference
+
+
+def create_driver(format_version):
+    driver = ControlDriver()
+    driver.stored[HEADER_KEY] = msgspec.msgpack.encode(replace(driver.machine.header, format_version=format_version))
+    driver.replace_leader()
+    return driver
+
+
+def finish_all_jobs(driver):
+    """Return the shard index of each rewrite job."""
+    rewritten_indexes = []
+    for _ in range(20):
+        driver.advance_time(0.1)
+        while jobs := driver.list_jobs():
+            rewritten_indexes += [job.snapshot.shard_index for job in jobs if job.kind == "rewrite"]
+            driver.run_iteration(*map(driver.create_result, jobs))
+    return sorted(rewritten_indexes)
+
+
+def test_controller_cannot_lead_a_cluster_of_a_later_release():
+    with pytest.raises(InvariantError, match="the control state"):
+        create_driver(CONTROL_STATE_FORMAT.version + 1)
+
+
+@pytest.mark.parametrize("format_version", [1, 2])
+@pytest.mark.parametrize("has_failover", [False, True])
+def test_each_shard_is_rewritten_once_after_the_upgrade(format_version, has_failover):
+    driver = create_driver(format_version)
+    if has_failover:
+        driver.replace_leader()
+    assert finish_all_jobs(driver) == list(range(8))
+    driver.replace_leader()
+    assert finish_all_jobs(driver) == []
+
+
+def test_train_job_does_not_cancel_the_migration():
+    driver = create_driver(1)
+    shard = driver.machine.shards[7]
+    driver.machine.transitions.record_lost_model(shard)
+    assert finish_all_jobs(driver) == list(range(8))
+    assert shard.record.training_count == 2
+
+
+@pytest.mark.parametrize("is_fenced", [False, True])
+def test_migrated_model_replaces_only_the_model_that_it_was_made_from(is_fenced):
+    driver = create_driver(1)
+    driver.advance_time(0.1)
+    job = driver.list_jobs()[0]
+    shard = driver.machine.shards[job.snapshot.shard_index]
+    model = replace(job.snapshot.model, reference=create_reference(f"shard-0/{job.attempt_id}-model"), checksum=5)
+    if is_fenced:
+        driver.machine.transitions.fence_shard(shard, 0, driver.now)
+    driver.machine.handle_request(replace(driver.create_result(job), model=model))
+    assert shard.record.model == (None if is_fenced else model)
