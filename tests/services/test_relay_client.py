@@ -8,18 +8,20 @@ from expunge.config import NodeConfig
 from expunge.errors import AttemptClosedError, UnauthorizedError, UnavailableError
 from expunge.protocol import GetVersionBound
 from expunge.services.worker.clients import RelayClient
+from expunge.transport.rpc import RpcPool
 
 NODES = [NodeConfig(name, name) for name in "abc"]
 
 
-class ScriptedPool:
+class ScriptedPool(RpcPool):
     """Each call takes the next outcome: a reply, an error, or None for a frozen relay."""
 
     def __init__(self, *outcomes):
+        super().__init__("token", None)
         self._outcomes = iter(outcomes)
         self.hosts = []
 
-    async def call(self, host, port, request, timeout_seconds):
+    async def _send_request(self, host, port, request, timeout_seconds):
         self.hosts.append(host)
         if isinstance(outcome := next(self._outcomes), Exception):
             raise outcome

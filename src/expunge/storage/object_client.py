@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import math
 import os
 import time
 from abc import ABC, abstractmethod
@@ -12,7 +11,7 @@ from typing import TypeVar
 
 from expunge.config import NodeConfig
 from expunge.control.replicas import get_placement_group, rank_nodes
-from expunge.errors import AttemptClosedError, DiskFullError, NotFoundError, ObjectUnavailableError, UnavailableError
+from expunge.errors import AttemptClosedError, NotFoundError, ObjectUnavailableError, UnavailableError
 from expunge.formats import ObjectReference
 from expunge.protocol import Request
 from expunge.storage.object_files import (
@@ -25,6 +24,7 @@ from expunge.storage.object_files import (
 )
 from expunge.storage.object_protocol import CacheObject, ObjectRange, ReportCorruptCopy, WriteObject, get_whole_range
 from expunge.storage.objects import Buffer, compute_digest
+from expunge.transport.peer_table import PeerState
 from expunge.transport.quorum import QuorumError, gather_quorum
 from expunge.transport.rpc import RpcPool
 
@@ -37,13 +37,11 @@ _TIMEOUT_SECONDS = 15
 # An object with one copy is recomputable, so its reader does not wait long.
 _SINGLE_COPY_TIMEOUT_SECONDS = 1
 _READ_HEDGE_SECONDS = 0.05
-# How long `map` waits for this node's store. After a timeout it waits _READ_HEDGE_SECONDS, until the store answers.
+# How long `map` waits for this node's store. While that is avoided, it waits _READ_HEDGE_SECONDS.
 _CACHE_HEDGE_SECONDS = 1
 # Hedge delays and timeouts grow with the size of the transfer at these rates.
 EXPECTED_BYTES_PER_SECOND = 50e6
 _MIN_BYTES_PER_SECOND = 4e6
-# For this long after a failure, a node is called only if the others do not suffice.
-_AVOIDANCE_SECONDS = 2
 
 
 class ObjectLostError(ObjectUnavailableError):
@@ -59,9 +57,6 @@ class ObjectClient(ABC):
         self._directory = get_objects_directory(node_directory)
         self._nodes = {node.name: node}
         self._executor = ThreadPoolExecutor(_THREAD_COUNT, thread_name_prefix="object-client")
-        # Monotonic times, by node name, until which a node counts as failed or as slow to read from.
-        self._failed_until: dict[str, float] = {}
-        self._slow_until: dict[str, float] = {}
         self.set_nodes(nodes)
 
     def set_nodes(self, nodes: Sequence[NodeConfig]) -> None:
@@ -95,14 +90,10 @@ class ObjectClient(ABC):
         return await self._read(ObjectRange(reference.key, offset, size, digest), reference.node)
 
     async def map(self, reference: ObjectReference) -> memoryview:
-        data = (
-            await self._run_in_thread(map_file, self._directory, reference) if self._has_file(reference.key) else None
-        )
-        if data is not None:
-            return data
-        # A cached file is shared by the node's predictors. A private copy keeps them serving while their store is down.
+        """Unlike `get`, this touches no file on the event loop, so a stalled disk cannot stall a predictor."""
+        # A cached file is shared by the node's predictors. A private copy does not need its store or its disk.
         readers = [self._cache_and_map, self._read_private_copy]
-        is_store_down = self._slow_until.get(self._node.name, 0) > time.monotonic()
+        is_store_down = self._pool.peers.is_avoided(self._node, "store")
         hedge_seconds = _READ_HEDGE_SECONDS if is_store_down else _CACHE_HEDGE_SECONDS
         try:
             copies = await gather_quorum(
@@ -117,16 +108,17 @@ class ObjectClient(ABC):
         return copies[0]
 
     async def _read_private_copy(self, reference: ObjectReference) -> memoryview:
-        data = await self.get(reference)
-        self._slow_until[self._node.name] = math.inf
+        data = await self._read_remote_copy(get_whole_range(reference), reference.node)
+        self._pool.peers.report_degraded(self._node, "store")
         return memoryview(data).toreadonly()
 
     async def _cache_and_map(self, reference: ObjectReference) -> memoryview:
+        if (data := await self._run_in_thread(map_file, self._directory, reference)) is not None:
+            return data
         try:
             await self._call(self._node, CacheObject(reference), reference.size)
         except AttemptClosedError as error:
             raise ObjectUnavailableError(str(error)) from error
-        self._slow_until.pop(self._node.name, None)
         data = await self._run_in_thread(map_file, self._directory, reference)
         if data is None:
             raise ObjectUnavailableError(f"{reference.key}: the cached copy was removed before it was mapped")
@@ -155,6 +147,9 @@ class ObjectClient(ABC):
             # If this report is lost, the scrub finds the copy later.
             with contextlib.suppress(UnavailableError):
                 await self._call(self._node, ReportCorruptCopy(object_range.key), 0, _READ_HEDGE_SECONDS)
+        return await self._read_remote_copy(object_range, only_node_name)
+
+    async def _read_remote_copy(self, object_range: ObjectRange, only_node_name: str) -> memoryview:
         if only_node_name:
             return await self._read_from_peers(object_range, only_node_name)
         return await self._read_durable(object_range)
@@ -166,8 +161,7 @@ class ObjectClient(ABC):
         if only_node_name:
             nodes = [node for node in nodes if node.name == only_node_name and not self._has_failed(node)]
             timeout_seconds = _SINGLE_COPY_TIMEOUT_SECONDS
-        start_time = time.monotonic()
-        nodes.sort(key=lambda node: self._has_failed(node) or self._slow_until.get(node.name, 0) > start_time)
+        nodes = self._pool.peers.sort_nodes(nodes, "store")
         hedge_seconds = _READ_HEDGE_SECONDS + size / EXPECTED_BYTES_PER_SECOND
 
         async def read_node(node: NodeConfig) -> memoryview:
@@ -176,7 +170,7 @@ class ObjectClient(ABC):
                 data = await self._call(node, object_range, size, timeout_seconds)
             finally:
                 if time.monotonic() - call_time >= hedge_seconds:
-                    self._slow_until[node.name] = time.monotonic() + _AVOIDANCE_SECONDS
+                    self._pool.peers.report_degraded(node, "store")
             if await self._compute_digest(data) != object_range.digest:
                 raise UnavailableError(f"the bytes from {node.name} changed in transit")
             return data
@@ -195,19 +189,14 @@ class ObjectClient(ABC):
         self, node: NodeConfig, request: Request[Result], size: int, timeout_seconds: float = _TIMEOUT_SECONDS
     ) -> Result:
         timeout_seconds += size / _MIN_BYTES_PER_SECOND
-        try:
-            return await self._pool.call(node.host, node.get_port("store"), request, timeout_seconds)
-        except UnavailableError as error:
-            if not isinstance(error, DiskFullError | ObjectUnavailableError):
-                self._failed_until[node.name] = time.monotonic() + _AVOIDANCE_SECONDS
-            raise
+        return await self._pool.call(node.host, node.get_port("store"), request, timeout_seconds)
 
     def _has_file(self, key: str) -> bool:
         """This runs on the event loop, because a transfer to a thread costs far more than the lookup."""
         return os.path.exists(get_object_path(self._directory, key))
 
     def _has_failed(self, node: NodeConfig) -> bool:
-        return self._failed_until.get(node.name, 0) > time.monotonic()
+        return self._pool.peers.get_state(node, "store") is PeerState.FAILED
 
     def _rank_nodes(self, key: str) -> list[NodeConfig]:
         return [self._nodes[name] for name in rank_nodes(get_placement_group(key), self._nodes)]
@@ -215,7 +204,8 @@ class ObjectClient(ABC):
     async def _compute_digest(self, data: memoryview) -> bytes:
         if len(data) < _INLINE_HASH_BYTES:
             return compute_digest(data)
-        return await self._run_in_thread(compute_digest, data)
+        # The threads of `_executor` may all be waiting for a stalled disk.
+        return await asyncio.to_thread(compute_digest, data)
 
     async def _run_in_thread(self, function: Callable[..., Result], *arguments: object) -> Result:
         return await asyncio.get_running_loop().run_in_executor(self._executor, function, *arguments)

@@ -29,7 +29,8 @@ class S3ObjectStore(ObjectClient):
 
     async def _write_durable(self, request: WriteObject) -> None:
         reference = request.reference
-        nodes = sorted(self._rank_nodes(reference.key), key=lambda node: (self._has_failed(node), node != self._node))
+        nodes = sorted(self._rank_nodes(reference.key), key=lambda node: node != self._node)
+        nodes = self._pool.peers.sort_nodes(nodes, "store")
         timeout_seconds = compute_transfer_timeout(reference.size)
         try:
             await gather_quorum(

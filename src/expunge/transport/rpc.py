@@ -12,15 +12,25 @@ import ssl
 import sys
 import typing
 from collections.abc import Awaitable, Callable, Mapping, Sequence
+from http import HTTPStatus
 from typing import Any, TypeVar
 
 import msgspec
 
 from expunge.config import TlsConfig
-from expunge.errors import ExpungeError, InvalidInputError, UnauthorizedError, UnavailableError, create_error
+from expunge.errors import (
+    DiskFullError,
+    ExpungeError,
+    InvalidInputError,
+    ObjectUnavailableError,
+    UnauthorizedError,
+    UnavailableError,
+    create_error,
+)
 from expunge.format_versions import PROTOCOL_VERSION
 from expunge.protocol import Request
 from expunge.transport.frames import MAX_BODY_BYTES, Body, FrameProtocol, encode_body
+from expunge.transport.peer_table import Address, PeerState, PeerTable
 from expunge.transport.tls import create_client_context, create_server_context
 
 logger = logging.getLogger(__name__)
@@ -42,6 +52,7 @@ _CONNECT_TIMEOUT_SECONDS = 3
 # A server stops reading from a connection whose unanswered requests exceed this size.
 _MAX_PENDING_BYTES = 128 * 1024**2
 _CALL_OVERHEAD_BYTES = 4096
+PING_TIMEOUT_SECONDS = 0.5
 
 
 class TokenRefusedError(UnavailableError, UnauthorizedError):
@@ -50,6 +61,14 @@ class TokenRefusedError(UnavailableError, UnauthorizedError):
 
 class BulkRequest(Request[Reply], frozen=True):
     """A call with a large request or reply. It uses a second connection, so that it does not delay small calls."""
+
+
+class Ping(Request[None], frozen=True):
+    """Every server answers this by itself. It does not share a connection with bulk calls."""
+
+
+async def _answer_ping(request: Ping) -> None:
+    pass
 
 
 @functools.cache
@@ -75,11 +94,12 @@ class RpcServer:
         self.add_tokens([tokens] if isinstance(tokens, str) else tokens, handlers)
 
     def add_tokens(self, tokens: Sequence[str], handlers: Mapping[type[Request[Any]], Handler]) -> None:
-        """Let a client that presents one of `tokens` call `handlers`, and nothing else."""
+        """Let a client that presents one of `tokens` call `handlers` and Ping, and nothing else."""
         routes: _Routes = {
             request_type.__name__: (msgspec.msgpack.Decoder(request_type), handler)
             for request_type, handler in handlers.items()
         }
+        routes[Ping.__name__] = (msgspec.msgpack.Decoder(Ping), _answer_ping)
         self._token_routes += [(token.encode(), routes) for token in tokens]
 
     def find_routes(self, token: memoryview) -> _Routes | None:
@@ -288,6 +308,7 @@ class RpcPool:
     """Keeps one connection to each address for small calls and one for bulk calls, each opened on first use."""
 
     def __init__(self, token: str, tls: TlsConfig | None) -> None:
+        self.peers = PeerTable(self.send_ping)
         self._token = token.encode()
         self._context = create_client_context(tls)
         self._connections: dict[tuple[str, int, bool], _ClientConnection] = {}
@@ -295,6 +316,24 @@ class RpcPool:
 
     async def call(self, host: str, port: int, request: Request[Reply], timeout_seconds: float) -> Reply:
         """Return the reply, or raise the handler's ExpungeError. A timeout or a lost connection is UnavailableError."""
+        try:
+            return await self._send_request(host, port, request, timeout_seconds)
+        except (DiskFullError, ObjectUnavailableError):
+            self.peers.report_state((host, port), PeerState.DEGRADED)
+            raise
+        except ExpungeError as error:
+            if error.http_status >= HTTPStatus.INTERNAL_SERVER_ERROR:  # Any other error concerns the request.
+                self.peers.report_state((host, port), PeerState.FAILED)
+            raise
+
+    async def send_ping(self, address: Address) -> bool:
+        try:
+            await self._send_request(*address, Ping(), PING_TIMEOUT_SECONDS)
+        except ExpungeError:
+            return False
+        return True
+
+    async def _send_request(self, host: str, port: int, request: Request[Reply], timeout_seconds: float) -> Reply:
         route = (host, port, isinstance(request, BulkRequest))
         connection = self._connections.get(route)
         if connection is None or not connection.is_reusable:
@@ -310,3 +349,4 @@ class RpcPool:
         for connection in self._open_connections:
             connection.close()
         await asyncio.sleep(0)  # The transports release their sockets in the next iteration of the event loop.
+        self.peers.close()
