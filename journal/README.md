@@ -11,6 +11,8 @@ iteration, individual erasure and ingest job.
 - [One check for every id](id-spellings.md)
 - [Totals and files of records in erasure lists](erasure-list-checks.md)
 - [Reading users' files](file-import.md)
+- [Exports that import as what they were](export-round-trip.md)
+- [Deleted rows and missing ids in a source](deleted-rows.md)
 - [Hashes of users and records](record-hashes.md)
 - [Receipts, previews and lists of ids](receipts-and-bulk-erasure.md)
 - [Receipts and reports that stay true](true-receipts.md)

@@ -20,3 +20,15 @@ column of names, and a number as long as some id, has one sign only and is not f
 two names count only with binary values. Without known headings, a column of texts, binary labels and many repeated users decide.
 A limit on the share of records that one erasure removes was rejected: it needs a scan before every erasure, and a real wave on a
 small cluster exceeds any limit.
+
+## Joined rows and second fields
+
+Two stray quotes in a comment column hid the requests between them. Refusing every line break would refuse ordinary ticket exports, whose
+comments have several lines. So each line of such a row is also split with quotes as text, and the row is refused if the id column then
+holds another id of the shape that all ids share. The first version took the postal code in `90210",May` for an id; a field with an
+unpaired quote now counts as part of the text.
+
+A list of lines such as `2811:gdpr` erased nobody. A longer list of separators cannot fix that, because `auth0|2811`, `Ann Lee` and
+`@ann:chat.example` are real ids. The stored records can: for up to 200 lines that hold a possible separator, `erase` previews the lines and
+their fields, and refuses the file if more lines match by a field than as a whole. A list of numbers, addresses or UUIDs needs no preview.
+A search after the erasure would not delay it, but could no longer see which whole lines had matched.

@@ -1,16 +1,18 @@
 """The cutoff follows only an accepted setting and clock, and shards apply it in turn while they vote."""
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
 from expunge import formats, protocol
-from expunge.config import RetentionConfig
+from expunge.config import RetentionConfig, TrainingSpecification
 from expunge.control.ledger_merge import compute_head, find_missing_sequence, merge_entries
 from expunge.control.restore import load_old_state
-from expunge.control.retention import MAX_CLOCK_STEP_DAYS, SECONDS_PER_DAY
+from expunge.control.retention import MAX_CLOCK_STEP_DAYS, RETENTION_KEY, SECONDS_PER_DAY
 from expunge.control.rollback import ArchiveRelation, classify_archive
 from expunge.control.status import create_status
 from expunge.errors import ConflictError
+from tests.control.test_ensembles import SPECIFICATION, create_ensemble, finish_jobs
 from tests.support.control import TICK_SECONDS, ControlDriver
 
 
@@ -111,3 +113,39 @@ def test_merge_keeps_a_cutoff_from_a_fork_or_from_after_a_gap(sequence):
     assert (len(chain), formats.find_cutoff_day(chain)) == (2, 900)
     assert classify_archive([cutoff_entry], [entry], 0, 0) is ArchiveRelation.FORKED
     assert classify_archive([cutoff_entry], chain, 0, 0) is ArchiveRelation.MERGED
+
+
+def promote_ensemble(driver, slice_days):
+    create_ensemble(driver, specification=TrainingSpecification(replace(SPECIFICATION.ensemble, slice_days=slice_days)))
+    for _ in range(100):
+        finish_jobs(driver)
+    driver.run_iteration(protocol.PromoteEnsemble("second"))
+
+
+@pytest.mark.parametrize("slice_days", [1, 90])
+def test_promotion_does_not_move_the_cutoff(driver, slice_days):
+    promote_ensemble(driver, slice_days)
+    driver.replace_leader()
+    for day in range(1001, 1070):
+        driver.advance_time(SECONDS_PER_DAY)
+        assert record_cutoff(driver) == (day - 100) // 30 * 30
+
+
+@pytest.mark.parametrize(("slice_days", "expected_day"), [(1, 989), (90, 960)])
+def test_lower_limit_takes_the_shorter_slices_once_it_is_confirmed(driver, slice_days, expected_day):
+    promote_ensemble(driver, slice_days)
+    configure_retention(driver, 11)
+    assert record_cutoff(driver) == 900
+    driver.run_iteration(protocol.ConfirmRetention(11))
+    assert record_cutoff(driver) == expected_day
+
+
+def test_acceptance_of_the_previous_release_keeps_its_step(driver):
+    promote_ensemble(driver, 1)
+    (key,) = (key for key in driver.stored if RETENTION_KEY in key)
+    driver.stored[key] = msgspec.msgpack.encode((100, 1000))
+    driver.replace_leader()
+    driver.advance_time(TICK_SECONDS)
+    driver.run_iteration(protocol.PromoteEnsemble("default"))
+    driver.advance_time(SECONDS_PER_DAY)
+    assert record_cutoff(driver) == 901

@@ -165,7 +165,7 @@ def test_damaged_files_are_refused(tmp_path: Path) -> None:
     read_error(write_file(tmp_path / "truncated.csv.gz", gzip.compress(PLAIN_CSV.encode())[:-9]))
     read_error(write_file(tmp_path / "text.parquet", "secret" * 10))
     assert "--format" in read_error(write_file(tmp_path / "sheet.xlsx", "secret"))
-    assert "JSON array" in read_error(write_file(tmp_path / "array.json", '[{"user_id": "secret"}]'))
+    assert "JSON array" in read_error(write_file(tmp_path / "array.json", '[{"user_id": "secret"}'))
 
 
 def test_label_flags_must_cover_every_value(tmp_path: Path) -> None:

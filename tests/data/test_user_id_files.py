@@ -93,3 +93,33 @@ def test_respelled_id_is_refused_without_being_quoted(read_ids, user_id):
         read_ids("a.csv", text)
     assert user_id not in str(error.value)
     assert read_ids("a.csv", text, verbatim_ids=True)[1] == (user_id, 3)
+
+
+@pytest.mark.parametrize(
+    ("name", "text"),
+    [
+        ("a.csv", 'user_id,note\n11,"asked twice\n12,by mail\n13,screen of 15"\n14,ok\n'),
+        ("a.tsv", 'user_id\tnote\r\n11\t"\r\n12\t"\r\n13\tok\r\n'),
+        ("a.csv", 'note;user_id\n"asked;11\nby mail;12\nagain";13\nok;14\n'),
+        ("a.csv", 'note,user_id\n"asked, twice,11\nagain, by mail",12\nok,13\n'),
+        ("a.csv", 'ticket,user_id,note,date\nT1,a@x.org,"a,May\nT2,b@x.org\n\nT3,c@x.org,b",May\n'),
+        ("a.csv", 'user_id,note\nann,"asked\nbo,twice"\ncy,ok\n'),
+        ("a.csv", 'user_id,"note\n11,a\n12,b"\n13,c\n'),
+    ],
+)
+def test_stray_quotes_that_join_requests_are_refused(read_ids, name, text):
+    for verbatim_ids in (False, True):
+        with pytest.raises(InvalidInputError, match="looks like another request"):
+            read_ids(name, text, verbatim_ids=verbatim_ids)
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        'user_id,note\n1101,"Hello,\n\nplease delete it, thanks\nRegards, Ann"\n1102,ok\n',
+        'note,user_id\n"Hello,\nplease delete it, thanks",1101\nok,1102\n',
+        'user_id,address,date\n1101,"12 Main St, Flat 4, Leeds\n4 Park Row, Leeds, UK\n90210",May\n1102,,May\n',
+    ],
+)
+def test_comment_may_have_line_breaks(read_ids, text):
+    assert [user_id for user_id, _ in read_ids("a.csv", text)] == ["1101", "1102"]

@@ -18,12 +18,13 @@ def get_token(record: Record) -> bytes:
 
 
 class RecordHistory:
-    def __init__(self, seed: int, days: range, user_count: int) -> None:
+    def __init__(self, seed: int, days: range, user_count: int, *, has_undated_corrections: bool = True) -> None:
         self.generator = random.Random(seed)
         self.sent_records: list[Record] = []
         self.erased_targets: set[Target] = set()
         self.cutoff_day = 0
         self._days = days
+        self._has_undated_corrections = has_undated_corrections
         self._user_count = user_count
 
     def create_records(self, count: int) -> list[Record]:
@@ -65,7 +66,9 @@ class RecordHistory:
             "record_id": record_id,
             "text": " ".join(words),
             "label": generator.randrange(2),
-            "created_at": None if generator.random() < 0.1 else created_at,
+            "created_at": None
+            if generator.random() < 0.1 and (self._has_undated_corrections or not revision)
+            else created_at,
             "revision": revision,
         }
         self.sent_records.append(record)

@@ -9,6 +9,7 @@ import subprocess
 import pytest
 
 from expunge.api import MAX_JSON_BODY_BYTES
+from expunge.cli.main import run_command
 from expunge.cluster.temporary import EXPUNGE_COMMAND, TemporaryCluster
 from expunge.errors import InvalidInputError
 from tests.support.commands import get_json_output
@@ -86,3 +87,55 @@ def test_gzip_bodies_are_bounded_and_null_is_an_absent_list(cluster):
     assert post_body("/v1/erasures", gzip.compress(b'{"user_ids": ["g1"], "records": null}')).status == 200
     assert (post_body("/v1/records", body[:-4]).status, post_body("/v1/records", body, "br").status) == (400, 400)
     assert post_body("/v1/records", gzip.compress(b" " * (MAX_JSON_BODY_BYTES // 64)) * 65).status == 413
+
+
+@pytest.mark.parametrize(
+    ("user_id", "line"),
+    [
+        *(
+            (f"{4100 + index}", f"{{}}{separator}gdpr")
+            for index, separator in enumerate([*" :|^~#/=¦；，", " - ", "::"])
+        ),
+        ("ann@example.org", "Ann Lee <{}>"),
+        ("auth0|41", "{} 2026-01-04"),
+        ("@bo:chat.example", "T-17^{}^closed"),
+    ],
+)
+def test_list_with_a_second_field_is_refused(cluster, tmp_path, capsys, user_id, line):
+    path, arguments = tmp_path / "list.txt", ["--data-directory", str(cluster.data_directory), "--no-header"]
+    with cluster.create_client() as client:
+        client.ingest(create_user_records(user_id))
+    path.write_text(f"{line.format(user_id)}\n{line.format('unknown7')}\n")
+    assert run_command(["erase", "--file", str(path), *arguments]) == 1
+    assert "line 1 has several fields" in capsys.readouterr().err
+
+
+def test_list_of_ids_that_hold_a_separator_is_erased_and_can_be_repeated(cluster, tmp_path):
+    with cluster.create_client() as client:
+        client.ingest(create_user_records("auth0|51", "Cy Ng", "Cy", "51"))
+    (tmp_path / "list.txt").write_text("auth0|51\nCy Ng\nauth0|52\n")
+    arguments = ("erase", "--file", tmp_path / "list.txt", "--data-directory", cluster.data_directory)
+    assert [get_json_output(*arguments)["matched_records"] for _ in range(2)] == [2, 2]
+
+
+def test_edited_export_corrects_a_record_and_leaves_no_copy(cluster, tmp_path):
+    user_id, path = "@dee:chat.example", tmp_path / "user.csv"
+    connection = ("--data-directory", cluster.data_directory)
+    with cluster.create_client() as client:
+        client.ingest([{"user_id": user_id, "record_id": "01", "text": "@bo hi", "label": 1}])
+        get_json_output("export", "--user-id", user_id, "--output", path, *connection)
+        assert get_json_output("import", path, *connection)["conflict_count"] == 0
+        path.write_text(path.read_text().replace('"1","","0"', '"0","","0"'))
+        assert get_json_output("import", path, *connection)["conflict_count"] == 1
+        path.write_text(path.read_text().replace('"0","","0"', '"0","","1"'))
+        assert get_json_output("import", path, *connection)["conflict_count"] == 0
+        assert client.preview_erasure([user_id, f"'{user_id}"], verbatim_ids=True).matched_records == [1, 0]
+
+
+def test_erasure_reports_the_copy_that_the_previous_release_imported_from_its_export(cluster):
+    with cluster.create_client() as client:
+        client.ingest(create_user_records("@eve:chat.example", "'@eve:chat.example"), verbatim_ids=True)
+    result = get_json_output(
+        "erase", "@eve:chat.example", "--data-directory", cluster.data_directory, expected_status=1
+    )
+    assert result["damaged_ids"] == [{"user_id": "'@eve:chat.example", "record_count": 1}]

@@ -8,14 +8,14 @@ import re
 import shutil
 import signal
 import time
-from datetime import timedelta
+from datetime import UTC, datetime, timedelta
 
 import msgspec
 import pyarrow.parquet as pq
 import pytest
 
 from expunge.cluster.archive_location import TEMPORARY_ARCHIVE_NAME
-from expunge.errors import ConflictError
+from expunge.errors import ConflictError, InvalidInputError
 from tests.support.commands import get_json_output
 from tests.support.disks import read_files, replace_directory
 from tests.support.ensembles import TEXTS, check_ensembles
@@ -27,6 +27,7 @@ from tests.support.workers import run_worker
 
 SEEDS = [int(seed) for seed in os.environ.get("EXPUNGE_HISTORY_SEEDS", "0").split(",")]
 INITIAL_MAX_AGE_DAYS = 400
+FOUNDING_SLICE_DAYS = 30
 
 
 def create_retention_config(max_age_days):
@@ -47,11 +48,13 @@ class HistoryDriver:
 
     def __init__(self, cluster, seed, directory):
         self.cluster, self.directory = cluster, directory
-        self.history = RecordHistory(seed, range(get_current_day() - 480, get_current_day()), user_count=60)
+        days = range(get_current_day() - 480, get_current_day())
+        # Under retention, the date of an undated correction depends on what is stored when it arrives.
+        self.history = RecordHistory(seed, days, user_count=60, has_undated_corrections=False)
         self.generator = self.history.generator
         self.max_age_days = INITIAL_MAX_AGE_DAYS
         self.ensemble_configs = {}
-        self.slice_days = 30
+        self.step_days = self.promoted_slice_days = FOUNDING_SLICE_DAYS
         self.backup_directory = None
 
     def run_command(self, *arguments):
@@ -59,7 +62,7 @@ class HistoryDriver:
 
     def update_cutoff(self, client):
         def has_expected_cutoff():
-            day = (get_current_day() - self.max_age_days) // self.slice_days * self.slice_days
+            day = (get_current_day() - self.max_age_days) // self.step_days * self.step_days
             self.history.cutoff_day = max(self.history.cutoff_day, day)
             return client.get_status().retention.cutoff == (EPOCH + timedelta(self.history.cutoff_day)).date()
 
@@ -95,7 +98,7 @@ class HistoryDriver:
         name = self.generator.choice(list(self.ensemble_configs))
         client.wait_until_built(name, 5 * WAIT_SECONDS)
         client.promote_ensemble(name)
-        self.slice_days = self.ensemble_configs[name]["ensemble"]["slice_days"]
+        self.promoted_slice_days = self.ensemble_configs[name]["ensemble"]["slice_days"]
 
     def take_backup(self, client):
         self.backup_directory = self.directory / f"backup-{len(self.history.sent_records)}"
@@ -129,6 +132,7 @@ class HistoryDriver:
 
     def restart_with_shorter_retention(self):
         self.max_age_days = get_current_day() - self.history.cutoff_day - self.generator.randint(70, 100)
+        self.step_days = min(FOUNDING_SLICE_DAYS, self.promoted_slice_days)
         self.cluster.config_text = create_retention_config(self.max_age_days)
         self.cluster.start()
         with self.cluster.create_client() as client:
@@ -219,3 +223,47 @@ def test_worker_alone_applies_a_history_to_several_ensembles(start_cluster, tmp_
         reply = send_request(worker_url, "POST", "/v1/predict", description.predict_token, {"texts": TEXTS})
         assert reply.body["scores"] == client.predict(TEXTS).scores
     assert driver.run_command("audit")["is_match"]
+
+
+def create_correction(record_id, revision=1, **fields):
+    return {
+        "user_id": "u1",
+        "record_id": record_id,
+        "text": "hello",
+        "label": revision % 2,
+        "revision": revision,
+    } | fields
+
+
+def test_correction_without_a_date_keeps_the_date_of_its_record_under_retention(start_cluster, tmp_path):
+    cluster, path = start_cluster(create_retention_config(100), node_count=1), tmp_path / "records.csv"
+    connection, now = ("--data-directory", cluster.data_directory), datetime.now(UTC)
+    dates = {"dated": now - timedelta(50), "undated": None, "expired": now - timedelta(200), "erased": now}
+
+    def list_stored_records():
+        get_json_output("export", "--output", tmp_path / "export.parquet", *connection)
+        rows = pq.read_table(tmp_path / "export.parquet").to_pylist()
+        return {(row["record_id"], row["revision"], row["created_at"]) for row in rows}
+
+    with cluster.create_client() as client:
+        client.ingest(create_correction(record_id, 0, created_at=date) for record_id, date in dates.items())
+        client.erase(records=[{"user_id": "u1", "record_id": "erased"}], wait="retrained")
+        result = client.ingest(map(create_correction, ["undated", "erased", "dated"]))
+        assert (result.accepted, result.suppressed, result.undated) == (2, 1, 1)
+        assert list_stored_records() == {("dated", 1, dates["dated"]), ("undated", 1, None)}
+        for unset_date in ("0001-01-01T00:00:00Z", "1753-01-01", "1970-01-01T00:00:00-08:00"):
+            with pytest.raises(InvalidInputError, match="record 1, field created_at: is before 1970-01-02"):
+                client.ingest([create_correction("undated", 2), create_correction("dated", 2, created_at=unset_date)])
+    path.write_text(
+        f"user_id,record_id,revision,text,label,created_at\nu1,dated,2,a,0,\nu1,new,3,a,0,\nu1,new,0,b,0,{now}"
+    )
+    get_json_output("import", path, *connection)
+    # The cutoff outlives the setting.
+    for config_text in (None, create_config()):
+        if config_text:
+            cluster.stop()
+            cluster.config_text = config_text
+            cluster.start()
+        with cluster.create_client() as client, pytest.raises(InvalidInputError, match="may have expired"):
+            client.ingest([create_correction("expired")])
+    assert list_stored_records() == {("dated", 2, dates["dated"]), ("undated", 1, None), ("new", 3, now)}

@@ -5,8 +5,7 @@ from pathlib import Path
 from typing import TextIO
 
 from expunge.data.readers import RejectedRow
-
-_FORMULA_PREFIXES = ("=", "+", "-", "@")
+from expunge.data.spreadsheet_cells import escape_cell
 
 
 class RejectsWriter:
@@ -16,11 +15,5 @@ class RejectsWriter:
 
     def write_rows(self, path: Path, rows: list[RejectedRow]) -> None:
         self._writer.writerows(
-            (_escape_formula(str(path)), row.position, row.field, row.reason, _escape_formula(row.content))
-            for row in rows
+            (escape_cell(str(path)), row.position, row.field, row.reason, escape_cell(row.content)) for row in rows
         )
-
-
-def _escape_formula(cell: str) -> str:
-    """Prefix an apostrophe to text that a spreadsheet would evaluate."""
-    return f"'{cell}" if cell.lstrip().startswith(_FORMULA_PREFIXES) else cell

@@ -1,7 +1,6 @@
 """The result of each id of an erasure or of its preview: as text, as JSON and as a CSV file."""
 
 import csv
-import re
 from collections import Counter
 from collections.abc import Iterable, Sequence
 from pathlib import Path
@@ -12,11 +11,10 @@ from msgspec import Struct, structs
 from expunge.api import ErasureInfo
 from expunge.cli.output import format_table
 from expunge.cli.user_lists import UserChunk
+from expunge.data.spreadsheet_cells import escape_cell
 from expunge.privacy.bodies import UserMatches
 
 MAX_LISTED_IDS = 20
-# A formula, the escape itself, or a number that a spreadsheet would respell: all but a plain one of up to 11 digits.
-_UNSAFE_CELL = re.compile(r"[\s=+\-@'＝＋－＠]|(?![1-9]\d{0,10}\Z)[\d.][\d\s.,:/%eE+-]*\Z")
 
 
 class UserResult(Struct, frozen=True):
@@ -86,9 +84,4 @@ def write_csv(path: Path, header: Sequence[str], rows: Iterable[Iterable[object]
     with path.open("w", encoding="utf-8-sig", errors="backslashreplace", newline="") as output:
         writer = csv.writer(output, quoting=csv.QUOTE_ALL)
         writer.writerow(header)
-        writer.writerows(map(_escape_cell, row) for row in rows)
-
-
-def _escape_cell(cell: object) -> object:
-    """Prefix an apostrophe to text that a spreadsheet would evaluate or respell."""
-    return f"'{cell}" if isinstance(cell, str) and _UNSAFE_CELL.match(cell) else cell
+        writer.writerows((escape_cell(cell) if isinstance(cell, str) else cell for cell in row) for row in rows)

@@ -1,7 +1,7 @@
 """Retention: advances the cluster's cutoff, and gives it to a few shards at a time. Days count from 1970 in UTC.
 
-1. The cutoff is the last slice boundary of the promoted ensemble that is at least `max_age_days` old. Every ensemble
-   applies that same day, so all have the same records.
+1. The cutoff is the last multiple of `step_days` that is at least `max_age_days` old. Every ensemble applies that same
+   day, so all have the same records. The step is accepted with the setting, so a promotion does not move the cutoff.
 2. It takes effect as a ledger entry and never falls, so no restore or rollback undoes it.
 3. It follows only an accepted setting and clock. A new or lower `max_age_days` needs a confirmation, and so does a
    clock that has moved by more than MAX_CLOCK_STEP_DAYS between two reviews.
@@ -35,6 +35,8 @@ class AcceptedRetention(Struct, frozen=True, array_like=True):
     max_age_days: int
     # The latest day that an accepted clock has shown.
     day: int
+    # 0 if release 0.2.0 stored this. It used the promoted ensemble's `slice_days`.
+    step_days: int = 0
 
 
 def _convert_day(day: int) -> date | None:
@@ -46,6 +48,7 @@ class RetentionManager:
         self, config: Config, state: LoadedState, trainers: TrainerPool, transitions: ShardTransitions, now: float
     ) -> None:
         self._max_age_days = config.retention.max_age_days
+        self._founding_slice_days = config.ensemble.slice_days
         self._state = state
         self._header = state.header
         self._trainers = trainers
@@ -78,14 +81,14 @@ class RetentionManager:
                 f"the leader's [retention] max_age_days is {self._max_age_days or 'not set'}, not {max_age_days}: set"
                 " it on every node and restart them first"
             )
-        self._save_acceptance(AcceptedRetention(max_age_days, int(unix_time // SECONDS_PER_DAY)))
+        self._save_acceptance(AcceptedRetention(max_age_days, int(unix_time // SECONDS_PER_DAY), self._get_step_days()))
 
     def review_retention(self, now: float, unix_time: float) -> None:
         if self._max_age_days is not None and self._is_accepted(unix_time):
             day = int(unix_time // SECONDS_PER_DAY)
             if self._accepted is not None and self._header.last_batch_number:
                 day = max(day, self._accepted.day)  # A clock that returns from the past has not jumped ahead.
-            if (accepted := AcceptedRetention(self._max_age_days, day)) != self._accepted:
+            if (accepted := AcceptedRetention(self._max_age_days, day, self._get_step_days())) != self._accepted:
                 self._save_acceptance(accepted)
         if self._header.cutoff_day:
             self._start_expiries(now)
@@ -109,8 +112,15 @@ class RetentionManager:
     def _compute_configured_cutoff(self, unix_time: float) -> int:
         if self._max_age_days is None:
             return 0
-        slice_days = self._state.shards.catalog.get_ensemble(None).specification.ensemble.slice_days
-        return max(0, int(unix_time // SECONDS_PER_DAY) - self._max_age_days) // slice_days * slice_days
+        step_days = self._get_step_days()
+        return max(0, int(unix_time // SECONDS_PER_DAY) - self._max_age_days) // step_days * step_days
+
+    def _get_step_days(self) -> int:
+        """Return the accepted step. A new or lower setting needs a confirmation, so it may take another."""
+        promoted_days = self._state.shards.catalog.get_ensemble(None).specification.ensemble.slice_days
+        if self._accepted is None or (self._max_age_days or 0) < self._accepted.max_age_days:
+            return min(self._founding_slice_days, promoted_days)
+        return self._accepted.step_days or promoted_days
 
     def _is_accepted(self, unix_time: float) -> bool:
         header, accepted = self._header, self._accepted

@@ -6,7 +6,7 @@ import pyarrow.compute as pc
 
 from expunge.api import MAX_ID_BYTES
 from expunge.config import IdType
-from expunge.data.ids import DAMAGE_PATTERNS, normalize_id
+from expunge.data.ids import DAMAGE_PATTERNS, NULL_MARKERS, VERBATIM_ADVICE, normalize_id
 from expunge.errors import InvalidInputError
 
 _UUID_PATTERN = "[0-9a-f]{8}-[0-9a-f]{4}-[0-9a-f]{4}-[0-9a-f]{4}-[0-9a-f]{12}"
@@ -25,6 +25,23 @@ _AUTO_PATTERNS = (
     r".*[^\x00-@\[-\x7f].*@.*|.*@.*[^\x00-@\[-\x7f].*",
     r"[0-9a-f-]*[A-F][0-9a-fA-F-]*|(?i:urn:uuid:).*|\{.*|.*\}",
 )
+# How programming languages print a missing value. Each is also a plausible user name.
+_NULL_WORDS = ("null", "Null", "None", "none", "NONE", "nan", "NAN", "nil", "undefined")
+NULL_WORD_REASON = (
+    "the id is a word for a missing value, among ids that all have a digit or an @; correct it, or " + VERBATIM_ADVICE
+)
+
+
+def find_null_words(ids: pa.ChunkedArray) -> list[int]:
+    """Return the indexes of words such as None, if no other of the string `ids` may be a user name."""
+    ids = ids.cast(pa.large_binary())  # They may not be valid UTF-8.
+    if not pc.any(pc.less_equal(pc.binary_length(ids), max(map(len, _NULL_WORDS)))).as_py():
+        return []
+    is_null_word = pc.is_in(ids, pa.array(_NULL_WORDS, ids.type))
+    if not pc.any(is_null_word).as_py():
+        return []
+    are_generated = pc.all(pc.match_substring_regex(ids.filter(pc.invert(is_null_word)), "[0-9@]")).as_py()
+    return np.flatnonzero(is_null_word).tolist() if are_generated else []
 
 
 def normalize_id_column(
@@ -57,8 +74,10 @@ def _select_candidates(ids: pa.Array, id_type: IdType, is_verbatim: bool) -> pa.
         return pc.or_(has_invalid_size, pc.invert(_match_patterns(ids, [_CANONICAL_PATTERNS[id_type]])))
     patterns = [*(() if is_verbatim else DAMAGE_PATTERNS.values()), *(_AUTO_PATTERNS if id_type == "auto" else ())]
     # The commonest ids, which are numbers, need no regular expression.
-    if not patterns or not pc.ascii_is_alnum(ids).false_count:
+    if not patterns or not pc.ascii_is_decimal(ids).false_count:
         return has_invalid_size
+    if not pc.ascii_is_alnum(ids).false_count:
+        return pc.or_(has_invalid_size, pc.is_in(ids, pa.array(NULL_MARKERS, ids.type)))
     if len(ids) < MIN_VECTORIZED_ROW_COUNT:
         return ids.is_valid()
     return pc.or_(has_invalid_size, _match_patterns(ids, patterns))

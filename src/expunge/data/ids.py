@@ -12,6 +12,7 @@ from decimal import Decimal
 
 from expunge.api import MAX_ID_BYTES
 from expunge.config import IdType
+from expunge.data.spreadsheet_cells import UNSAFE_CELL_PATTERN
 from expunge.errors import InvalidInputError
 
 VERBATIM_ADVICE = "give --verbatim-ids (verbatim_ids in a request) if that is its real spelling"
@@ -30,6 +31,8 @@ _INVISIBLE = (
 _UNUSUAL_SPACES = "\xa0\u1680\u2000-\u200a\u202f\u205f"
 _SPACES = f" \t\r\n\u3000{_UNUSUAL_SPACES}"
 _PADDING = re.compile(rf"\A[{_SPACES}{_INVISIBLE}]+|(?<![{_SPACES}{_INVISIBLE}])[{_SPACES}{_INVISIBLE}]+\Z")
+# The only damaged ids that consist of ASCII letters and digits.
+NULL_MARKERS = ("NULL", "NaN")
 # Reason -> pattern of the whole id. Arrow evaluates them too, so they use only the syntax that `re` and RE2 share.
 DAMAGE_PATTERNS = {
     "starts or ends with a space": f"[{_SPACES}].*|.*[{_SPACES}]",
@@ -44,8 +47,11 @@ DAMAGE_PATTERNS = {
         "(?:Jan|Feb|Mar|Apr|May|Jun|Jul|Aug|Sep|Oct|Nov|Dec)"
     ),
     "is a spreadsheet's error value": r"##+|#(?:N/A|REF!|VALUE!|NAME\?|NUM!|DIV/0!|NULL!)",
-    "is a tool's marker of a missing value": r"\\N|<NA>|\[object Object\]",
-    "is wrapped in quotes or in a formula": r"""=?".*"|b?'.*'|'[+-]?\d+|“.*”|‘.*’""",
+    "is a tool's marker of a missing value": (
+        rf"{'|'.join(NULL_MARKERS)}|\\N|N/A|\[object Object\]|[(<\[](?i:null|nil|none|NA)[)>\]]"
+    ),
+    "starts with the apostrophe that keeps a cell text in a spreadsheet": f"'(?:{UNSAFE_CELL_PATTERN})",
+    "is wrapped in quotes or in a formula": r"""=?".*"|b?'.*'|“.*”|‘.*’""",
     "is wrapped in JSON, a constructor or a link": r"""[{\[] ?["'{].*|(?:ObjectId|UUID|Decimal)\(.*\)|mailto:.*""",
     "holds a doubled backslash, which is a database dump's escape": r".*[^\\]\\\\.*",
 }
@@ -80,7 +86,7 @@ def normalize_id(value: str | int, id_type: IdType, *, is_verbatim: bool = False
         if not match:
             raise InvalidInputError("an id of type uuid must have 32 hexadecimal digits")
         return "-".join(match.groups())
-    if text.isascii() and text.isalnum():
+    if text.isascii() and text.isalnum() and text not in NULL_MARKERS:
         return text
     if id_type == "auto":
         text = _convert_to_bounded_text(_normalize_auto_id(text))

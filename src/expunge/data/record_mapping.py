@@ -47,5 +47,7 @@ class RecordMapping:
     """A quoted text in a TSV file may span lines that each look like a row."""
     backslash_escapes: bool = False
     """A backslash escapes a quote inside a quoted field, as Spark writes CSV."""
+    keep_deleted_rows: bool = False
+    """Read the rows that a column such as Op or deleted_at marks as deleted, as records."""
     verbatim_ids: bool = False
     """Accept ids that look as if a tool had damaged them, such as 7.0, 1.2E+17 or an id with padding."""

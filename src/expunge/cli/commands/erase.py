@@ -18,6 +18,7 @@ from expunge.cli.connection import (
     is_local_cluster_overridden,
     open_client,
 )
+from expunge.cli.extra_fields import check_no_extra_fields
 from expunge.cli.output import create_progress, print_result
 from expunge.cli.private_file import create_private_file
 from expunge.cli.times import parse_time
@@ -172,6 +173,7 @@ def run_erase(
     results_context = create_private_file(results) if results else contextlib.nullcontext()
     with results_context as results_path, open_client(connection) as client:
         target = describe_target(connection)
+        check_no_extra_fields(client, chunks)
         user_results: list[UserResult] = []
         if dry_run:
             user_results, record_count = preview_chunks(client, chunks)

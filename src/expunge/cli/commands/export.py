@@ -17,13 +17,15 @@ from expunge.cli.private_file import create_private_file
 from expunge.cli.user_results import write_csv
 from expunge.client.sync_client import Client
 from expunge.data.parallel import map_in_threads
+from expunge.data.readers.formats import get_compression, get_file_format, has_known_format
 from expunge.data.records import REVISION_FIELD, add_revision_column, get_record_schema
+from expunge.data.spreadsheet_cells import APOSTROPHE_ESCAPE, ESCAPE_COLUMN
 from expunge.errors import InvalidInputError
 
 DOWNLOAD_THREAD_COUNT = 3
 ROW_GROUP_BYTES = 32 * 1024**2
 USER_TEXT_SUFFIXES = (".json", ".jsonl", ".csv")
-UNSUPPORTED_SUFFIXES = (".tsv", ".txt", ".ndjson", ".xlsx", ".xls", ".html", ".pdf", ".gz", ".zip")
+UNSUPPORTED_SUFFIXES = (".xlsx", ".xls", ".html", ".pdf", ".zip")
 
 
 def download_shard(client: Client, directory: Path, shard_index: int) -> BinaryIO:
@@ -52,12 +54,14 @@ def write_row_groups(file: BinaryIO, writer: pq.ParquetWriter) -> int:
 
 def write_user_records(table: pa.Table, path: Path, suffix: str) -> None:
     """Write `table` to `path`, in the format that `suffix` names."""
+    table = add_revision_column(table)
     if suffix == ".json":
         path.write_bytes(msgspec.json.format(msgspec.json.encode(table.to_pylist())) + b"\n")
     elif suffix == ".jsonl":
         path.write_bytes(msgspec.json.Encoder().encode_lines(table.to_pylist()))
     elif suffix == ".csv":
-        write_csv(path, table.column_names, (row.values() for row in table.to_pylist()))
+        rows = ([*row.values(), APOSTROPHE_ESCAPE] for row in table.to_pylist())
+        write_csv(path, [*table.column_names, ESCAPE_COLUMN], rows)
     else:
         pq.write_table(table, path)
 
@@ -102,7 +106,8 @@ def run_export(
         Print the result as JSON.
     """
     suffix = output.suffix.lower()
-    if suffix in UNSUPPORTED_SUFFIXES or (user_id is None and suffix in USER_TEXT_SUFFIXES):
+    is_text_name = get_compression(output) or (has_known_format(output) and get_file_format(output) != "parquet")
+    if suffix in UNSUPPORTED_SUFFIXES or (is_text_name and (user_id is None or suffix not in USER_TEXT_SUFFIXES)):
         raise InvalidInputError(
             f"cannot write {suffix}: --output must end in .parquet or, with --user-id, {', '.join(USER_TEXT_SUFFIXES)}"
         )

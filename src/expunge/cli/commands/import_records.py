@@ -1,5 +1,6 @@
 """`expunge import`. It reads every file twice: nothing is sent until the first pass has validated all rows."""
 
+import io
 import stat
 from collections.abc import Iterator, Sequence
 from contextlib import ExitStack
@@ -21,9 +22,12 @@ from expunge.config import EnsembleConfig
 from expunge.data.arrow_records import VERBATIM_METADATA
 from expunge.data.readers import RecordMapping, read_blocks
 from expunge.data.readers.datasets import list_record_files
-from expunge.errors import ExpungeError, InvalidInputError
+from expunge.data.records import concatenate_records
+from expunge.errors import ExpungeError, ForbiddenError, InvalidInputError, UnavailableError
 
 MAX_IGNORED_COLUMNS = 100
+# A larger import is not read again to see whether it holds only one user.
+MAX_USER_FILE_RECORDS = 10_000
 
 
 class ImportResult(Struct):
@@ -42,6 +46,8 @@ class ImportResult(Struct):
     is_trained: bool = False
     # The columns that hold no record field, up to MAX_IGNORED_COLUMNS.
     ignored_columns: tuple[str, ...] = ()
+    # Only for the file of one user: its record ids that now have several records of one revision.
+    conflict_count: int = 0
 
 
 def run_import_records(
@@ -90,6 +96,8 @@ def run_import_records(
         if not dry_run:
             check_files_unchanged(file_states)
             send_records(client, read_valid_records(file_states, ensemble, mapping), result, progress)
+            if result.record_count <= MAX_USER_FILE_RECORDS:
+                result.conflict_count = count_conflicts(client, read_valid_records(file_states, ensemble, mapping))
         if wait and not dry_run:
             task = progress.add_task("Training", total=None)
             client.wait_until_trained(result.batch_number)
@@ -168,6 +176,21 @@ def send_records(client: Client, tables: Iterator[pa.Table], result: ImportResul
         ) from error
 
 
+def count_conflicts(client: Client, tables: Iterator[pa.Table]) -> int:
+    """Count the records that were edited without a higher revision, if `tables` hold one user, as an export does."""
+    records, stream = concatenate_records(tables), io.BytesIO()
+    user_ids, record_ids = records["user_id"].unique(), records["record_id"].drop_null().unique()
+    if len(user_ids) > 1 or not len(record_ids):
+        return 0
+    try:
+        client.export_user(user_ids[0].as_py(), stream, verbatim_ids=True)
+    except (ForbiddenError, UnavailableError):
+        return 0  # The records are stored, and ingest_token may not read them.
+    stored_ids = pa.ipc.open_stream(stream.getvalue()).read_all()["record_id"]
+    counts = stored_ids.filter(pc.is_in(stored_ids, record_ids)).value_counts().field("counts")
+    return int(pc.greater(counts, 1).true_count)
+
+
 def describe_result(result: ImportResult, rejects_file: Path | None) -> str:
     if result.is_dry_run:
         lines = [f"{result.record_count:,} records are valid. Nothing was sent."]
@@ -181,6 +204,11 @@ def describe_result(result: ImportResult, rejects_file: Path | None) -> str:
         lines.append(
             f"Ignored columns: {', '.join(map(repr, result.ignored_columns))}. "
             "If one holds the ids or dates of records, give --record-id-column or --created-at-column."
+        )
+    if result.conflict_count:
+        lines.append(
+            f"Note: {result.conflict_count:,} record ids now have several records of the same revision, which all "
+            "remain. To replace a record, raise its revision and import the file again."
         )
     if result.suppressed:
         lines.append(f"Suppressed {result.suppressed:,} records that an earlier erasure covers.")

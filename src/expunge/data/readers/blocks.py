@@ -10,12 +10,15 @@ from numpy.typing import NDArray
 
 BLOCK_BYTES = 8 * 1024**2
 
+# A marker column holds no record field, but says how to read its row: whether it is deleted, or escaped.
+MARKER_PREFIX = "marker:"
+
 # The index of a row in its block -> (field, reason).
 RowErrors = dict[int, tuple[str, str]]
 
 
 class RejectedRow(NamedTuple):
-    """`position` counts from 1: lines in a text file, and rows in a Parquet file. `field` is "" for a malformed row."""
+    """`position` counts from 1: lines or rows, see `RecordBlock`. `field` is "" for a malformed row."""
 
     position: int
     field: str
@@ -28,12 +31,16 @@ class RejectedRow(NamedTuple):
 class ParsedBlock:
     """Rows as the file spells them."""
 
-    # Record field -> its source columns. Only `features` can have several.
+    # Record field, or MARKER_PREFIX and a column's name -> its source columns. Only `features` can have several.
     columns: dict[str, list[pa.Array]]
     positions: NDArray[np.int64]
     # Rows that are not in `columns`.
     malformed_rows: list[RejectedRow] = field(default_factory=list)
     ignored_columns: Sequence[str] = ()
+    position_unit: str = "line"
+    # Of a delimited file: see `escapes.py`.
+    has_export_columns: bool = False
+    has_export_dialect: bool = False
 
 
 # A file is split sequentially into these, and threads run them.
@@ -45,7 +52,7 @@ class RecordBlock(NamedTuple):
 
     records: pa.Table
     rejected_rows: list[RejectedRow]
-    # "row" for Parquet, and "line" for text formats.
+    # "row" for Parquet and a JSON array, and "line" for the other formats.
     position_unit: str
     # The file's columns that hold no record field.
     ignored_columns: Sequence[str] = ()

@@ -4,8 +4,11 @@ import re
 from collections.abc import Sequence
 
 from expunge.config import EnsembleConfig
+from expunge.data.readers.blocks import MARKER_PREFIX
+from expunge.data.readers.deletions import may_mark_deletions
 from expunge.data.record_mapping import RecordMapping
 from expunge.data.records import get_input_field
+from expunge.data.spreadsheet_cells import ESCAPE_COLUMN
 from expunge.errors import InvalidInputError
 
 # These names are only suggested in errors, never applied: a wrong user id column would make erasures miss.
@@ -32,6 +35,7 @@ class ColumnFinder:
         `partition_names` are the columns in the names of the file's directories.
         """
         self._has_positions = has_positions
+        self._mapping = mapping
         # Record field -> the columns that flags name for it.
         self._selectors: dict[str, list[str]] = {}
         self._required_fields = ["user_id", get_input_field(ensemble), "label"]
@@ -52,8 +56,9 @@ class ColumnFinder:
     def find_columns(
         self, names: Sequence[str], *, is_partial: bool = False, may_be_record: bool = False
     ) -> dict[str, list[int]]:
-        """Return record field -> indexes into `names`. Unless `is_partial`, a missing required column is an error.
+        """Return record field or marker -> indexes into `names`.
 
+        Unless `is_partial`, a missing required column is an error.
         With `may_be_record`, `names` may be a user's id and text, so the error does not list them.
         """
         if not is_partial and (missing_fields := self.find_missing_fields(names)):
@@ -71,7 +76,16 @@ class ColumnFinder:
                 raise InvalidInputError(f"several columns match {field}; choose one with {_get_flag(field)}")
             if all(matches):
                 columns[field] = [indexes[0] for indexes in matches]
+        used_indexes = {index for indexes in columns.values() for index in indexes}
+        for index, name in enumerate(names):
+            if index not in used_indexes and self.is_marker(name):
+                columns.setdefault(MARKER_PREFIX + name, []).append(index)
         return columns
+
+    def is_marker(self, name: str) -> bool:
+        if self._mapping.keep_deleted_rows or not (name or self._mapping.no_header):
+            return name == ESCAPE_COLUMN
+        return name == ESCAPE_COLUMN or may_mark_deletions(name)
 
     def find_missing_fields(self, names: Sequence[str]) -> list[str]:
         """Return the fields that are required or named by a flag, and that `names` lack."""
@@ -91,7 +105,8 @@ class ColumnFinder:
 
 def list_ignored_columns(names: Sequence[str], columns: dict[str, list[int]]) -> list[str]:
     """Return the `names` that the result `columns` of `find_columns` does not use."""
-    used_indexes = {index for indexes in columns.values() for index in indexes}
+    fields = (field for field in columns if field == MARKER_PREFIX + ESCAPE_COLUMN or MARKER_PREFIX not in field)
+    used_indexes = {index for field in fields for index in columns[field]}
     return [name or f"column {index + 1}" for index, name in enumerate(names) if index not in used_indexes]
 
 

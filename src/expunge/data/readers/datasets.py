@@ -3,32 +3,50 @@
 from pathlib import Path
 from urllib.parse import unquote
 
-from expunge.data.readers.formats import has_known_format
+from expunge.data.readers.formats import get_file_format, has_known_format
 from expunge.errors import InvalidInputError
 
 _NULL_PARTITION = "__HIVE_DEFAULT_PARTITION__"
 _MARKER_PREFIXES = ("_", ".")
+# The logs of Delta, Hudi, Iceberg and Paimon, relative to the root of a table.
+_TABLE_LOG_PATTERNS = ("_delta_log", ".hoodie", "metadata/[v0-9]*[0-9a-fz].metadata.json*", "manifest/manifest-list-*")
+# The deleted rows may be those of erased users.
+TABLE_REASON = (
+    "part of a Delta, Hudi, Iceberg or similar table, whose files also hold deleted rows; export the table as plain"
+    " Parquet to another directory first"
+)
+_UNFINISHED_REASON = "_temporary holds the output of a job that has not finished"
 
 
 def list_record_files(path: Path) -> list[Path]:
     """Return the record files under the directory `path`, or else `path` unless it is a marker such as _SUCCESS."""
-    if not path.is_dir():
+    if path.is_dir():
+        import pyarrow.dataset  # It takes about 0.1 s to import.
+
+        _check_not_in_table(path.resolve(), path)
+        if any((path / "_temporary").rglob("part-*")):
+            raise InvalidInputError(f"{path}: {_UNFINISHED_REASON}")
+        names = [] if path.name == "_spark_metadata" else pyarrow.dataset.dataset(path, schema=pyarrow.schema([])).files
+        files = [file for file in sorted(map(Path, names)) if file.stat().st_size]
+    else:
         is_marker = path.name.startswith(_MARKER_PREFIXES) and not has_known_format(path)
         # Spark writes an empty part file for a task without rows.
         is_empty_part = path.name.startswith("part-") and path.stat().st_size == 0
-        return [] if (is_marker and path.exists()) or is_empty_part else [path]
-    import pyarrow.dataset  # It takes about 0.1 s to import.
+        files = [] if (is_marker and path.exists()) or is_empty_part else [path]
+    # A text file in a table's directory is not part of the table.
+    table_files = (file for file in files if not has_known_format(file) or get_file_format(file) == "parquet")
+    for directory in sorted({file.resolve().parent for file in table_files}):
+        _check_not_in_table(directory, path)
+    if any("_temporary" in file.absolute().parts for file in files):
+        raise InvalidInputError(f"{path}: {_UNFINISHED_REASON}")
+    return files
 
-    files = sorted(map(Path, pyarrow.dataset.dataset(path, schema=pyarrow.schema([])).files))
-    is_table = any((path / name).exists() for name in ("_delta_log", ".hoodie")) or path.name == "_delta_log"
-    if is_table or any(file.name.endswith(".metadata.json") for file in files):
-        # Such a table keeps the files of deleted rows, which may be those of erased users.
-        raise InvalidInputError(
-            f"{path}: a Delta, Hudi or Iceberg table also holds deleted rows; export it as plain Parquet first"
-        )
-    if path.name == "_temporary" or any((path / "_temporary").rglob("part-*")):
-        raise InvalidInputError(f"{path}: _temporary holds the output of a job that has not finished")
-    return [] if path.name == "_spark_metadata" else [file for file in files if file.stat().st_size]
+
+def _check_not_in_table(directory: Path, argument: Path) -> None:
+    """Refuse a `directory` at or below the root of a table. Only the table's log says which of its rows exist."""
+    for root in (directory, *directory.parents):
+        if any(any(root.glob(pattern)) for pattern in _TABLE_LOG_PATTERNS):
+            raise InvalidInputError(f"{argument}: {root} is {TABLE_REASON}")
 
 
 def read_partition_values(path: Path) -> dict[str, str | None]:

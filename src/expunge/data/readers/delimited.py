@@ -22,6 +22,7 @@ from expunge.data.id_lists import ROUNDED_COLUMN_REASON, SPREADSHEET_DIGIT_COUNT
 from expunge.data.readers.blocks import BLOCK_BYTES, BlockParser, ParsedBlock, RejectedRow
 from expunge.data.readers.columns import ColumnFinder, count_known_names, list_ignored_columns
 from expunge.data.readers.delimited_rows import END_OFFSET, FIELD_COUNT, NEXT_LINE_INDEX, scan_rows
+from expunge.data.readers.escapes import has_export_columns, has_export_dialect
 from expunge.data.readers.text_files import ENCODING_ADVICE, MAX_ROW_BYTES, open_text_file
 from expunge.data.readers.values import LabelConverter
 from expunge.data.record_mapping import RecordMapping
@@ -51,16 +52,20 @@ class _Layout:
     header: _Header
     columns: dict[str, list[int]]
     mapping: RecordMapping
+    has_export_dialect: bool
 
 
 def split_delimited_file(path: Path, finder: ColumnFinder, mapping: RecordMapping) -> Iterator[BlockParser]:
     if mapping.no_quoting and (mapping.backslash_escapes or mapping.multiline_quotes):
         raise InvalidInputError("--no-quoting excludes --backslash-escapes and --multiline-quotes")
     with open_text_file(path, mapping.encoding) as stream:
-        data = stream.read(_HEADER_SEARCH_BYTES).removeprefix(codecs.BOM_UTF8)
+        head = stream.read(_HEADER_SEARCH_BYTES)
+        data = head.removeprefix(codecs.BOM_UTF8)
         lines = data.splitlines(keepends=True)
         header = _find_header(lines, finder, mapping)
-        layout = _Layout(header, finder.find_columns(header.names, may_be_record=True), mapping)
+        layout = _Layout(
+            header, finder.find_columns(header.names, may_be_record=True), mapping, has_export_dialect(head)
+        )
         _check_title(lines[: header.line_count], layout)
         data = data[sum(map(len, lines[: header.line_count])) :]
         line_number = header.line_count + 1
@@ -188,8 +193,14 @@ def _parse_block(
     }
     if is_first_block and not layout.mapping.verbatim_ids:
         _check_rounded_ids(columns, int(line_numbers[is_complete][0]))
-    ignored_columns = list_ignored_columns(layout.header.names, layout.columns)
-    return ParsedBlock(columns, line_numbers[is_complete], malformed_rows, ignored_columns)
+    return ParsedBlock(
+        columns,
+        line_numbers[is_complete],
+        malformed_rows,
+        list_ignored_columns(layout.header.names, layout.columns),
+        has_export_columns=has_export_columns(layout.header.names),
+        has_export_dialect=layout.has_export_dialect,
+    )
 
 
 def _check_encoding(row_texts: pa.Array, data: bytes, first_line_number: int) -> None:

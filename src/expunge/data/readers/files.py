@@ -13,11 +13,14 @@ import pyarrow.compute as pc
 from expunge.config import EnsembleConfig
 from expunge.data.column_types import decode_column
 from expunge.data.columns import is_string_column
+from expunge.data.id_columns import NULL_WORD_REASON, find_null_words
 from expunge.data.parallel import map_in_threads
-from expunge.data.readers.blocks import BlockParser, ParsedBlock, RecordBlock, RejectedRow, RowErrors
+from expunge.data.readers.blocks import MARKER_PREFIX, BlockParser, ParsedBlock, RecordBlock, RejectedRow, RowErrors
 from expunge.data.readers.columns import ColumnFinder
 from expunge.data.readers.datasets import list_record_files, read_partition_values
 from expunge.data.readers.dates import convert_dates
+from expunge.data.readers.deletions import find_deleted_row
+from expunge.data.readers.escapes import remove_escapes
 from expunge.data.readers.formats import get_file_format
 from expunge.data.readers.json_lines import split_json_lines_file
 from expunge.data.readers.parquet import split_parquet_file
@@ -32,6 +35,7 @@ from expunge.data.records import (
     get_record_schema,
     validate_records,
 )
+from expunge.data.spreadsheet_cells import ESCAPE_COLUMN
 from expunge.errors import InvalidInputError
 
 _TOTAL_REASON = "the row looks like a spreadsheet's total; delete it"
@@ -59,9 +63,8 @@ def read_blocks(
         finder = ColumnFinder(
             ensemble, mapping, has_positions=file_format != "jsonl", partition_names=list(partition_values)
         )
-        position_unit = "line"
         if file_format == "parquet":
-            parsers, position_unit = split_parquet_file(path, finder), "row"
+            parsers = split_parquet_file(path, finder)
         elif file_format == "jsonl":
             parsers = split_json_lines_file(path, finder, mapping)
         else:
@@ -71,8 +74,9 @@ def read_blocks(
             parsers = split_delimited_file(path, finder, mapping)
 
         def read_block(parse: BlockParser) -> RecordBlock:
-            block = _add_partitions(parse(), finder.partitions, partition_values)
-            return _validate_block(block, ensemble, mapping, labels, checks, position_unit)
+            return _validate_block(
+                _add_partitions(parse(), finder, partition_values), ensemble, mapping, labels, checks
+            )
 
         yield from map_in_threads(read_block, parsers)
     except UnicodeError:
@@ -81,27 +85,47 @@ def read_blocks(
         raise InvalidInputError(f"{path}: {error}") from error
 
 
-def _add_partitions(block: ParsedBlock, partitions: dict[str, str], values: dict[str, str | None]) -> ParsedBlock:
-    """Add a constant column for each record field of `partitions` that the file lacks."""
-    used_names = {field: name for field, name in partitions.items() if field not in block.columns}
-    for field, name in used_names.items():
+def _add_partitions(block: ParsedBlock, finder: ColumnFinder, values: dict[str, str | None]) -> ParsedBlock:
+    """Add a constant column for each partition that is a marker, or a record field that the file lacks."""
+    used_names = {field: name for field, name in finder.partitions.items() if field not in block.columns}
+    markers = {MARKER_PREFIX + name: name for name in values.keys() - used_names.values() if finder.is_marker(name)}
+    for field, name in (used_names | markers).items():
         block.columns[field] = [pa.repeat(pa.scalar(values[name], pa.large_string()), len(block.positions))]
     block.ignored_columns = [*block.ignored_columns, *(name for name in values if name not in used_names.values())]
     return block
 
 
+def _apply_markers(block: ParsedBlock) -> RowErrors:
+    """Remove the marker columns and the escapes from `block`. A deleted row is a fault of the whole file."""
+    declared_escapes = None
+    for key in [key for key in block.columns if key.startswith(MARKER_PREFIX)]:
+        name = key.removeprefix(MARKER_PREFIX)
+        for column in block.columns.pop(key):
+            try:
+                texts = column.cast(pa.large_string())
+            except (pa.ArrowNotImplementedError, pa.ArrowInvalid):
+                continue  # A nested or binary column is no marker.
+            if name == ESCAPE_COLUMN:
+                declared_escapes = texts
+            elif (row_index := find_deleted_row(name, texts)) is not None:
+                # Leaving out only this row would keep the earlier rows of its record.
+                raise InvalidInputError(
+                    f"{block.position_unit} {block.positions[row_index]}: column {name or '(unnamed)'} marks a deleted"
+                    " row, which would be stored as a record. Import only the rows that still exist, and erase the"
+                    " deleted records that are already stored; or give --keep-deleted-rows"
+                )
+    return remove_escapes(block, declared_escapes)
+
+
 def _validate_block(
-    block: ParsedBlock,
-    ensemble: EnsembleConfig,
-    mapping: RecordMapping,
-    labels: LabelConverter,
-    checks: RecordChecks,
-    position_unit: str,
+    block: ParsedBlock, ensemble: EnsembleConfig, mapping: RecordMapping, labels: LabelConverter, checks: RecordChecks
 ) -> RecordBlock:
-    errors: RowErrors = {}
+    errors, position_unit = _apply_markers(block), block.position_unit
     table = _convert_columns(block, get_record_schema(ensemble), mapping, labels, errors)
     if not (mapping.verbatim_ids or ensemble.feature_count) and _ends_with_total(table):
         errors[len(table) - 1] = ("user_id", _TOTAL_REASON)
+    if not mapping.verbatim_ids and is_string_column(table["user_id"]):
+        errors |= dict.fromkeys(find_null_words(table["user_id"]), ("user_id", NULL_WORD_REASON))
     if not errors:
         # find_invalid_rows reports this row along with all others.
         with suppress(InvalidRecordError):

@@ -1,4 +1,4 @@
-"""JSON Lines files.
+"""JSON Lines files, and files of one JSON array.
 
 Arrow parses a block of uniform rows, without the GIL. msgspec parses any other block, because Arrow refuses a column of
 both integer and string ids, and does not say which rows are invalid.
@@ -8,6 +8,7 @@ import codecs
 import re
 import threading
 from collections.abc import Iterator
+from dataclasses import replace
 from functools import partial
 from itertools import chain
 from pathlib import Path
@@ -29,7 +30,11 @@ from expunge.data.record_mapping import RecordMapping
 from expunge.errors import InvalidInputError
 
 _DECODER = msgspec.json.Decoder(dict[str, Any])
+_ARRAY_DECODER = msgspec.json.Decoder(list[msgspec.Raw])
 _JSON_BLOCK_BYTES = BLOCK_BYTES // 2
+# An array cannot be split before it is parsed, so all of it is in memory.
+MAX_ARRAY_BYTES = 256 * 1024**2
+_ARRAY_BLOCK_ROWS = 16_384
 # Python objects take about ten times the size of their JSON, and msgspec holds the GIL, so it parses one block at once.
 _MSGSPEC_LOCK = threading.Lock()
 # The JSON types that a field accepts besides strings and null, and the reason that any other type is refused.
@@ -42,6 +47,7 @@ _FIELD_TYPES: dict[str, tuple[tuple[type, ...], str]] = {
     "revision": ((int, float), "must be an integer"),
     "features": ((int, float, list), "must hold numbers"),
 }
+_MARKER_TYPES = (int, float, bool, list, dict), ""
 _ID_FIELDS = ("user_id", "record_id")
 # The type wrappers of MongoDB, DynamoDB and Avro. Any other key may be user data, which an error must not show.
 _WRAPPER_KEY = re.compile(r"\$[a-zA-Z]{3,16}|S|N|BOOL|string|long|int")
@@ -52,7 +58,8 @@ def split_json_lines_file(path: Path, finder: ColumnFinder, mapping: RecordMappi
     with open_text_file(path, mapping.encoding) as stream:
         data = stream.read(_JSON_BLOCK_BYTES).removeprefix(codecs.BOM_UTF8)
         if data.lstrip().startswith(b"["):
-            raise InvalidInputError("line 1: the file is a JSON array; write one object a line, as `jq -c '.[]'` does")
+            yield from _split_array(data + stream.read(MAX_ARRAY_BYTES), finder, mapping)
+            return
         line_number = 1
         while data:
             new_data = stream.read(_JSON_BLOCK_BYTES)
@@ -63,6 +70,25 @@ def split_json_lines_file(path: Path, finder: ColumnFinder, mapping: RecordMappi
             if len(data) - size > MAX_ROW_BYTES:
                 raise InvalidInputError(f"row at line {line_number}: longer than {MAX_ROW_BYTES} bytes")
             data = data[size:] + new_data
+
+
+def _split_array(data: bytes, finder: ColumnFinder, mapping: RecordMapping) -> Iterator[BlockParser]:
+    """Parse the items of the array `data` as lines."""
+    if len(data) > MAX_ARRAY_BYTES:
+        raise InvalidInputError(
+            f"the JSON array is longer than {MAX_ARRAY_BYTES} bytes; write one object a line, as `jq -c '.[]'` does"
+        )
+    try:
+        items = decode_replacing_surrogates(_ARRAY_DECODER.decode, data)
+    except (msgspec.DecodeError, RecursionError) as error:
+        raise InvalidInputError(f"the file starts with [, but is not one JSON array: {error}") from None
+
+    def parse_items(start: int) -> ParsedBlock:
+        lines = (msgspec.json.format(item, indent=-1) for item in items[start : start + _ARRAY_BLOCK_ROWS])
+        return replace(_parse_block(finder, b"\n".join(lines), start + 1, mapping.verbatim_ids), position_unit="row")
+
+    for start in range(0, len(items), _ARRAY_BLOCK_ROWS):
+        yield partial(parse_items, start)
 
 
 def _parse_block(finder: ColumnFinder, data: bytes, first_line_number: int, verbatim_ids: bool) -> ParsedBlock:
@@ -96,7 +122,10 @@ def _parse_uniform_rows(finder: ColumnFinder, data: bytes, first_line_number: in
     for field, indexes in column_indexes.items():
         if field in _ID_FIELDS and _has_rounded_integers(table.column(indexes[0])):
             return None
-        if any(type(values[index]) not in (str, type(None), *_FIELD_TYPES[field][0]) for index in indexes):
+        if any(
+            type(values[index]) not in (str, type(None), *_FIELD_TYPES.get(field, _MARKER_TYPES)[0])
+            for index in indexes
+        ):
             return None
         columns[field] = [get_contiguous_array(table.column(index)).cast(pa.large_string()) for index in indexes]
     positions = first_line_number + np.arange(table.num_rows)
@@ -154,7 +183,7 @@ def _describe_wrapper(value: dict[str, Any]) -> str:
 
 def _create_column(field: str, values: list[Any], errors: RowErrors) -> pa.Array:
     """Return `values` as a CSV file would spell them, and add the rows of a wrong JSON type to `errors`."""
-    accepted_types, reason = _FIELD_TYPES[field]
+    accepted_types, reason = _FIELD_TYPES.get(field, _MARKER_TYPES)
     if set(map(type, values)) <= {str, type(None)}:
         return pa.array(values, pa.large_string())
     for index, value in enumerate(values):

@@ -12,9 +12,12 @@ import pyarrow.parquet as pq
 from expunge.data.columns import get_contiguous_array
 from expunge.data.readers.blocks import BLOCK_BYTES, BlockParser, ParsedBlock
 from expunge.data.readers.columns import ColumnFinder, list_ignored_columns
+from expunge.data.readers.datasets import TABLE_REASON
+from expunge.errors import InvalidInputError
 
 _MAX_BLOCK_BYTES = 2 * BLOCK_BYTES
 _MAX_BLOCK_ROWS = 131_072
+_TABLE_FOOTER_KEYS = {b"iceberg.schema", b"hoodie_min_record_key", b"org.apache.hudi.bloomfilter"}
 # Spark's INT96 timestamps overflow silently in nanoseconds, which cover only the years 1677 to 2262.
 _open_file = partial(pq.ParquetFile, pre_buffer=False, coerce_int96_timestamp_unit="us")
 
@@ -30,6 +33,9 @@ class _Layout(NamedTuple):
 
 def split_parquet_file(path: Path, finder: ColumnFinder) -> Iterator[BlockParser]:
     with _open_file(path, buffer_size=1024**2) as file:
+        # These data files show their table even if they were copied without its log.
+        if _TABLE_FOOTER_KEYS.intersection(file.metadata.metadata or ()) or path.name.startswith("ducklake-"):
+            raise InvalidInputError(f"the file is {TABLE_REASON}")
         names = file.schema_arrow.names
         column_indexes = finder.find_columns(names)
         columns = {field: [names[index] for index in indexes] for field, indexes in column_indexes.items()}
@@ -57,4 +63,4 @@ def _read_row_group(
 
 def _create_block(table: pa.Table, layout: _Layout, position: int) -> ParsedBlock:
     arrays = {field: [get_contiguous_array(table[name]) for name in names] for field, names in layout.columns.items()}
-    return ParsedBlock(arrays, np.arange(position, position + len(table)), ignored_columns=layout.ignored_columns)
+    return ParsedBlock(arrays, np.arange(position, position + len(table)), [], layout.ignored_columns, "row")

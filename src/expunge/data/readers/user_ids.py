@@ -27,6 +27,7 @@ _DELIMITERS = ",\t;|"
 _TABLE_SUFFIXES = (".csv", ".tsv", ".tab")
 _JSON_SUFFIXES = (".json", ".jsonl", ".ndjson")
 _MAX_TITLE_ROWS = 50
+_LINE_BREAK = re.compile(r"\r\n|\r|\n")
 # Refused on the first line only, because these are also plausible user names.
 _FIRST_LINE_HEADING = re.compile(
     rf"\W*(?:(?:{SUBJECT_PATTERN})[ _-]?(?:name|number)?|[a-z_ ]+[ _-]id|(?:u|uu|gu)id|identifier"
@@ -123,6 +124,7 @@ def _read_table(text: str, mapping: UserIdMapping, is_required: bool) -> UserIdF
     delimiter, header_index, (column_index, *other_indexes) = header
     rows = list(_iterate_rows(text, delimiter, is_strict=True))
     column_count = len(rows[header_index].cells)
+    _check_no_joined_rows(text, rows, header_index + (not mapping.no_header), column_index, delimiter)
     if other_indexes or (mapping.no_header and column_count > 1 and mapping.user_id_column is None):
         raise InvalidInputError("several columns may hold the user ids; give --user-id-column with a position from 1")
     for row in rows[:header_index]:
@@ -144,6 +146,37 @@ def _read_table(text: str, mapping: UserIdMapping, is_required: bool) -> UserIdF
     return UserIdFile(entries, f"column {column_index + 1}, {header_text}")
 
 
+def _check_no_joined_rows(text: str, rows: list[Row], first_request: int, id_index: int, delimiter: str) -> None:
+    """Refuse a row of several lines if, with quotes as ordinary text, one of them has another id in the id column.
+
+    Two stray quotes would otherwise hide the requests between them inside one cell.
+    """
+    ids = [row.cells[id_index].strip() for row in rows[first_request:] if id_index < len(row.cells)]
+    shapes = [shape for shape in _ID_SHAPES if all(map(shape.search, ids))]
+    # Without a digit or an @, only a complete row tells an id from the words of a comment.
+    has_distinct_shape = any(shape in shapes for shape in _ID_SHAPES[:3])
+    lines = _LINE_BREAK.split(text)
+    for cells, line_number in rows:
+        break_count = len(_LINE_BREAK.findall(delimiter.join(cells)))
+        if not break_count or id_index >= len(cells):
+            continue
+        for line in lines[line_number - 1 : line_number + break_count]:
+            fields = [field.strip() for field in line.split(delimiter)]
+            # An unpaired quote opens or closes the text, so its field is no id.
+            fields = ["" if field.count('"') % 2 else field.strip('"') for field in fields]
+            is_complete = len(fields) >= len(cells)
+            # An unquoted delimiter in another cell moves the id, unless it is counted from the other end.
+            candidates = [*fields[id_index : id_index + 1], *([fields[id_index - len(cells)]] if is_complete else [])]
+            if (is_complete or (has_distinct_shape and len(fields) > 1)) and any(
+                candidate not in ("", cells[id_index].strip()) and all(shape.search(candidate) for shape in shapes)
+                for candidate in candidates[: 2 if id_index else 1]
+            ):
+                raise InvalidInputError(
+                    f"row at line {line_number}: a quoted field spans {break_count + 1} lines, of which one looks like"
+                    " another request; delete the stray quotes, or the line breaks if these lines are one text"
+                )
+
+
 def _check_title(row: Row, column_index: int, column_count: int) -> None:
     """Refuse to skip a row above the header that may be a request."""
     cell = row.cells[column_index].strip() if column_index < len(row.cells) else ""
@@ -153,7 +186,7 @@ def _check_title(row: Row, column_index: int, column_count: int) -> None:
 
 
 def _read_lines(text: str, mapping: UserIdMapping) -> UserIdFile:
-    lines = enumerate(re.split(r"\r\n|\r|\n", text), start=1)
+    lines = enumerate(_LINE_BREAK.split(text), start=1)
     entries = [_create_entry(line, line_number, mapping) for line_number, line in lines if line.strip()]
     if entries and not mapping.no_header and _is_heading(entries[0].user_id, entries[1:]):
         raise InvalidInputError(

@@ -17,6 +17,7 @@ from expunge.formats import BATCH_GROUP, BatchObject, create_object_key
 from expunge.protocol import CommitBatch, IngestAttempt, OpenIngest
 from expunge.services.gateway.batch_placement import BatchPlacement
 from expunge.services.gateway.context import GatewayContext
+from expunge.services.gateway.corrections import CorrectionDater
 from expunge.services.gateway.grouping import GroupQueue
 
 GROUP_BYTES = 16 * 1024**2
@@ -34,12 +35,14 @@ class Ingestor:
         self.decoding_queue = GroupQueue(self._decode_bodies, MIN_THREAD_BYTES, MAX_QUEUED_BYTES)
         self._decoding_lock = asyncio.Lock()
         self._placement = BatchPlacement()
+        self._corrections = CorrectionDater(context)
 
     async def ingest_json(self, body: bytes) -> IngestResult:
         if len(body) < MIN_THREAD_BYTES:
             table = await self._decode_small_body(body)
         else:
             table = await asyncio.to_thread(decode_json_records, body, self._context.ensemble)
+        table = await self._corrections.complete_dates(table)
         return await self.queue.submit_item(table, len(body) + REQUEST_OVERHEAD_BYTES)
 
     async def _decode_small_body(self, body: bytes) -> pa.Table:
@@ -59,7 +62,7 @@ class Ingestor:
 
     async def ingest_arrow(self, body: bytes) -> IngestResult:
         table = await asyncio.to_thread(decode_arrow_records, body, self._context.ensemble)
-        (result,) = await self._ingest_tables([table], is_bulk=True)
+        (result,) = await self._ingest_tables([await self._corrections.complete_dates(table)], is_bulk=True)
         return result
 
     async def _ingest_tables(self, tables: list[pa.Table], is_bulk: bool = False) -> list[IngestResult]:

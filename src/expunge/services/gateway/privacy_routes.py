@@ -12,6 +12,8 @@ from starlette.requests import Request
 from starlette.responses import Response
 
 from expunge import api, protocol
+from expunge.data.arrow_records import encode_arrow_records
+from expunge.data.records import concatenate_records, get_record_schema, select_record_columns
 from expunge.errors import InvalidInputError
 from expunge.formats import ErasureStatus
 from expunge.privacy.bodies import (
@@ -34,8 +36,7 @@ from expunge.services.gateway.erasure_requests import normalize_json_ids, normal
 from expunge.services.gateway.http import Endpoint, create_json_response, decode_body, decode_query, read_body
 from expunge.services.gateway.receipt_issuer import ReceiptIssuer
 from expunge.services.gateway.shards import ShardService
-from expunge.services.gateway.user_matches import HashedUsers, PreviewService, hash_users, select_results
-from expunge.services.gateway.user_records import export_user_records
+from expunge.services.gateway.user_matches import HashedUsers, UserReader, hash_users, select_results
 from expunge.services.openapi import Contract
 
 MAX_USER_REQUEST_BYTES = 64 * 1024
@@ -56,8 +57,9 @@ class PreviewQuery(Struct, forbid_unknown_fields=True):
 class PrivacyRoutes:
     def __init__(self, context: GatewayContext, shards: ShardService) -> None:
         self._context = context
-        self._previews = PreviewService(context, shards)
-        self._shards = shards
+        self._previews = UserReader(context, shards)
+        # An access request does not queue behind a long preview.
+        self._exports = UserReader(context, shards)
         self._issuer = ReceiptIssuer(context)
         self._public_keys = describe_public_keys(context.settings.secrets)
 
@@ -122,8 +124,15 @@ class PrivacyRoutes:
         """Return the remaining records of one user as an Arrow IPC stream."""
         body = decode_body(await read_body(request, MAX_USER_REQUEST_BYTES), UserRequest)
         user_id = self._normalize_user_id(body.user_id, body.verbatim_ids)
-        data = await export_user_records(self._context, self._shards, user_id)
-        return Response(data, media_type=api.ARROW_CONTENT_TYPE)
+        context, schema = self._context, get_record_schema(self._context.ensemble)
+        users = hash_users([user_id], context, await context.fetch_ensemble())
+        tables = await self._exports.read_records(users, [*schema.names, "revision"])
+
+        def encode_records() -> memoryview:
+            records = (select_record_columns(table, context.ensemble) for table in tables)
+            return encode_arrow_records(concatenate_records([schema.empty_table(), *records]).sort_by("created_at"))
+
+        return Response(await asyncio.to_thread(encode_records), media_type=api.ARROW_CONTENT_TYPE)
 
     async def preview_erasure(self, request: Request) -> Response:
         """Count the records of each user. It erases nothing."""

@@ -1,13 +1,13 @@
-"""How many records each of a list of users has, before an erasure and in its results."""
+"""The records of a list of users, and how many each has, before an erasure and in its results."""
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import NamedTuple
 
 import numpy as np
+import pyarrow as pa
 
 from expunge.catalog import EnsembleDefinition
-from expunge.config import EnsembleConfig
 from expunge.data.columns import get_hashes
 from expunge.data.sorted_index import NOT_FOUND, create_sorted_index
 from expunge.data.tombstones import TombstoneIndex, compute_tombstones
@@ -21,10 +21,9 @@ from expunge.services.gateway.shards import ShardService
 from expunge.services.object_access import BlockingObjectAccess
 from expunge.training.batch_reader import BatchIndexCache
 from expunge.training.manifests import read_manifest
-from expunge.training.objects import ObjectAccess
 from expunge.training.shard_records import ShardReader
 
-# Of all previews together. It leaves pins and threads for exports and erasures.
+# Of all requests to one UserReader. It leaves pins and threads for exports and erasures.
 MAX_CONCURRENT_SHARDS = 4
 # From this many users of one shard on, few segments hold none of them, so reading the user filters saves nothing.
 MIN_UNFILTERED_USER_COUNT = 32
@@ -72,67 +71,81 @@ def select_results(
     return users.create_matches(counts, tombstones, details.status.sequence - 1)
 
 
-def count_shard_records(
-    user_hashes: np.ndarray,
-    snapshot: ShardSnapshot,
-    objects: ObjectAccess,
-    tombstones: TombstoneIndex,
-    ensemble: EnsembleConfig,
-    batch_indexes: BatchIndexCache,
-) -> np.ndarray:
-    """Return the number of remaining records of each distinct user. It decodes no message text of a segment."""
-    manifest = read_manifest(snapshot, objects)
-    reader = ShardReader(snapshot, manifest, objects, tombstones, ensemble, batch_indexes)
+def iterate_user_records(reader: ShardReader, user_hashes: np.ndarray, columns: Sequence[str]) -> Iterator[pa.Table]:
+    """Yield `user_hash` and `columns` of the remaining records of the distinct users in `user_hashes`."""
     is_filtered = len(user_hashes) < MIN_UNFILTERED_USER_COUNT
     partitions = reader.find_user_partitions(user_hashes) if is_filtered else reader.positions
     users = create_sorted_index(user_hashes)
-    counts = np.zeros(len(user_hashes), np.int64)
-    for table in reader.iterate_remaining_records(partitions, ["user_hash"]):
-        positions = users.find_positions(get_hashes(table["user_hash"]))
-        counts += np.bincount(positions[positions != NOT_FOUND], minlength=len(counts))
-    return counts
+    for table in reader.iterate_remaining_records(partitions, ["user_hash", *columns]):
+        yield table.filter(users.find_positions(get_hashes(table["user_hash"])) != NOT_FOUND)
 
 
-class PreviewService:
+class UserReader:
+    """Reads the records of given users. Each shard is read at its own time."""
+
     def __init__(self, context: GatewayContext, shards: ShardService) -> None:
         self._context = context
         self._shards = shards
         self._semaphore = asyncio.Semaphore(MAX_CONCURRENT_SHARDS)
 
     async def preview_erasure(self, users: HashedUsers, part_index: int, part_count: int) -> UserMatches:
-        """Count the records that an erasure of `users` would remove now. Each shard is read at its own time.
+        """Count the records that an erasure of `users` would remove now. It decodes no message text of a segment.
 
         The count is 0 for a user whose shard index is not `part_index` modulo `part_count`.
         """
-        context, batch_indexes = self._context, BatchIndexCache()
         counts = np.zeros(len(users.hashes), np.int64)
+
+        def count_records(reader: ShardReader, user_indexes: np.ndarray) -> None:
+            index = create_sorted_index(users.hashes[user_indexes])
+            for table in iterate_user_records(reader, users.hashes[user_indexes], []):
+                positions = index.find_positions(get_hashes(table["user_hash"]))
+                counts[user_indexes] += np.bincount(positions, minlength=len(user_indexes))
+
+        await self._read_shards(users, count_records, part_index, part_count)
+        head = await self._context.leader.call(GetLedgerHead())
+        return users.create_matches(counts, await self._context.tombstones.load_index(head), head.sequence)
+
+    async def read_records(self, users: HashedUsers, columns: Sequence[str]) -> list[pa.Table]:
+        """Return `columns` of the remaining records of `users`."""
+        tables: list[pa.Table] = []
+
+        def collect_records(reader: ShardReader, user_indexes: np.ndarray) -> None:
+            tables.extend(iterate_user_records(reader, users.hashes[user_indexes], columns))
+
+        await self._read_shards(users, collect_records)
+        return tables
+
+    async def _read_shards(
+        self,
+        users: HashedUsers,
+        read_shard: Callable[[ShardReader, np.ndarray], None],
+        part_index: int = 0,
+        part_count: int = 1,
+    ) -> None:
+        """Call `read_shard` in a thread for each shard of `users`, with the indexes of that shard's users."""
+        context, batch_indexes = self._context, BatchIndexCache()
         pending_indexes = [
             index for index in np.unique(users.shard_indexes).tolist() if index % part_count == part_index
         ]
         objects = BlockingObjectAccess(context.objects, asyncio.get_running_loop())
 
-        async def count_pending_shards() -> None:
+        def open_shard(shard_index: int, snapshot: ShardSnapshot, tombstones: TombstoneIndex) -> None:
+            manifest, layout = read_manifest(snapshot, objects), users.ensemble.specification.ensemble
+            reader = ShardReader(snapshot, manifest, objects, tombstones, layout, batch_indexes)
+            read_shard(reader, np.flatnonzero(users.shard_indexes == shard_index))
+
+        async def read_pending_shards() -> None:
             while pending_indexes:
                 shard_index = pending_indexes.pop()
-                is_selected = users.shard_indexes == shard_index
-                async with self._semaphore, self._shards.pin_shard(users.ensemble.shard_indexes[shard_index]) as pin:
+                global_index = users.ensemble.shard_indexes[shard_index]
+                async with self._semaphore, self._shards.pin_shard(global_index, needs_all_records=True) as pin:
                     tombstones = await context.tombstones.load_index(pin.snapshot.ledger_head)
-                    arguments = (
-                        pin.snapshot,
-                        objects,
-                        tombstones,
-                        users.ensemble.specification.ensemble,
-                        batch_indexes,
-                    )
-                    hashes = users.hashes[is_selected]
-                    counts[is_selected] = await asyncio.to_thread(count_shard_records, hashes, *arguments)
+                    await asyncio.to_thread(open_shard, shard_index, pin.snapshot, tombstones)
 
-        workers = [asyncio.create_task(count_pending_shards()) for _ in range(MAX_CONCURRENT_SHARDS)]
+        workers = [asyncio.create_task(read_pending_shards()) for _ in range(MAX_CONCURRENT_SHARDS)]
         try:
             await asyncio.gather(*workers)
         finally:
             objects.cancel_operations()
             for worker in workers:
                 worker.cancel()
-        head = await context.leader.call(GetLedgerHead())
-        return users.create_matches(counts, await context.tombstones.load_index(head), head.sequence)

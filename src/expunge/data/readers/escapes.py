@@ -1,0 +1,71 @@
+"""Removes the apostrophes that `expunge export` adds to the cells of a CSV file (journal/export-round-trip.md).
+
+An export declares them in ESCAPE_COLUMN. One of release 0.2.0 does not, and is recognized by its structure.
+"""
+
+import codecs
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from expunge.data.columns import is_string_column
+from expunge.data.readers.blocks import ParsedBlock, RowErrors
+from expunge.data.spreadsheet_cells import APOSTROPHE_ESCAPE, ESCAPE_COLUMN, escape_cell, unescape_cell
+
+_ESCAPED_FIELDS = ("user_id", "record_id", "text")
+_AMBIGUOUS_REASON = (
+    f"starts with an apostrophe that `expunge export` may have added; add a column {ESCAPE_COLUMN} with the value"
+    f" {APOSTROPHE_ESCAPE} if it did, or none if the apostrophe is part of the value"
+)
+
+
+def has_export_columns(names: list[str]) -> bool:
+    return names[:2] + names[3:5] == ["user_id", "record_id", "label", "created_at"]
+
+
+def has_export_dialect(data: bytes) -> bool:
+    """Return whether the file that starts with `data` has a byte order mark and a quoted header, as an export has."""
+    return data.startswith(codecs.BOM_UTF8 + b'"user_id","record_id","')
+
+
+def remove_escapes(block: ParsedBlock, declared_escapes: pa.Array | None) -> RowErrors:
+    """Unescape the columns of `block` in place, and return the rows whose apostrophe is ambiguous.
+
+    `declared_escapes` is the file's ESCAPE_COLUMN, if it has one.
+    """
+    if declared_escapes is None and not block.has_export_columns:
+        return {}
+    columns = {
+        field: arrays[0].cast(pa.large_string())
+        for field, arrays in block.columns.items()
+        if field in _ESCAPED_FIELDS and is_string_column(arrays[0])
+    }
+    masks = {field: _create_escaped_mask(column) for field, column in columns.items()}
+    if declared_escapes is not None:
+        is_declared = np.asarray(pc.equal(declared_escapes, APOSTROPHE_ESCAPE).fill_null(False))
+        masks = {field: mask & is_declared for field, mask in masks.items()}
+    elif not any(mask.any() for mask in masks.values()):
+        return {}
+    else:
+        # An export has all three properties. A file with two may be one that another program has saved again.
+        property_count = block.has_export_dialect + (len(columns["user_id"].unique()) == 1)
+        if not property_count or (property_count := property_count + _is_fully_escaped(columns)) == 1:
+            return {}
+        if property_count == 2:
+            return {row: (field, _AMBIGUOUS_REASON) for field in masks for row in np.flatnonzero(masks[field]).tolist()}
+    for field, mask in masks.items():
+        if mask.any():
+            block.columns[field] = [pc.if_else(mask, pc.utf8_slice_codeunits(columns[field], 1), columns[field])]
+    return {}
+
+
+def _create_escaped_mask(column: pa.Array) -> np.ndarray:
+    mask = np.array(pc.starts_with(column, "'").fill_null(False))
+    mask[mask.copy()] = [unescape_cell(cell) != cell for cell in column.filter(mask).to_pylist()]
+    return mask
+
+
+def _is_fully_escaped(columns: dict[str, pa.Array]) -> bool:
+    cells = (cell.as_py() for column in columns.values() for cell in column)
+    return all(escape_cell(unescape_cell(cell)) == cell for cell in cells)
