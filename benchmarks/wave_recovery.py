@@ -4,7 +4,7 @@ Each wave shape runs under predictions, live ingest and individual erasures, and
 The exit status is 1 if the clients' history breaks a promise or a gate.
 
 With EXPUNGE_GATEWAY_URLS and EXPUNGE_TOKEN set, the benchmark loads and erases synthetic users in that cluster, which
-must hold no other data. The flags that configure a cluster then have no effect.
+must hold no other data. The flags that configure a cluster then have no effect. With TLS, also set EXPUNGE_CA_FILE.
 """
 
 import dataclasses
@@ -19,7 +19,7 @@ import uvloop
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 
 from benchmarks.harness import checks, verification
-from benchmarks.harness.clusters import Endpoints, open_loaded_cluster
+from benchmarks.harness.clusters import Endpoints, copy_logs, open_loaded_cluster
 from benchmarks.harness.dataset import Dataset
 from benchmarks.harness.gateway import GatewayClient
 from benchmarks.harness.output import print_progress, print_result
@@ -53,15 +53,20 @@ async def measure_wave(
         predictor_urls = await gateway.list_predictor_urls()
         initial_scores = await verification.fetch_scores(gateway, predictor_urls[0], dataset.messages)
         fixed_threshold = checks.compute_threshold(dataset.labels, initial_scores)
-        history = await WaveRun(profile, dataset, gateway, dataset.waves[shape]).run(predictor_urls)
+        day_seconds = profile.day_seconds if shape == profile.shapes[0] else 0
+        wave_run = WaveRun(profile, dataset, gateway, dataset.waves[shape], day_seconds=day_seconds)
+        history = await wave_run.run(predictor_urls)
         result = summarize_wave(history) | {"gateway_retry_count": gateway.retry_count}
-        print_progress(f"{shape}: recovered in {result['recovery_seconds']} s; checking")
+        print_progress(f"{shape}: {json.dumps(select_main_figures(result))}")
 
         status = history.settled_status
         settled_scores = await verification.fetch_scores(gateway, predictor_urls[0], dataset.messages)
         ratios = checks.compute_recall_ratios(history.predictions, dataset.labels, settled_scores, fixed_threshold)
         result["lowest_recall_ratio"] = ratios._asdict()
         violations = check_history(history) + checks.check_recall(ratios, profile.min_recall_ratio)
+        if profile.max_prediction_seconds:
+            violations += checks.check_latency(history.predictions, profile.max_prediction_seconds)
+        print_progress(f"{shape}: {violations=}; verifying the cluster")
         expected_count = dataset.count_remaining_records(initial_record_count)
         violations += verification.check_record_count(status.record_count, expected_count)
         if profile.verify_each_wave or shape == profile.shapes[-1]:
@@ -89,10 +94,12 @@ def main() -> int:
             shape: uvloop.run(measure_wave(profile, dataset, endpoints, shape, imported.record_count))
             for shape in profile.shapes
         }
+        violations = [f"{shape}: {violation}" for shape, wave in waves.items() for violation in wave.pop("violations")]
+        if violations and endpoints.temporary_cluster and not profile.log_directory:
+            copy_logs(endpoints.temporary_cluster, "")
     timelines = {shape: wave.pop("timeline") for shape, wave in waves.items()}
     if arguments.timeline:
         arguments.timeline.write_text(json.dumps(timelines))
-    violations = [f"{shape}: {violation}" for shape, wave in waves.items() for violation in wave.pop("violations")]
     result = {
         "profile": dataclasses.asdict(profile),
         "import": dataclasses.asdict(imported) | {"object_bytes": object_bytes},

@@ -35,6 +35,15 @@ def check_no_failures(records: np.ndarray, request_kind: str = "predictions") ->
     return [f"{request_kind} failed (status 0 is no reply): {counts_by_status=}"] if counts_by_status else []
 
 
+def check_latency(records: np.ndarray, max_seconds: float) -> list[str]:
+    """Check that each prediction had a 200 within `max_seconds` of its scheduled send, on any of its attempts."""
+    is_failed = (records["status"] != 200) | (records["replied_at"] - records["scheduled_at"] > max_seconds * 1e9)
+    if not is_failed.any():
+        return []
+    first, last = ((records["scheduled_at"][is_failed][[0, -1]] - records["scheduled_at"][0]) / 1e9).round(1)
+    return [f"{is_failed.sum()} predictions had no 200 within {max_seconds} s, from {first} to {last} s into the load"]
+
+
 def check_answered_share(records: np.ndarray) -> list[str]:
     """Check that a model answered MIN_ANSWERED_SHARE of the requests scheduled in each second."""
     seconds = (records["scheduled_at"] - records["scheduled_at"][:1]) // 10**9

@@ -13,6 +13,7 @@ from pathlib import Path
 
 import pyarrow as pa
 
+from benchmarks.harness.output import print_progress
 from benchmarks.harness.profiles import Profile
 from expunge import Client
 from expunge.cli.bulk_ingest import send_tables
@@ -69,9 +70,12 @@ def start_cluster(cluster: TemporaryCluster, cpus: list[int], cluster_cpu_count:
     return Endpoints(description.gateway_urls, description.token, cluster)
 
 
-def copy_logs(data_directory: Path, output_directory: Path) -> None:
-    for log_directory in data_directory.glob("node-*/logs"):
-        shutil.copytree(log_directory, output_directory / log_directory.parent.name, dirs_exist_ok=True)
+def copy_logs(cluster: TemporaryCluster, log_directory: str) -> None:
+    """An empty `log_directory` selects a new temporary directory, which is not deleted."""
+    output_directory = Path(log_directory or tempfile.mkdtemp(prefix="expunge-logs-"))
+    for directory in cluster.data_directory.glob("node-*/logs"):
+        shutil.copytree(directory, output_directory / directory.parent.name, dirs_exist_ok=True)
+    print_progress(f"the cluster's logs are in {output_directory}")
 
 
 @contextmanager
@@ -97,14 +101,18 @@ def open_loaded_cluster(profile: Profile, tables: Iterable[pa.Table]) -> Iterato
     ):
         # By default, the SIGTERM of `timeout` would leave the data directory behind: 36 GB at the medium size.
         cleanup.callback(signal.signal, signal.SIGTERM, signal.signal(signal.SIGTERM, signal.default_int_handler))
-        if profile.log_directory:
-            cleanup.callback(copy_logs, Path(directory), Path(profile.log_directory))
+
+        @cleanup.push
+        def keep_logs(error_type: type[BaseException] | None, *details: object) -> None:
+            if error_type or profile.log_directory:
+                copy_logs(cluster, profile.log_directory)
+
         endpoints = start_cluster(cluster, cpus, profile.cluster_cpus)
         result = import_tables(endpoints, tables, profile.timeout_seconds)
         if profile.min_slice_seconds:
             cluster.config_text = profile.format_config()
             start_cluster(cluster, cpus, profile.cluster_cpus)
-            wait_until_settled(endpoints, profile.timeout_seconds, profile.nodes * profile.slots_per_node)
+            wait_until_settled(endpoints, profile.timeout_seconds, profile.nodes * max(profile.slots_per_node, 1))
         yield endpoints, result
 
 

@@ -6,6 +6,8 @@ Times are nanoseconds on CLOCK_MONOTONIC.
 
 import asyncio
 import itertools
+import os
+import ssl
 import time
 from collections.abc import Sequence
 from dataclasses import dataclass, field
@@ -54,8 +56,9 @@ class GatewayClient:
         self._clock_offset = -(2**63)
 
     async def __aenter__(self) -> Self:
+        tls_context = ssl.create_default_context(cafile=os.environ.get("EXPUNGE_CA_FILE"))
         self._session = aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(limit=0),
+            connector=aiohttp.TCPConnector(limit=0, ssl=tls_context),
             headers={"Authorization": f"Bearer {self.endpoints.token}"},
             timeout=aiohttp.ClientTimeout(sock_connect=2),
         )

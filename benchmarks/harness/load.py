@@ -8,7 +8,7 @@ import os
 import subprocess
 import tempfile
 from collections.abc import Iterable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Self
 from urllib.parse import urlsplit
@@ -52,6 +52,8 @@ class LoadOptions:
     timeout_seconds: float = 10
     # Above 0, a failed request is retried on another URL, and one that is unresponsive for this long is hedged.
     hedge_seconds: float = 0
+    # The authority of the servers' certificates. `https` URLs require it.
+    ca_file: str | None = field(default_factory=lambda: os.environ.get("EXPUNGE_CA_FILE"))
 
 
 def create_predict_bodies(texts: Sequence[str], messages_per_request: int = 1) -> list[bytes]:
@@ -68,11 +70,12 @@ class LoadGenerator:
 
     def __init__(self, urls: Sequence[str], token: str, bodies: Iterable[bytes], options: LoadOptions) -> None:
         addresses = [urlsplit(url) for url in urls]
-        if any(address.scheme != "http" for address in addresses):
-            raise ValueError(f"the load generator supports only http URLs: {urls=}")
+        schemes = {address.scheme for address in addresses}
+        if schemes != {"http"} and (schemes != {"https"} or not options.ca_file):
+            raise ValueError(f"the URLs must all be http, or all https with EXPUNGE_CA_FILE set: {urls=}")
         self._directory = tempfile.TemporaryDirectory(prefix="expunge-load-")
         executable, body_file = Path(self._directory.name, "load_generator"), Path(self._directory.name, "bodies")
-        subprocess.run(["cc", "-O2", "-pthread", "-o", executable, SOURCE_FILE, "-lm"], check=True)
+        subprocess.run(["cc", "-O2", "-pthread", "-o", executable, SOURCE_FILE, "-lm", "-lssl", "-lcrypto"], check=True)
         body_file.write_bytes(b"".join(body + b"\n" for body in bodies))
         head_lines = [
             f"POST {options.path} HTTP/1.1",
@@ -82,6 +85,8 @@ class LoadGenerator:
             *options.headers,
         ]
         self._environment = {"REQUEST_HEAD": "".join(f"{line}\r\n" for line in head_lines)}
+        if schemes == {"https"}:
+            self._environment["CA_FILE"] = options.ca_file
         self._arguments = [
             executable,
             body_file,

@@ -1,4 +1,4 @@
-// Open-loop HTTP/1.1 load generator for Linux. load.py compiles and runs it, and documents the arguments.
+// Open-loop HTTP/1.1 and HTTPS load generator for Linux. load.py compiles and runs it, and documents the arguments.
 //
 // Each thread draws Poisson arrival times and sends each request on an idle keep-alive connection. A request that
 // finds none waits, and keeps its scheduled time. Every scheduled request yields one Record on standard output.
@@ -10,7 +10,10 @@
 #include <math.h>
 #include <netdb.h>
 #include <netinet/tcp.h>
+#include <openssl/err.h>
+#include <openssl/ssl.h>
 #include <pthread.h>
+#include <signal.h>
 #include <stdatomic.h>
 #include <stdbool.h>
 #include <stdint.h>
@@ -20,11 +23,13 @@
 #include <sys/epoll.h>
 #include <sys/resource.h>
 #include <sys/timerfd.h>
+#include <sys/uio.h>
 #include <time.h>
 #include <unistd.h>
 
 enum { REPLY_BYTES = 64 * 1024, HEAD_BYTES = 1024, OUTPUT_RECORDS = 1024, MAX_EVENTS = 256 };
 enum { MIN_SLEEP_NS = 50000, SCAN_INTERVAL_NS = 5000000, BACKOFF_NS = 50000000, CONNECT_NS = 200000000 };
+enum { HANDSHAKE_NS = 2000000, TLS_RECORD_BYTES = 16 * 1024 };
 
 // The layout matches RECORD_DTYPE in load.py. Times are CLOCK_MONOTONIC nanoseconds. Status 0 means no reply.
 typedef struct __attribute__((packed)) {
@@ -36,6 +41,7 @@ typedef struct __attribute__((packed)) {
 
 typedef struct Connection {
     int descriptor;                // -1 while closed.
+    SSL *tls;                      // NULL while closed, and without TLS.
     struct Target *target;
     struct Connection *next_idle;
     struct Connection *hedge;      // The other connection that carries the same request.
@@ -47,9 +53,10 @@ typedef struct Connection {
 } Connection;
 
 typedef struct Target {
+    const char *host;
     struct addrinfo *address;
     Connection *first_idle, *last_idle;
-    int64_t backoff_until;
+    int64_t backoff_until, answered_at;
 } Target;
 
 typedef struct {
@@ -69,6 +76,7 @@ static struct iovec *bodies;
 static double *cumulative_weights;
 static size_t body_count;
 static const char *request_head;
+static SSL_CTX *tls_context;
 static double rate, zipf_exponent;
 static int thread_count, target_count;
 static bool is_sequential, has_version_token, has_failover;
@@ -108,6 +116,42 @@ static void open_connection(Worker *worker, Connection *connection) {
     connect(connection->descriptor, address->ai_addr, address->ai_addrlen);  // The next read or write reports failure.
     struct epoll_event event = {EPOLLIN | EPOLLOUT | EPOLLET, {.ptr = connection}};
     require(epoll_ctl(worker->epoll, EPOLL_CTL_ADD, connection->descriptor, &event) == 0, "epoll_ctl");
+    if (!tls_context) return;
+    connection->tls = SSL_new(tls_context);
+    require(connection->tls && SSL_set_fd(connection->tls, connection->descriptor) &&
+            SSL_set1_host(connection->tls, connection->target->host), "SSL_new");
+    SSL_set_connect_state(connection->tls);  // The first read or write performs the handshake.
+}
+
+// Convert the result of SSL_read or SSL_write to that of recv or send.
+static ssize_t convert_tls_result(Connection *connection, int result) {
+    if (result > 0) return result;
+    int error = SSL_get_error(connection->tls, result);
+    long verification = SSL_get_verify_result(connection->tls);
+    errno = EPROTO;
+    require(verification == X509_V_OK, X509_verify_cert_error_string(verification));
+    ERR_clear_error();
+    if (error == SSL_ERROR_WANT_READ || error == SSL_ERROR_WANT_WRITE) errno = EAGAIN;
+    return -1;
+}
+
+// With TLS, send at most one record.
+static ssize_t send_parts(Connection *connection, struct iovec parts[2]) {
+    if (!connection->tls) return writev(connection->descriptor, parts, 2);
+    char buffer[TLS_RECORD_BYTES];
+    size_t body_size = sizeof buffer - parts[0].iov_len;
+    if (parts[1].iov_len < body_size) body_size = parts[1].iov_len;
+    memcpy(mempcpy(buffer, parts[0].iov_base, parts[0].iov_len), parts[1].iov_base, body_size);
+    return convert_tls_result(connection, SSL_write(connection->tls, buffer, parts[0].iov_len + body_size));
+}
+
+static ssize_t receive_bytes(Connection *connection, char *buffer, size_t size) {
+    if (!connection->tls) return recv(connection->descriptor, buffer, size, 0);
+    // SSL_read returns one record, and the edge-triggered event may have announced several.
+    ssize_t total_size = 0, result;
+    while ((result = convert_tls_result(connection, SSL_read(connection->tls, buffer + total_size, size - total_size))) > 0)
+        total_size += result;
+    return total_size ? total_size : result;
 }
 
 static void append_idle(Connection *connection) {
@@ -117,16 +161,31 @@ static void append_idle(Connection *connection) {
     target->last_idle = connection;
 }
 
-// Return an idle connection to the next target in rotation other than `excluded`, or NULL.
-static Connection *acquire_connection(Worker *worker, const Target *excluded, int64_t now) {
+static bool is_available(const Target *target, int64_t now) {
+    return target->first_idle && now >= target->backoff_until;
+}
+
+static Connection *take_idle(Target *target) {
+    Connection *connection = target->first_idle;
+    target->first_idle = connection->next_idle;
+    return connection;
+}
+
+// Return an idle connection to the next target in rotation, or NULL.
+static Connection *acquire_connection(Worker *worker, int64_t now) {
     for (int count = 0; count < target_count; count++) {
         Target *target = &worker->targets[worker->next_target++ % target_count];
-        Connection *connection = target->first_idle;
-        if (!connection || target == excluded || now < target->backoff_until) continue;
-        target->first_idle = connection->next_idle;
-        return connection;
+        if (is_available(target, now)) return take_idle(target);
     }
     return NULL;
+}
+
+// A request has one hedge at a time, so it goes to the target that answered last: several may be unreachable.
+static Connection *acquire_hedge(Worker *worker, const Target *excluded, int64_t now) {
+    Target *best = NULL;
+    for (Target *target = worker->targets; target < worker->targets + target_count; target++)
+        if (target != excluded && is_available(target, now) && (!best || target->answered_at > best->answered_at)) best = target;
+    return best ? take_idle(best) : NULL;
 }
 
 static void finish_attempt(Worker *worker, Connection *connection, int status) {
@@ -134,6 +193,7 @@ static void finish_attempt(Worker *worker, Connection *connection, int status) {
     Connection *hedge = connection->hedge;
     connection->record.status = status;
     if (is_retryable) connection->target->backoff_until = read_clock() + BACKOFF_NS;
+    else connection->target->answered_at = read_clock();
     if (hedge) {
         hedge->hedge = NULL;
         hedge->is_superseded = !is_retryable;
@@ -147,23 +207,30 @@ static void finish_attempt(Worker *worker, Connection *connection, int status) {
 }
 
 static void close_connection(Worker *worker, Connection *connection) {
+    SSL_free(connection->tls);
+    connection->tls = NULL;
     close(connection->descriptor);
     connection->descriptor = -1;
     if (connection->is_busy) finish_attempt(worker, connection, 0);
 }
 
 static void write_request(Worker *worker, Connection *connection) {
-    struct iovec parts[] = {{connection->head, connection->head_size}, bodies[connection->record.message_index]};
-    size_t offset = connection->written_size;
-    for (int index = 0; index < 2; index++) {
-        size_t skipped = offset < parts[index].iov_len ? offset : parts[index].iov_len;
-        parts[index] = (struct iovec){(char *)parts[index].iov_base + skipped, parts[index].iov_len - skipped};
-        offset -= skipped;
+    struct iovec body = bodies[connection->record.message_index];
+    while (connection->written_size < connection->head_size + body.iov_len) {
+        struct iovec parts[] = {{connection->head, connection->head_size}, body};
+        size_t offset = connection->written_size;
+        for (int index = 0; index < 2; index++) {
+            size_t skipped = offset < parts[index].iov_len ? offset : parts[index].iov_len;
+            parts[index] = (struct iovec){(char *)parts[index].iov_base + skipped, parts[index].iov_len - skipped};
+            offset -= skipped;
+        }
+        ssize_t size = send_parts(connection, parts);
+        if (size < 0) {
+            if (errno != EAGAIN) close_connection(worker, connection);
+            return;
+        }
+        connection->written_size += size;
     }
-    if (parts[1].iov_len == 0) return;
-    ssize_t size = sendmsg(connection->descriptor, &(struct msghdr){.msg_iov = parts, .msg_iovlen = 2}, MSG_NOSIGNAL);
-    if (size >= 0) connection->written_size += size;
-    else if (errno != EAGAIN) close_connection(worker, connection);
 }
 
 static void start_attempt(Worker *worker, Connection *connection, Record record) {
@@ -189,7 +256,7 @@ static double parse_number(const char *text, const char *name, double missing_va
 
 static void read_reply(Worker *worker, Connection *connection) {
     char *reply = connection->reply;
-    ssize_t size = recv(connection->descriptor, reply + connection->reply_size, REPLY_BYTES - 1 - connection->reply_size, 0);
+    ssize_t size = receive_bytes(connection, reply + connection->reply_size, REPLY_BYTES - 1 - connection->reply_size);
     if (size < 0 && errno == EAGAIN) return;
     if (size <= 0 || !connection->is_busy) {
         close_connection(worker, connection);
@@ -218,7 +285,7 @@ static void scan_connections(Worker *worker, int64_t now) {
             close_connection(worker, connection);
         } else if (has_failover && !connection->hedge && !connection->is_superseded &&
                    now - connection->attempt_started_at > hedge_ns) {
-            Connection *hedge = acquire_connection(worker, connection->target, now);
+            Connection *hedge = acquire_hedge(worker, connection->target, now);
             if (!hedge) continue;
             connection->hedge = hedge;
             hedge->hedge = connection;
@@ -255,7 +322,7 @@ static void send_due_requests(Worker *worker, int64_t now) {
         bool is_retry = worker->retry_count > 0;
         int64_t scheduled_at = is_retry ? worker->retries[worker->retry_count - 1].scheduled_at : worker->next_scheduled_at;
         bool is_expired = now - scheduled_at > timeout_ns;
-        Connection *connection = is_expired ? NULL : acquire_connection(worker, NULL, now);
+        Connection *connection = is_expired ? NULL : acquire_connection(worker, now);
         if (!connection && !is_expired) return;
         Record record = is_retry ? worker->retries[--worker->retry_count] : take_scheduled_request(worker);
         if (connection) start_attempt(worker, connection, record);
@@ -286,8 +353,9 @@ static void *run_worker(void *argument) {
         for (int index = 0; index < event_count; index++) {
             Connection *connection = events[index].data.ptr;
             if (!connection) continue;
+            bool is_in_handshake = connection->tls && !SSL_is_init_finished(connection->tls);
+            if (connection->descriptor >= 0 && (is_in_handshake || events[index].events & ~EPOLLOUT)) read_reply(worker, connection);
             if (connection->is_busy) write_request(worker, connection);
-            if (connection->descriptor >= 0 && events[index].events & ~EPOLLOUT) read_reply(worker, connection);
         }
     }
     flush_records(worker);
@@ -327,6 +395,7 @@ static void initialize_worker(Worker *worker, int worker_index, long seed, int c
     for (int index = 0; index < target_count; index++) {
         struct addrinfo hints = {.ai_socktype = SOCK_STREAM};
         char *host = addresses[2 * index], *port = addresses[2 * index + 1];
+        worker->targets[index].host = host;
         require(getaddrinfo(host, port, &hints, &worker->targets[index].address) == 0, host);
     }
     for (int index = 0; index < worker->connection_count; index++) {
@@ -348,7 +417,7 @@ static void *stop_on_end_of_input(void *unused) {
 int main(int argument_count, char **arguments) {
     request_head = getenv("REQUEST_HEAD");  // It holds the bearer token, which must not appear in the process list.
     if (argument_count < 14 || argument_count % 2 || !request_head || strlen(request_head) > HEAD_BYTES - 128) {
-        fputs("usage: REQUEST_HEAD=... load_generator BODY_FILE RATE MAX_SECONDS THREADS CONNECTIONS SEED ZIPF_EXPONENT\n"
+        fputs("usage: REQUEST_HEAD=... [CA_FILE=...] load_generator BODY_FILE RATE MAX_SECONDS THREADS CONNECTIONS SEED ZIPF_EXPONENT\n"
               "       IS_SEQUENTIAL HAS_VERSION_TOKEN TIMEOUT_SECONDS HEDGE_SECONDS HOST PORT [HOST PORT]...\n", stderr);
         return 2;
     }
@@ -362,6 +431,15 @@ int main(int argument_count, char **arguments) {
     has_failover = hedge_ns > 0;
     target_count = (argument_count - 12) / 2;
     read_bodies(arguments[1]);
+    signal(SIGPIPE, SIG_IGN);
+    const char *ca_file = getenv("CA_FILE");
+    if (ca_file) {
+        tls_context = SSL_CTX_new(TLS_client_method());
+        require(tls_context && SSL_CTX_load_verify_locations(tls_context, ca_file, NULL), ca_file);
+        SSL_CTX_set_verify(tls_context, SSL_VERIFY_PEER, NULL);
+        SSL_CTX_set_mode(tls_context, SSL_MODE_ACCEPT_MOVING_WRITE_BUFFER);
+        SSL_CTX_set_read_ahead(tls_context, 1);
+    }
 
     struct rlimit file_limit;
     getrlimit(RLIMIT_NOFILE, &file_limit);
@@ -371,7 +449,7 @@ int main(int argument_count, char **arguments) {
     for (int index = 0; index < thread_count; index++)
         initialize_worker(&workers[index], index, atol(arguments[6]), connections_per_target, arguments + 12);
 
-    int64_t started_at = read_clock() + CONNECT_NS;
+    int64_t started_at = read_clock() + CONNECT_NS + (tls_context ? (int64_t)HANDSHAKE_NS * workers[0].connection_count : 0);
     stop_at = started_at + atof(arguments[3]) * 1e9;
     pthread_t input_thread;
     require(pthread_create(&input_thread, NULL, stop_on_end_of_input, NULL) == 0, "pthread_create");

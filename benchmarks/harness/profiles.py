@@ -25,11 +25,11 @@ class Profile:
     user_stride: int = define_option(1, "load only every Nth user, and the accounts of the waves")
     shards: int = define_option(16, "shard count")
     placement: str = define_option("hash", "placement of users", choices=["hash", "id_block"])
-    model: str = define_option("logistic", "model name")
+    model: str = define_option("logistic", "model name; empty: the default")
     voters_per_prediction: int = define_option(0, "voters of each input, if the model is not fused; 0: all")
     metadata: str = define_option("etcd", "metadata store", choices=["etcd", "sqlite"])
     nodes: int = define_option(3, "node count")
-    slots_per_node: int = define_option(2, "trainer slots of each node")
+    slots_per_node: int = define_option(2, "trainer slots of each node; 0: the default")
     predictors_per_node: int = define_option(1, "predictor processes of each node")
     min_slice_seconds: float = define_option(0, "pace of training after the import")
     deadline_seconds: float = define_option(900, "deadline of an acknowledgment")
@@ -37,7 +37,7 @@ class Profile:
         0, "pin the cluster to this many CPUs and the harness to the others; 0: no pinning"
     )
     extra_config: str = define_option("", "a TOML file with further tables, such as [cluster.s3]")
-    log_directory: str = define_option("", "copy the temporary cluster's logs here at the end")
+    log_directory: str = define_option("", "copy the temporary cluster's logs here; empty: only those of a failed run")
     allow_existing_records: bool = define_option(
         False, "use the cluster in EXPUNGE_GATEWAY_URLS even if it has records; their users may be erased permanently"
     )
@@ -58,6 +58,7 @@ class Profile:
     single_rate: float = define_option(0, "above 0, send one request for each account, at this rate a second")
     lone_rate: float = define_option(2, "individual erasures a second")
     ingest_rate: float = define_option(500, "live records a second")
+    day_seconds: float = define_option(0, "duration of an ordinary day before the first wave; half is measured")
     quiet_seconds: float = define_option(3, "measured time before each wave")
     wave_period_seconds: float = define_option(
         0, "above 0, delay each wave until the Unix time is a multiple of this, so that another tool can time a fault"
@@ -77,6 +78,7 @@ class Profile:
     version_token: bool = define_option(True, "send the version token")
     hedge_seconds: float = define_option(0, "above 0, retry on another predictor, and hedge after this silence")
 
+    max_prediction_seconds: float = define_option(0, "above 0, a prediction fails without a 200 within this time")
     min_recall_ratio: float = define_option(0.9, "lowest accepted recall, relative to the settled ensemble's")
     verify_each_wave: bool = define_option(True, "recompute scores and audit after each wave, not only the last")
 
@@ -88,10 +90,11 @@ class Profile:
             ensemble.placement = "{self.placement}"
             ensemble.id_block_size = {block_size}
             {f"ensemble.voters_per_prediction = {self.voters_per_prediction}" if self.voters_per_prediction else ""}
-            model = {{ name = "{self.model}" }}
+            {f'model.name = "{self.model}"' if self.model else ""}
             erasure = {{ deadline_seconds = {self.deadline_seconds} }}
             serving = {{ processes_per_node = {self.predictors_per_node} }}
-            training = {{ slots_per_node = {self.slots_per_node}, min_slice_seconds = {self.min_slice_seconds} }}
+            {f"training.slots_per_node = {self.slots_per_node}" if self.slots_per_node else ""}
+            training.min_slice_seconds = {self.min_slice_seconds}
             {Path(self.extra_config).read_text() if self.extra_config else ""}
         """
 
@@ -100,6 +103,16 @@ _MEDIUM = Profile(
     scale=0.1, shards=128, nodes=4, slots_per_node=4, wave_size=50_000, ingest_rate=5000, verify_each_wave=False
 )
 _FULL = dataclasses.replace(_MEDIUM, scale=1, shards=1024, nodes=16, load_threads=4, timeout_seconds=3600)
+_PRODUCTION = dataclasses.replace(
+    _FULL,
+    model="",
+    slots_per_node=0,
+    day_seconds=120,
+    quiet_seconds=10,
+    connections=4096,
+    hedge_seconds=0.2,
+    max_prediction_seconds=1,
+)
 PROFILES = {
     "tiny": Profile(
         scale=0.0001,
@@ -119,6 +132,11 @@ PROFILES = {
     # More slots hardly shorten a wave on 32 CPUs, and delay predictions (journal/release-comparison.md).
     "medium": dataclasses.replace(_MEDIUM, slots_per_node=6),
     "full": _FULL,
+    "production": _PRODUCTION,
+    # Six machines, each with the records, the shards and the load that one of the 16 has.
+    "production-6": dataclasses.replace(
+        _PRODUCTION, scale=0.375, shards=384, nodes=6, rate=15_000, ingest_rate=1875, connections=1536
+    ),
     # Needs PyTorch, and examples/pytorch_model on PYTHONPATH.
     "neural": dataclasses.replace(
         _MEDIUM, model="torch_model:TorchModel", voters_per_prediction=16, slots_per_node=8, predictors_per_node=2

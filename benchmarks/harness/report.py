@@ -1,5 +1,6 @@
 """Reduce a wave's history to figures and a timeline."""
 
+import math
 from collections.abc import Sequence
 from typing import Any
 
@@ -8,6 +9,7 @@ import numpy as np
 from benchmarks.harness.checks import select_answered
 from benchmarks.harness.gateway import ErasureTrace, list_state_times
 from benchmarks.harness.load import summarize_requests, summarize_seconds
+from benchmarks.harness.machine_usage import FIGURES, summarize_usage
 from benchmarks.harness.wave import WARM_UP_SECONDS, WaveHistory
 from expunge.formats import ERASURE_STATES
 
@@ -20,7 +22,7 @@ def summarize_erasures(traces: Sequence[ErasureTrace]) -> dict[str, dict[str, fl
     return {state: summarize_seconds([trace.get_seconds(state) for trace in traces]) for state in ERASURE_STATES[1:]}
 
 
-def summarize_ingest_to_vote(history: WaveHistory) -> dict[str, float]:
+def summarize_ingest_to_vote(history: WaveHistory, sent_before: float = math.inf) -> dict[str, float]:
     """Return the percentiles of the time from the send of records to the first status that has them in the vote."""
     sample_times, batch_numbers = np.array(history.trained_batch_samples).T
     trained_numbers = np.maximum.accumulate(batch_numbers)
@@ -28,6 +30,7 @@ def summarize_ingest_to_vote(history: WaveHistory) -> dict[str, float]:
         [
             (sample_times[np.searchsorted(trained_numbers, batch_number)] - sent_at) / 1e9
             for sent_at, batch_number in history.ingested_batches
+            if sent_at < sent_before
         ]
     )
 
@@ -78,7 +81,10 @@ def summarize_wave(history: WaveHistory) -> dict[str, Any]:
         ),
         "ingest_requests": summarize_seconds(history.ingest_seconds),
         "ingest_to_vote": summarize_ingest_to_vote(history),
+        "machines": {period: summarize_usage(*scrapes) for period, scrapes in history.scrapes.items()},
     }
+    if history.day_ended_at:
+        summary["ordinary_day_ingest_to_vote"] = summarize_ingest_to_vote(history, history.day_ended_at)
     if history.single_requests is not None:
         summary["single_requests"] = summarize_requests(history.single_requests)
     if history.cpu_sampler is not None:
@@ -105,6 +111,12 @@ def select_main_figures(summary: dict[str, Any]) -> dict[str, float | None]:
         "wave_acknowledged_ms": summary["lone_erasures_during_wave"]["acknowledged"].get("p50_ms"),
         "quiet_purged_ms": quiet_erasures["purged"].get("p50_ms"),
         "ingest_to_vote_p99_ms": summary["ingest_to_vote"].get("p99_ms"),
+        "ordinary_day_ingest_to_vote_p99_ms": summary.get("ordinary_day_ingest_to_vote", {}).get("p99_ms"),
+    } | {
+        f"{period}_max_{name}": usage[name]["max"]
+        for period, usage in summary["machines"].items()
+        for name in FIGURES
+        if name in usage
     }
 
 

@@ -17,6 +17,7 @@ import numpy as np
 from benchmarks.harness.dataset import Dataset
 from benchmarks.harness.gateway import ErasureTrace, GatewayClient, encode_erasure
 from benchmarks.harness.load import LoadGenerator, LoadOptions, create_predict_bodies
+from benchmarks.harness.machine_usage import Scrapes, scrape_gateways
 from benchmarks.harness.profiles import Profile
 from benchmarks.harness.resources import CpuSampler
 from benchmarks.harness.verification import map_concurrently
@@ -30,6 +31,9 @@ INGEST_REQUESTS_PER_SECOND = 5
 SETTLED_LOAD_SECONDS = 0.5
 FOLLOWED_SINGLE_REQUESTS = 64
 CPU_SAMPLES_PER_SECOND = 10
+ORDINARY_ERASURES_PER_SECOND = 3000 / 86_400
+# Each scrape asks the leader for its status, so the last ones before a wave start this much earlier.
+SCRAPE_LEAD_SECONDS = 0.5
 KILL_DELAY_SECONDS = 1
 # Shorter than the start of a process, which the supervisor restarts after each kill.
 KILL_INTERVAL_SECONDS = 0.05
@@ -58,6 +62,10 @@ class WaveHistory:
     harness_cpu_share: float = 0
     # None for an attached cluster.
     cpu_sampler: CpuSampler | None = None
+    # The gateways' metrics at the start and at the end of each period.
+    scrapes: dict[str, tuple[Scrapes, Scrapes]] = field(default_factory=dict)
+    # The end of the ordinary day, or 0 if the run had none.
+    day_ended_at: int = 0
 
 
 def create_prediction_load(
@@ -94,7 +102,9 @@ class WaveRun:
         gateway: GatewayClient,
         user_ids: list[str],
         final_state: ErasureState = "purged",
+        day_seconds: float = 0,
     ) -> None:
+        self._day_seconds = day_seconds
         self._final_state = final_state
         self._profile = profile
         self._dataset = dataset
@@ -122,14 +132,16 @@ class WaveRun:
                     history.cpu_sampler = CpuSampler(cluster)
                     sampling.create_task(repeat_at_rate(self._sample_cpu_time, CPU_SAMPLES_PER_SECOND, stop_sampling))
                 async with asyncio.TaskGroup() as tasks:
-                    for action, rate in (
-                        (self._erase_individual_user, profile.lone_rate),
-                        (self._ingest_records, profile.ingest_rate / self._ingest_batch_size),
-                    ):
-                        tasks.create_task(repeat_at_rate(action, rate, stop_requests))
-                    await asyncio.sleep(WARM_UP_SECONDS + profile.quiet_seconds)
+                    ingest_rate = profile.ingest_rate / self._ingest_batch_size
+                    tasks.create_task(repeat_at_rate(self._ingest_records, ingest_rate, stop_requests))
+                    if self._day_seconds:
+                        await self._measure_ordinary_day(tasks)
+                    tasks.create_task(repeat_at_rate(self._erase_individual_user, profile.lone_rate, stop_requests))
+                    await asyncio.sleep(WARM_UP_SECONDS + profile.quiet_seconds - SCRAPE_LEAD_SECONDS)
                     if profile.wave_period_seconds:
-                        await asyncio.sleep(-time.time() % profile.wave_period_seconds)
+                        await asyncio.sleep(-(time.time() + SCRAPE_LEAD_SECONDS) % profile.wave_period_seconds)
+                    first_scrapes = tasks.create_task(scrape_gateways(self._gateway))
+                    await asyncio.sleep(SCRAPE_LEAD_SECONDS)
                     if profile.killed_node != "none":
                         tasks.create_task(self._kill_node(await self._gateway.get_status()))
                     if profile.worker_loss_seconds:
@@ -138,6 +150,7 @@ class WaveRun:
                         )
                     history.wave = await send_wave()
                     stop_requests.set()
+                    history.scrapes["wave_until_purged"] = await first_scrapes, await scrape_gateways(self._gateway)
                 stop_sampling.set()
                 while self._final_state == "purged" and not (await self._sample_status()).is_settled:
                     await asyncio.sleep(STATUS_INTERVAL_SECONDS)
@@ -146,6 +159,17 @@ class WaveRun:
             history.harness_cpu_share = (time.process_time() - initial_cpu_seconds) / (time.monotonic() - started_at)
             history.predictions = load.stop()
         return history
+
+    async def _measure_ordinary_day(self, tasks: asyncio.TaskGroup) -> None:
+        """The first half is not measured: work that the cluster defers has to reach its steady rate."""
+        stop = asyncio.Event()
+        tasks.create_task(repeat_at_rate(self._erase_individual_user, ORDINARY_ERASURES_PER_SECOND, stop))
+        await asyncio.sleep(self._day_seconds / 2)
+        first_scrapes = await scrape_gateways(self._gateway)
+        await asyncio.sleep(self._day_seconds / 2)
+        self._history.scrapes["ordinary_day"] = first_scrapes, await scrape_gateways(self._gateway)
+        self._history.day_ended_at = time.monotonic_ns()
+        stop.set()
 
     def _prepare_bulk_requests(self) -> Callable[[], Awaitable[list[ErasureTrace]]]:
         parts = np.array_split(self._user_ids, min(self._profile.bulk_requests, len(self._user_ids)))

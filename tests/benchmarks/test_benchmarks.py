@@ -12,6 +12,7 @@ import pytest
 from benchmarks.harness.clusters import check_cluster_is_empty
 from benchmarks.harness.profiles import PROFILES
 from expunge.cluster.temporary import TemporaryCluster
+from tests.support.machines import MachineCluster
 from tests.support.waiting import WAIT_SECONDS
 
 pytestmark = pytest.mark.skipif(sys.platform != "linux", reason="the benchmarks use epoll and CPU affinity")
@@ -51,6 +52,25 @@ def test_every_wave_shape_recovers_without_a_violation(tmp_path: Path) -> None:
         assert "predictor" in wave["cores"]["quiet"]
         assert wave["predictions"]["quiet"]["count"] > 0
         assert timelines[shape]["retrained_requests"][-1] == PROFILES["tiny"].bulk_requests
+
+
+def test_attached_cluster_with_tls_reports_the_usage_of_each_machine(tmp_path: Path) -> None:
+    with MachineCluster(tmp_path) as cluster:
+        cluster.start_nodes()
+        variables = {
+            "EXPUNGE_GATEWAY_URLS": ",".join(map(cluster.get_url, cluster.nodes)),
+            "EXPUNGE_TOKEN": cluster.secrets.token,
+            "EXPUNGE_CA_FILE": str(cluster.ca_file),
+        }
+        # 200 messages fill more than one TLS record.
+        arguments = ["--shapes", "uniform", "--day-seconds", "2", "--messages-per-request", "200", "--rate", "20"]
+        arguments += ["--min-recall-ratio", "0", "--quiet-seconds", "2"]
+        _, result = run_benchmark("wave_recovery.py", *arguments, variables=variables)
+    assert result["violations"] == []
+    for period in ("ordinary_day", "wave_until_purged"):
+        for name in ("sent_mb_per_second", "cores"):
+            values = result["waves"]["uniform"]["machines"][period][name]["nodes"].values()
+            assert len(values) == 3 and min(values) > 0
 
 
 def test_attached_cluster_with_records_is_left_unchanged(tmp_path: Path) -> None:

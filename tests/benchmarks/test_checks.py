@@ -35,6 +35,12 @@ def test_correct_history_passes(records: np.ndarray) -> None:
     assert checks.compute_recall_ratios(records, LABELS, SCORES, 0.9) == (1, 1)
 
 
+@pytest.mark.parametrize(("offset_ns", "is_violation"), [(0, False), (1, True)])
+def test_reply_after_the_latency_limit_fails(records: np.ndarray, offset_ns: int, is_violation: bool) -> None:
+    records["replied_at"][7] = records["scheduled_at"][7] + 10**9 + offset_ns
+    assert bool(checks.check_latency(records, 1)) == is_violation
+
+
 def test_empty_history_fails(records: np.ndarray) -> None:
     assert checks.check_no_failures(records[:0])
 

@@ -95,6 +95,14 @@ async def test_failover_answers_each_request_once_despite_refusing_and_timed_out
     assert records["attempt_count"].max() > 1
 
 
+async def test_hedge_avoids_a_second_unresponsive_predictor() -> None:
+    with socket.create_server(("127.0.0.1", 0)) as first, socket.create_server(("127.0.0.1", 0)) as second:
+        async with serve_handler(answer_prediction) as healthy_url:
+            urls = [healthy_url, *(f"http://127.0.0.1:{server.getsockname()[1]}" for server in (first, second))]
+            records = await run_load(urls, hedge_seconds=0.05, timeout_seconds=5, connection_count=96)
+    assert set(records["status"].tolist()) == {200}
+
+
 async def test_requests_to_a_timed_out_predictor_time_out() -> None:
     with socket.create_server(("127.0.0.1", 0)) as unresponsive_server:
         records = await run_load([f"http://127.0.0.1:{unresponsive_server.getsockname()[1]}"], timeout_seconds=0.2)

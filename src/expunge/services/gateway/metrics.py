@@ -25,10 +25,11 @@ from starlette.requests import Request
 from starlette.responses import Response
 
 from expunge.api import ClusterStatus, Health, StatusErrorBody
-from expunge.config import TlsConfig
+from expunge.config import ProcessSettings
 from expunge.control.health import PROBLEM_SEVERITIES, create_status_error
 from expunge.errors import OverloadedError, UnavailableError
 from expunge.protocol import ACKNOWLEDGMENT_BOUNDS_SECONDS, ClusterActivity, GetActivity, GetClusterStatus
+from expunge.services.gateway.machine_metrics import MachineMetrics
 from expunge.services.leader_client import LeaderClient
 
 # Longer than a takeover, so that a change of leader does not fail a scrape.
@@ -36,7 +37,7 @@ STATUS_TIMEOUT_SECONDS = 4
 
 
 class GatewayMetrics(Collector):
-    def __init__(self, leader: LeaderClient, tls: TlsConfig | None) -> None:
+    def __init__(self, leader: LeaderClient, settings: ProcessSettings) -> None:
         self._leader = leader
         disable_created_metrics()  # type: ignore[no-untyped-call]
         self._cluster_metrics: list[Metric] = []
@@ -45,7 +46,8 @@ class GatewayMetrics(Collector):
         self._responses = Counter(
             "expunge_gateway_responses", "HTTP responses.", ["route", "status"], registry=self._registry
         )
-        if tls:
+        self._registry.register(MachineMetrics(settings.node_directory, settings.node.host))
+        if tls := settings.config.cluster.tls:
             certificate = x509.load_pem_x509_certificate(Path(tls.certificate_file).read_bytes())
             Gauge(
                 "expunge_certificate_expiry_timestamp_seconds",
