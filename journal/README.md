@@ -22,6 +22,7 @@ iteration, individual erasure and ingest job.
 - [The ledger as a hash chain, and what detects a rollback](ledger-chain.md)
 - [The ledger: replication, and keeping it out of the way of object I/O](ledger-replication.md)
 - [The ledger archive](ledger-archive.md)
+- [Checking the archive like a replica](archive-checks.md)
 - [Tombstones in mapped runs, and a ledger that is ten years old](tombstone-runs.md)
 - [Backup and restore](backup-and-restore.md)
 - [Backups that a restore accepts](consistent-backups.md)

@@ -17,7 +17,7 @@ groups:
           max without (instance, level) (expunge_problem{
             level="degraded",
             code!~"no_trainers|objects_lost|deadline_missed|purge_stalled|audit_failed|jobs_failing",
-            code!~"below_vote_floor|quorum_member_down|store_down|copies_missing"
+            code!~"below_vote_floor|quorum_member_down|store_down|copies_missing|archive_lagging|archive_not_shared"
           }) == 1
         for: 2m
         labels: { severity: warning }
@@ -37,6 +37,15 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: Objects have no valid copy on any node; run `expunge status`.
+
+      - alert: ExpungeArchiveUnreachable
+        expr: max without (instance, level) (expunge_problem{code=~"archive_lagging|archive_not_shared"}) == 1
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: >-
+            The cluster cannot use its ledger archive ({{ $labels.code }}). A power loss would now stop predictions
+            until the archive is back; run `expunge status`.
 
   - name: expunge-erasure
     rules:

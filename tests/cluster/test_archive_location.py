@@ -11,7 +11,7 @@ from expunge.cluster.deployment import resolve_local_deployment, resolve_node_de
 from expunge.cluster.ports import reserve_ports
 from expunge.config import PORTS_PER_NODE
 from expunge.errors import InvalidInputError
-from expunge.storage.ledger_archive import open_archive_location
+from expunge.storage.archive_search import create_archive_record
 
 
 def resolve_local_settings(directory, cluster_keys):
@@ -26,8 +26,8 @@ def resolve_local_settings(directory, cluster_keys):
 )
 def test_up_uses_the_configured_location_or_the_state_directory(tmp_path, monkeypatch, cluster_keys, expected_path):
     monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
-    location = open_archive_location(resolve_local_settings(tmp_path, cluster_keys))
-    assert (location and location.description) == (expected_path and str(tmp_path / expected_path))
+    location = create_archive_record(resolve_local_settings(tmp_path, cluster_keys)).location
+    assert location == (str(tmp_path / expected_path) if expected_path else "none")
 
 
 @pytest.mark.parametrize(

@@ -173,6 +173,17 @@ tests:
           - { labels: '{alertname="ExpungeObjectsLost"}', value: 1 }
           - { labels: '{alertname="ExpungeErasureDeadlineMissed"}', value: 1 }
 
+  - name: an unreachable ledger archive
+    interval: 1m
+    input_series:
+      - { series: 'expunge_problem{instance="a", code="archive_lagging", level="degraded"}', values: 1x5 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing", severity="critical"})
+        eval_time: 3m
+        exp_samples:
+          - { labels: '{alertname="ExpungeArchiveUnreachable"}', value: 1 }
+      - { expr: 'ALERTS{severity="warning"}', eval_time: 3m, exp_samples: [] }
+
   - name: a long first import
     interval: 1m
     input_series:

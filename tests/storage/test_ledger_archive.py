@@ -51,14 +51,14 @@ def create_chain(length, label="erasure"):
 
 
 async def write_archive(files, items):
-    archive = await ArchiveLocation(files, "").create_archive(OWNER)
+    archive = await ArchiveLocation(files).create_archive(OWNER)
     for version, item in enumerate(items, start=1):
         await archive.append_entries([item], version)
     return archive
 
 
 async def read_chain(files, after_sequence=0):
-    archive = await ArchiveLocation(files, "").find_archive(OWNER)
+    archive = await ArchiveLocation(files).find_archive(OWNER)
     return [item async for page in archive.iterate_entries(after_sequence, archive.head) for item in page][::-1]
 
 
@@ -68,15 +68,15 @@ async def test_archive_is_opened_from_its_last_block_and_compaction_keeps_its_co
     erasures = [ErasureDetails(ErasureStatus(f"erasure-{sequence}", sequence, 1, 0), []) for sequence in range(1, 13)]
     for details in erasures:
         await archive.put_erasures([details])
-    reopened = await ArchiveLocation(files, "").find_archive(OWNER)
+    reopened = await ArchiveLocation(files).find_archive(OWNER)
     assert (reopened.head, reopened.version) == (get_entry_head(items[-1]), len(items))
 
     await archive.write_watermark(1000)
     await archive.compact_block(0)
     files.calls.clear()
-    reopened = await ArchiveLocation(files, "").find_archive(OWNER)
+    reopened = await ArchiveLocation(files).find_archive(OWNER)
     assert (reopened.head, reopened.version) == (archive.head, 1000)
-    assert [name for name, _ in files.calls] == ["list_names", "read_file", "list_names", "list_names"]
+    assert [name for name, _ in files.calls] == ["list_names", "read_file", "list_names", "list_names", "list_names"]
     for kind in ("entries", "erasures"):
         assert len(await files.list_names(f"{archive.id}/000000_{kind}_000000000")) == 1
     assert await read_chain(files) == items
@@ -88,12 +88,12 @@ async def test_archive_is_opened_from_its_last_block_and_compaction_keeps_its_co
 async def test_late_writes_of_a_deposed_leader_remove_nothing(files):
     items = create_chain(BLOCK_SIZE + 3)
     deposed_archive = await write_archive(files, items[:2])
-    archive = await ArchiveLocation(files, "").find_archive(OWNER, is_writable=True)
+    archive = await ArchiveLocation(files).find_archive(OWNER)
     await archive.append_entries(items[2:], 50)
     await archive.write_watermark(60)
     await deposed_archive.append_entries(items[2:3], 3)
     await deposed_archive.write_watermark(4)
-    assert (await ArchiveLocation(files, "").find_archive(OWNER)).version == 60
+    assert (await ArchiveLocation(files).find_archive(OWNER)).version == 60
     assert await read_chain(files) == items
     with pytest.raises(InvariantError):
         await deposed_archive.append_entries(items[4:], 5)
@@ -106,17 +106,17 @@ async def test_new_generation_replaces_the_chain_only_when_it_is_complete(files)
     assert await read_chain(files) == old_items
     await successor.write_watermark(1)
     assert await read_chain(files) == new_items
-    assert (await ArchiveLocation(files, "").find_archive(OWNER)).version == 5
+    assert (await ArchiveLocation(files).find_archive(OWNER)).version == 5
     with pytest.raises(MissingEntryError):
         await anext(successor.iterate_entries(0, get_entry_head(old_items[1])))
 
 
 async def test_archive_follows_hosts_that_are_replaced_one_at_a_time(tmp_path):
     files = open_archive_files(str(tmp_path), "cluster")
-    location, archive = ArchiveLocation(files, ""), await write_archive(files, create_chain(1))
+    location, archive = ArchiveLocation(files), await write_archive(files, create_chain(1))
     assert await location.find_archive(Owner(("x:1", "y:1", "z:1"))) is None
     for hosts in [("b:1", "c:1", "x:1"), ("c:1", "x:1", "y:1"), ("x:1", "y:1", "z:1")]:
-        assert (await location.find_archive(Owner(hosts), is_writable=True)).id == archive.id
+        assert (await location.find_archive(Owner(hosts), records_owner=True)).id == archive.id
     copy_archive = await location.create_archive(OWNER)
     assert (copy_archive.id != archive.id, copy_archive.head) == (True, LedgerHead())
 
@@ -126,8 +126,9 @@ async def test_damaged_or_unmounted_archive_raises_an_error(tmp_path):
     archive = await write_archive(files, items[:2])
     path = min(tmp_path.glob("*/*/*_entries_*/*"))
     path.write_bytes(path.read_bytes()[:-1] + b"\x01")
-    with pytest.raises(UnavailableError, match="does not match its digest"):
+    with pytest.raises(MissingEntryError, match="sequence=1"):
         await read_chain(files)
+    assert [page async for page in archive.iterate_intact_entries()] == [[items[1]]]
     path.unlink()
     with pytest.raises(MissingEntryError, match="sequence=1"):
         await read_chain(files)

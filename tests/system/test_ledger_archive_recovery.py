@@ -252,8 +252,11 @@ def test_ledger_behind_the_metadata_is_refused_or_repaired_from_the_archive(star
     for directory in ledger_directories:
         replace_directory(directory, snapshot_directory / directory.relative_to(cluster.data_directory))
     cluster.config_text = create_archive_config("none")
-    cluster.start()
+    archive_directory.rename(tmp_path / "unmounted")
+    cluster.start("--skip-archive-check")
     wait_for_refusal(cluster, "ledger_rolled_back")
+    cluster.stop()
+    (tmp_path / "unmounted").rename(archive_directory)
     cluster.config_text = create_archive_config(archive_directory)
     cluster.start()
     check_erased_users(cluster, ["u0", "u1"])

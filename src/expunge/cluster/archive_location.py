@@ -2,12 +2,16 @@
 
 import asyncio
 import os
+from collections.abc import Collection
 from pathlib import Path
+
+from msgspec.structs import asdict, replace
 
 from expunge.cluster.files import create_private_directory
 from expunge.cluster.ports import is_listening
-from expunge.config import ProcessSettings
-from expunge.errors import InvalidInputError
+from expunge.config import Config, ProcessSettings
+from expunge.errors import InvalidInputError, UnavailableError
+from expunge.storage.archive_search import create_archive_record, describe_id_rule_conflict, find_archives, get_id_rules
 
 # A temporary cluster creates this in its data directory, so that it leaves nothing behind elsewhere.
 TEMPORARY_ARCHIVE_NAME = "temporary-ledger-archive"
@@ -38,6 +42,36 @@ def check_archive_location(settings: ProcessSettings, is_new_directory: bool) ->
                 "a new cluster must set [cluster] ledger_archive: a shared directory or a bucket outside the nodes'"
                 ' disks, by which it notices that they were restored from snapshots, or "none" (see docs/backup.md)'
             )
+
+
+async def inherit_id_rules(settings: ProcessSettings, omitted_keys: Collection[str]) -> Config:
+    """Return the configuration of an empty data directory, with the id rules of the erasures in its archive.
+
+    A cluster that has lost every disk looks like a new one, and the defaults of a new one may be other rules.
+    """
+    config, record = settings.config, create_archive_record(settings)
+    # Any other node takes its omitted keys from the leader, and need not reach the archive.
+    if settings.is_restoring or settings.node not in settings.get_initial_quorum().members:
+        return config
+    search = await find_archives(settings, [])
+    is_type_omitted = "ensemble.user_id_type" in omitted_keys
+    if search.error and is_type_omitted and not settings.skips_archive_check:
+        raise UnavailableError(f"cannot read the id rules from the ledger archive: {search.error}")
+    if (archive := next((archive for archive in search.archives if archive.last_sequence), None)) is None:
+        return config
+    if (id_rules := await archive.read_id_rules()) is None:
+        if is_type_omitted:
+            raise InvalidInputError(
+                f"the ledger archive at {record.location} has erasures, and not the id rules with which they match:"
+                ' set [ensemble] user_id_type to the cluster\'s. The default was "string" for a cluster that release'
+                ' 0.1.0 founded, and "auto" since'
+            )
+        return config
+    omitted_rules = {name: value for name, value in asdict(id_rules).items() if f"ensemble.{name}" in omitted_keys}
+    config = replace(config, ensemble=replace(config.ensemble, **omitted_rules))
+    if get_id_rules(config) != id_rules:
+        raise InvalidInputError(describe_id_rule_conflict(id_rules, record))
+    return config
 
 
 async def _has_running_peer(settings: ProcessSettings) -> bool:

@@ -14,7 +14,7 @@ from typing import TYPE_CHECKING
 import msgspec
 
 from expunge.client.description import DESCRIPTION_FILE_NAME, ClusterDescription, ProcessDescription
-from expunge.cluster.archive_location import check_archive_location
+from expunge.cluster.archive_location import check_archive_location, inherit_id_rules
 from expunge.cluster.deployment import Deployment, read_stored_cluster, store_deployment
 from expunge.cluster.files import write_private_file
 from expunge.cluster.founding import fetch_leader_specification, wait_for_cluster_specification
@@ -224,6 +224,9 @@ def run_deployment(deployment: Deployment, on_ready: Callable[[ClusterDescriptio
         # Without an answer, the node starts with the defaults of a new cluster, and restarts if they prove wrong.
         source = asyncio.run(fetch_leader_specification(deployment.list_processes()[0]))
         deployment, is_new_cluster = deployment.inherit_specification(source), source is None
+    if is_new_cluster:
+        config = asyncio.run(inherit_id_rules(deployment.list_processes()[0], deployment.omitted_keys))
+        deployment = dataclasses.replace(deployment, config=config)
     next_deployment: Deployment | None = deployment
     while next_deployment:
         model = prepare_model(next_deployment.config.get_specification())

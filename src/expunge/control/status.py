@@ -42,6 +42,7 @@ def create_status(
     unreachable_services: Iterable[str] = (),
     quorum: QuorumStatus | None = None,
     ensemble_name: str | None = None,
+    driver_problems: Iterable[Problem] = (),
 ) -> ClusterStatus:
     """The shards are those of `ensemble_name`, or of the promoted ensemble. The health is always the cluster's."""
     erasures, catalog = machine.erasures, machine.shards.catalog
@@ -75,7 +76,7 @@ def create_status(
         retention=machine.retention.create_status(machine.unix_time),
         **_get_ensemble_fields(machine, catalog.get_ensemble(None)),
     )
-    status = add_verdict(status, _list_leader_problems(machine))
+    status = add_verdict(status, [*_list_leader_problems(machine), *driver_problems])
     status.warnings.extend(problem.message for problem in status.problems if problem.code in WARNING_PROBLEM_CODES)
     return status if ensemble.id == catalog.promoted_id else replace(status, **_get_ensemble_fields(machine, ensemble))
 
@@ -126,7 +127,8 @@ def _list_leader_problems(machine: ControlMachine) -> Iterator[Problem]:
         yield create_problem(
             "archive_lagging",
             f"The ledger archive {cause}, and is {archive_lag_seconds:.0f} s behind. Purges wait for it, and later"
-            " erasures would not survive a rollback of every disk.",
+            " erasures would not survive a rollback of every disk. While it is unreachable, a power loss or a restart"
+            " of every member stops predictions until it is back.",
         )
     for directory_id, record in machine.membership.previous_directories.items():
         yield create_problem(

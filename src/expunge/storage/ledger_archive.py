@@ -3,13 +3,17 @@
 One location holds the archives of any number of clusters, and of their copies:
 
     CLUSTER/owners/ID                                                 the Owner of archive ID, as JSON
+    CLUSTER/ID/markers/MARKER                                         empty; identifies this directory or bucket
+    CLUSTER/ID/settings/id-rules                                      the IdRules of the tombstones, as JSON
+    CLUSTER/ID/settings/successor                                     after a move, the next ArchiveRecord, as JSON
     CLUSTER/ID/watermarks/GENERATION_SEQUENCE_VERSION                 empty; the search for the head starts here
     CLUSTER/ID/GENERATION_entries_BLOCK/FIRST_LAST_DIGEST_VERSION     the entries with sequences FIRST to LAST
     CLUSTER/ID/GENERATION_erasures_BLOCK/DIGEST                       finished erasures
 
 Invariants:
-- A name determines its content, so a deposed leader that still writes cannot remove or contradict anything.
-- An entry is written after its parent, so a generation has no gap. A new generation replaces it after a fork.
+- The name of an entry or erasure file determines its content, so a deposed leader that still writes cannot remove or
+  contradict anything.
+- An entry is written after its parent, so a gap proves that a file was lost. A new generation replaces a forked chain.
 - No file spans two blocks. Opening an archive therefore lists one block, however long the chain is.
 - A file is deleted only after another one that covers it is durable.
 """
@@ -18,22 +22,20 @@ import asyncio
 import contextlib
 import itertools
 from collections.abc import AsyncIterator, Iterable, Sequence
-from pathlib import Path
 from typing import NamedTuple, TypeVar
 
 import msgspec
 from msgspec import msgpack
 
-from expunge.config import ProcessSettings
-from expunge.data.keys import compute_key_fingerprint
+from expunge.config import IdType, S3Config
 from expunge.errors import InvariantError, UnavailableError
 from expunge.format_versions import LEDGER_ARCHIVE_FORMAT
 from expunge.formats import ErasureDetails, LedgerHead, Message
-from expunge.storage.archive_files import ArchiveFiles, open_archive_files
+from expunge.storage.archive_files import ArchiveFiles
 from expunge.storage.ledger import get_entry_head, get_parent_head, paginate_erasures
 from expunge.storage.ledger_protocol import LedgerItem
 from expunge.storage.objects import compute_digest
-from expunge.storage.owner import Owner, create_directory_owner, create_hosts_owner
+from expunge.storage.owner import Owner
 
 Value = TypeVar("Value")
 
@@ -42,6 +44,8 @@ ARCHIVE_KEY = "archive"
 SEQUENCES_PER_BLOCK = 1000
 _FIRST_GENERATION = "000000"
 _OWNERS_DIRECTORY = "owners"
+_ID_RULES_NAME = "id-rules"
+_SUCCESSOR_NAME = "successor"
 _CONCURRENT_READ_COUNT = 16
 # A block with fewer files was back-filled, or consists of a few waves, and gains nothing from a compaction.
 _MIN_COMPACTED_FILE_COUNT = 8
@@ -50,8 +54,33 @@ _MIN_COMPACTED_FILE_COUNT = 8
 class ArchiveRecord(Message, frozen=True):
     """Names the archive that a cluster writes. With it, a lost archive can be told from one that never existed."""
 
+    # A path, the URL of `bucket`, or "none".
     location: str
     owner: Owner
+    # The random name of a file in the archive. Another directory at the same path lacks it. Empty in release 0.2.0.
+    marker: str = ""
+    # Without its static keys.
+    bucket: S3Config | None = None
+    # Nobody has promised to preserve the default location of `expunge up`: a new container has an empty one.
+    is_default: bool = False
+    # The earlier archives in which no pointer to a later one could be written yet.
+    predecessors: tuple["ArchiveRecord", ...] = ()
+
+
+class IdRules(msgspec.Struct, frozen=True):
+    """A tombstone is the hash of a normalized id, so it matches only under the rules with which it was created."""
+
+    user_id_type: IdType
+    record_id_type: IdType
+
+
+class ArchiveBlock(NamedTuple):
+    """The intact content of one block."""
+
+    entries: dict[LedgerHead, LedgerItem]
+    erasures: list[ErasureDetails]
+    file_count: int
+    damaged_keys: list[str]
 
 
 class _StoredFile(Message, frozen=True):
@@ -78,19 +107,26 @@ def get_block_index(sequence: int) -> int:
 
 
 class LedgerArchive:
-    """One cluster's archive. Every method raises UnavailableError if it is unreachable or damaged."""
+    """One cluster's archive. Every method raises UnavailableError if it is unreachable."""
 
-    def __init__(self, files: ArchiveFiles, archive_id: str, is_writable: bool = True) -> None:
+    def __init__(self, files: ArchiveFiles, archive_id: str) -> None:
         self._files = files
         self.id = archive_id
-        # False for an archive that was opened for a restore, or that belongs to the original of a copied cluster.
-        self.is_writable = is_writable
+        # False for the archive of the cluster from which this one was copied.
+        self.is_own = True
         self._watermark_lock = asyncio.Lock()
         self._generation = _FIRST_GENERATION
         self._watermark_names: list[str] = []
         # What is known to be durable. The archive holds more if another process has written since `load_position`.
         self.head = LedgerHead()
         self.version = 0
+        # The sequence of the watermark that `load_position` found.
+        self._watermark_sequence = 0
+
+    @property
+    def last_sequence(self) -> int:
+        """The highest sequence that was archived. It is above `head.sequence` if the last entries are lost."""
+        return max(self.head.sequence, self._watermark_sequence)
 
     async def load_position(self) -> None:
         """Set `head` and `version`, from file names alone."""
@@ -100,24 +136,46 @@ class LedgerArchive:
             with contextlib.suppress(ValueError):  # Another program's file.
                 generation, sequence, version = name.split("_")
                 watermarks.append(_Watermark(generation, int(sequence), int(version)))
-        if not watermarks:
-            raise UnavailableError(f"the archive {self.id} has no watermark")
-        latest = max(watermarks)
-        self._generation = latest.generation
-        self.head, self.version = LedgerHead(), max(watermark.version for watermark in watermarks)
-        for block_index in itertools.count(get_block_index(latest.sequence)):
-            for file in await self._list_entry_files(block_index):
-                self.version = max(self.version, file.version)
-                if file.head.sequence > self.head.sequence:
-                    self.head = file.head
-            if self.head.sequence < (block_index + 1) * SEQUENCES_PER_BLOCK:
+        latest = max(watermarks, default=_Watermark(_FIRST_GENERATION, 0, 0))
+        self._generation, self._watermark_sequence = latest.generation, latest.sequence
+        first_block_index = get_block_index(latest.sequence)
+        entry_files = await self._list_entry_files(first_block_index)
+        for block_index in itertools.count(first_block_index + 1):
+            if not (later_files := await self._list_entry_files(block_index)):
                 break
-        if self.head.sequence < latest.sequence:
-            raise UnavailableError(f"the archive {self.id} has lost the entry with sequence={latest.sequence}")
+            entry_files += later_files
+        while not entry_files and first_block_index > 0:
+            first_block_index -= 1
+            entry_files = await self._list_entry_files(first_block_index)
+        self.head = max((file.head for file in entry_files), key=lambda head: head.sequence, default=LedgerHead())
+        versions = [watermark.version for watermark in watermarks] + [file.version for file in entry_files]
+        self.version = max(versions, default=0)
 
-    async def check_existence(self) -> None:
-        """A write to a bucket succeeds even after the archive was deleted, so the writer calls this periodically."""
-        await self._files.read_file(f"{_OWNERS_DIRECTORY}/{self.id}")
+    # Identity
+
+    async def write_marker(self, marker: str) -> None:
+        await self._files.write_file(f"{self.id}/markers/{marker}", b"")
+
+    async def has_marker(self, marker: str) -> bool:
+        return marker in await self._files.list_names(f"{self.id}/markers")
+
+    async def check_marker(self, marker: str) -> None:
+        """Raise UnavailableError unless the archive has `marker`. A bucket charges less for this than for a listing."""
+        await self._files.read_file(f"{self.id}/markers/{marker}")
+
+    async def read_id_rules(self) -> IdRules | None:
+        """Return None for an archive of release 0.2.0."""
+        return await self._read_setting(_ID_RULES_NAME, IdRules)
+
+    async def write_id_rules(self, id_rules: IdRules) -> None:
+        await self._files.write_file(self._get_setting_key(_ID_RULES_NAME), msgspec.json.encode(id_rules))
+
+    async def read_successor(self) -> ArchiveRecord | None:
+        """Return the archive in which the cluster has continued. It is this one if the cluster has returned."""
+        return await self._read_setting(_SUCCESSOR_NAME, ArchiveRecord)
+
+    async def write_successor(self, record: ArchiveRecord) -> None:
+        await self._files.write_file(self._get_setting_key(_SUCCESSOR_NAME), msgspec.json.encode(record))
 
     # Reading
 
@@ -128,14 +186,7 @@ class LedgerArchive:
     async def iterate_entries(self, after_sequence: int, head: LedgerHead) -> AsyncIterator[list[LedgerItem]]:
         """Yield pages of the chain that ends with `head`, in descending order, down to `after_sequence` + 1."""
         while head.sequence > after_sequence:
-            block_index = get_block_index(head.sequence)
-            names = [
-                file.name
-                for file in await self._list_entry_files(block_index)
-                if file.head.sequence > after_sequence and file.first_sequence <= head.sequence
-            ]
-            items = await self._read_values(self._get_directory("entries", block_index), names, LedgerItem)
-            items_by_head = {get_entry_head(item): item for item in items}
+            items_by_head = await self._read_entries(get_block_index(head.sequence), after_sequence)
             page = []
             while head.sequence > after_sequence and (item := items_by_head.get(head)):
                 page.append(item)
@@ -144,23 +195,75 @@ class LedgerArchive:
                 raise MissingEntryError(f"the archive {self.id} lacks the entry with sequence={head.sequence}")
             yield page
 
+    async def iterate_intact_entries(self) -> AsyncIterator[list[LedgerItem]]:
+        """Yield pages of all entries in descending order. They skip those of missing or damaged files."""
+        for block_index in range(get_block_index(self.head.sequence), -1, -1):
+            items = (await self._read_entries(block_index, 0)).values()
+            if page := [item for item in items if get_entry_head(item).sequence <= self.head.sequence]:
+                yield sorted(page, key=lambda item: item.key, reverse=True)
+
     async def iterate_erasures(self, first_sequence: int, last_sequence: int) -> AsyncIterator[list[ErasureDetails]]:
-        """Yield pages of the finished erasures with sequences from `first_sequence` through `last_sequence`."""
+        """Yield pages of the intact finished erasures with sequences from `first_sequence` through `last_sequence`."""
         for block_index in range(get_block_index(first_sequence), get_block_index(last_sequence) + 1):
             directory = self._get_directory("erasures", block_index)
-            erasures = await self._read_values(directory, await self._files.list_names(directory), ErasureDetails)
+            erasures, _ = await self._read_values(directory, await self._files.list_names(directory), ErasureDetails)
             # A failover or a rollback repeats a purge, and the last record is the one that the cluster has reported.
             erasures.sort(key=lambda details: details.status.purged_at or 0)
             latest = {details.status.id: details for details in erasures}.values()
             yield [details for details in latest if first_sequence <= details.status.sequence <= last_sequence]
 
     async def iterate_items(self) -> AsyncIterator[list[LedgerItem]]:
-        """Yield the whole archive as pages of ledger items: the entries, and then the finished erasures."""
-        async for page in self.iterate_entries(0, self.head):
+        """Yield all that is intact as pages of ledger items: the entries, and then the finished erasures."""
+        async for page in self.iterate_intact_entries():
             yield page
         async for erasures in self.iterate_erasures(1, self.head.sequence):
             for page in paginate_erasures(erasures):
                 yield page
+
+    # Verification and repair
+
+    async def has_gap_in_last_block(self) -> bool:
+        """Return whether the file names of the block of `head` omit a sequence. This takes one listing."""
+        sequence, block_index = self.head.sequence, get_block_index(self.head.sequence)
+        covered_sequence = block_index * SEQUENCES_PER_BLOCK
+        for file in await self._list_entry_files(block_index):
+            if file.first_sequence <= covered_sequence + 1:
+                covered_sequence = max(covered_sequence, file.head.sequence)
+        return covered_sequence < sequence
+
+    async def read_block(self, block_index: int) -> ArchiveBlock:
+        entry_names = [file.name for file in await self._list_entry_files(block_index)]
+        items, damaged_keys = await self._read_values(
+            self._get_directory("entries", block_index), entry_names, LedgerItem
+        )
+        directory = self._get_directory("erasures", block_index)
+        erasure_names = await self._files.list_names(directory)
+        erasures, damaged_erasure_keys = await self._read_values(directory, erasure_names, ErasureDetails)
+        entries, file_count = {get_entry_head(item): item for item in items}, len(entry_names) + len(erasure_names)
+        return ArchiveBlock(entries, erasures, file_count, damaged_keys + damaged_erasure_keys)
+
+    async def repair_identity(self, record: ArchiveRecord, id_rules: IdRules) -> int:
+        """Write the files that belong to no block again if they are missing or damaged, and return their number."""
+        await self.check_marker(record.marker)  # Another directory may be mounted now.
+        repaired_count = await self._repair_file(f"{_OWNERS_DIRECTORY}/{self.id}", msgspec.json.encode(record.owner))
+        repaired_count += await self._repair_file(self._get_setting_key(_ID_RULES_NAME), msgspec.json.encode(id_rules))
+        if not await self._files.list_names(f"{self.id}/watermarks"):
+            await self.write_watermark(self.version)
+            repaired_count += 1
+        return repaired_count
+
+    async def write_entries(self, items: Sequence[LedgerItem], version: int) -> None:
+        """Write one file with `items`, which are consecutive committed entries of one block in ascending order."""
+        first_sequence, head = get_entry_head(items[0]).sequence, get_entry_head(items[-1])
+        name = f"{first_sequence:012d}_{head.sequence:012d}_{head.digest.hex()}_{version}"
+        directory = self._get_directory("entries", get_block_index(head.sequence))
+        await self._files.write_file(f"{directory}/{name}", _encode_file(items))
+
+    async def delete_files(self, keys: Iterable[str]) -> None:
+        """A superseded file costs only space, and a bucket's policy may forbid deletions, so a failure is ignored."""
+        if sorted_keys := sorted(keys):
+            with contextlib.suppress(UnavailableError):
+                await self._files.delete_files(sorted_keys)
 
     # Writing
 
@@ -168,13 +271,10 @@ class LedgerArchive:
         """Append committed entries, which follow `head` in ascending order, and the committed `version`."""
         if get_parent_head(items[0]) != self.head:
             raise InvariantError(f"{items[0].key} does not extend the archive: {self.head.sequence=}")
-        for block_index, group in itertools.groupby(items, lambda item: get_block_index(get_entry_head(item).sequence)):
+        for _, group in itertools.groupby(items, lambda item: get_block_index(get_entry_head(item).sequence)):
             block_items = list(group)
-            head = get_entry_head(block_items[-1])
-            name = f"{self.head.sequence + 1:012d}_{head.sequence:012d}_{head.digest.hex()}_{version}"
-            key = f"{self._get_directory('entries', block_index)}/{name}"
-            await self._files.write_file(key, _encode_file(block_items))
-            self.head, self.version = head, max(self.version, version)
+            await self.write_entries(block_items, version)
+            self.head, self.version = get_entry_head(block_items[-1]), max(self.version, version)
 
     async def write_watermark(self, version: int) -> None:
         """Record `head`, the generation and the committed `version`."""
@@ -184,7 +284,7 @@ class LedgerArchive:
             await self._files.write_file(f"{directory}/{name}", b"")
             self.version = max(self.version, version)
             old_names, self._watermark_names = set(self._watermark_names) - {name}, [name]
-        await self._delete_files(directory, old_names)
+        await self.delete_files(f"{directory}/{name}" for name in old_names)
 
     async def put_erasures(self, erasures: Iterable[ErasureDetails]) -> None:
         """Store finished erasures, whose receipts would otherwise be lost with the ledger."""
@@ -198,15 +298,16 @@ class LedgerArchive:
         """Replace the files of a full block, up to one for each entry and each erasure, with two."""
         directory, files = self._get_directory("entries", block_index), await self._list_entry_files(block_index)
         if len(files) >= _MIN_COMPACTED_FILE_COUNT:
-            items = await self._read_values(directory, [file.name for file in files], LedgerItem)
+            items, _ = await self._read_values(directory, [file.name for file in files], LedgerItem)
             last_file = max(files, key=lambda file: (file.head.sequence, file.version))
             name = f"{min(file.first_sequence for file in files):012d}_{last_file.name.partition('_')[2]}"
             await self._files.write_file(f"{directory}/{name}", _encode_file(list(dict.fromkeys(items))))
-            await self._delete_files(directory, {file.name for file in files} - {name})
+            await self.delete_files(f"{directory}/{file.name}" for file in files if file.name != name)
         directory = self._get_directory("erasures", block_index)
         if len(names := await self._files.list_names(directory)) >= _MIN_COMPACTED_FILE_COUNT:
-            name = await self._write_erasure_file(directory, await self._read_values(directory, names, ErasureDetails))
-            await self._delete_files(directory, set(names) - {name})
+            erasures, _ = await self._read_values(directory, names, ErasureDetails)
+            name = await self._write_erasure_file(directory, erasures)
+            await self.delete_files(f"{directory}/{old_name}" for old_name in names if old_name != name)
 
     def create_generation(self, branch_digest: bytes) -> "LedgerArchive":
         """Return an empty generation for another chain. Its first `write_watermark` makes it replace this one.
@@ -220,6 +321,27 @@ class LedgerArchive:
 
     def _get_directory(self, kind: str, block_index: int) -> str:
         return f"{self.id}/{self._generation}_{kind}_{block_index:09d}"
+
+    def _get_setting_key(self, name: str) -> str:
+        return f"{self.id}/settings/{name}"
+
+    async def _read_setting(self, name: str, value_type: type[Value]) -> Value | None:
+        if name not in await self._files.list_names(f"{self.id}/settings"):
+            return None
+        return await _read_json(self._files, self._get_setting_key(name), value_type)
+
+    async def _repair_file(self, key: str, data: bytes) -> int:
+        """Return the number of files that were written."""
+        directory, _, name = key.rpartition("/")
+        if name in await self._files.list_names(directory) and await self._files.read_file(key) == data:
+            return 0
+        await self._files.write_file(key, data)
+        return 1
+
+    async def _read_entries(self, block_index: int, after_sequence: int) -> dict[LedgerHead, LedgerItem]:
+        names = [file.name for file in await self._list_entry_files(block_index) if file.head.sequence > after_sequence]
+        items, _ = await self._read_values(self._get_directory("entries", block_index), names, LedgerItem)
+        return {get_entry_head(item): item for item in items}
 
     async def _list_entry_files(self, block_index: int) -> list[_EntryFile]:
         files = []
@@ -236,19 +358,20 @@ class LedgerArchive:
         await self._files.write_file(f"{directory}/{name}", data)
         return name
 
-    async def _read_values(self, directory: str, names: list[str], value_type: type[Value]) -> list[Value]:
+    async def _read_values(
+        self, directory: str, names: list[str], value_type: type[Value]
+    ) -> tuple[list[Value], list[str]]:
+        """Return the values of the intact files, and the keys of the damaged ones."""
         values: list[Value] = []
+        damaged_keys = []
         for start in range(0, len(names), _CONCURRENT_READ_COUNT):
             keys = [f"{directory}/{name}" for name in names[start : start + _CONCURRENT_READ_COUNT]]
             for key, data in zip(keys, await asyncio.gather(*map(self._files.read_file, keys)), strict=True):
-                values += _decode_file(key, data, value_type)
-        return values
-
-    async def _delete_files(self, directory: str, names: set[str]) -> None:
-        """A superseded file costs only space, and a bucket's policy may forbid deletions, so a failure is ignored."""
-        if names:
-            with contextlib.suppress(UnavailableError):
-                await self._files.delete_files([f"{directory}/{name}" for name in sorted(names)])
+                if (file_values := _decode_file(key, data, value_type)) is None:
+                    damaged_keys.append(key)
+                else:
+                    values += file_values
+        return values, damaged_keys
 
 
 class MissingEntryError(UnavailableError):
@@ -260,39 +383,42 @@ def _encode_file(values: Sequence[Message]) -> bytes:
     return msgpack.encode(_StoredFile(LEDGER_ARCHIVE_FORMAT.version, compute_digest(content), content))
 
 
-def _decode_file(key: str, data: bytes, value_type: type[Value]) -> list[Value]:
+def _decode_file(key: str, data: bytes, value_type: type[Value]) -> list[Value] | None:
+    """Return None if the file is damaged."""
     with contextlib.suppress(msgspec.DecodeError):
         stored = msgpack.decode(data, type=_StoredFile)
         LEDGER_ARCHIVE_FORMAT.check_version(stored.format_version, key, UnavailableError)
         if compute_digest(stored.content) == stored.digest:
             return msgpack.decode(stored.content, type=list[value_type])  # type: ignore[valid-type]
-    raise UnavailableError(f"the file {key} does not match its digest")
+    return None
+
+
+async def _read_json(files: ArchiveFiles, key: str, value_type: type[Value]) -> Value:
+    try:
+        return msgspec.json.decode(await files.read_file(key), type=value_type)
+    except msgspec.DecodeError as error:
+        raise UnavailableError(f"the file {key} is damaged: {error}") from error
 
 
 class ArchiveLocation:
-    """The archives at `[cluster] ledger_archive` of one cluster and of its copies."""
+    """The archives in one directory or bucket of one cluster and of its copies."""
 
-    def __init__(self, files: ArchiveFiles, description: str) -> None:
+    def __init__(self, files: ArchiveFiles) -> None:
         self._files = files
-        # The path or the URL, without credentials.
-        self.description = description
 
-    async def find_archive(self, owner: Owner, *, is_writable: bool = False) -> LedgerArchive | None:
+    async def find_archive(self, owner: Owner, *, records_owner: bool = False) -> LedgerArchive | None:
         """Return the archive of `owner`. A writer also records `owner`, so that hosts can change one at a time."""
-        recorded_owners = {}
-        for archive_id in sorted(await self._files.list_names(_OWNERS_DIRECTORY)):
-            key = f"{_OWNERS_DIRECTORY}/{archive_id}"
-            try:
-                recorded_owners[archive_id] = msgspec.json.decode(await self._files.read_file(key), type=Owner)
-            except msgspec.DecodeError as error:
-                raise UnavailableError(f"the file {key} is damaged: {error}") from error
+        recorded_owners = {
+            archive_id: await _read_json(self._files, f"{_OWNERS_DIRECTORY}/{archive_id}", Owner)
+            for archive_id in sorted(await self._files.list_names(_OWNERS_DIRECTORY))
+        }
         ids = [archive_id for archive_id, recorded in recorded_owners.items() if owner.is_successor_of(recorded)]
         if not ids:
             return None
         archive_id = next((archive_id for archive_id in ids if recorded_owners[archive_id] == owner), ids[0])
-        archive = LedgerArchive(self._files, archive_id, is_writable)
+        archive = LedgerArchive(self._files, archive_id)
         await archive.load_position()
-        if is_writable and recorded_owners[archive.id] != owner:
+        if records_owner and recorded_owners[archive.id] != owner:
             await self._write_owner(archive.id, owner)
         return archive
 
@@ -300,7 +426,7 @@ class ArchiveLocation:
         """Return the archives of any owner whose first version is below `first_version_limit`."""
         archives = []
         for archive_id in sorted(await self._files.list_names(_OWNERS_DIRECTORY)):
-            archive = LedgerArchive(self._files, archive_id, is_writable=False)
+            archive = LedgerArchive(self._files, archive_id)
             await archive.load_position()
             if await archive.read_first_version() < first_version_limit:
                 archives.append(archive)
@@ -309,7 +435,7 @@ class ArchiveLocation:
     async def create_archive(self, owner: Owner) -> LedgerArchive:
         """Several controllers may call this at once, and get the same archive."""
         existing_ids = await self._files.list_names(_OWNERS_DIRECTORY)
-        if archive := await self.find_archive(owner, is_writable=True):
+        if archive := await self.find_archive(owner, records_owner=True):
             return archive
         # A cluster that was created at these addresses keeps its id when it moves away from them.
         owner_id = owner.compute_id()
@@ -322,41 +448,3 @@ class ArchiveLocation:
 
     async def _write_owner(self, archive_id: str, owner: Owner) -> None:
         await self._files.write_file(f"{_OWNERS_DIRECTORY}/{archive_id}", msgspec.json.encode(owner))
-
-
-def get_owner(settings: ProcessSettings) -> Owner:
-    if settings.is_local_cluster:
-        return create_directory_owner(Path(settings.node_directory).parent)
-    return create_hosts_owner(settings.config.cluster.nodes)
-
-
-def open_archive_location(settings: ProcessSettings) -> ArchiveLocation | None:
-    """Return None if the cluster has no archive."""
-    location = settings.config.cluster.ledger_archive or settings.default_ledger_archive
-    if location is None or location == "none":
-        return None
-    # Entries hold keyed hashes and shard indexes, so they apply only to a cluster with the same key and placement.
-    ensemble = settings.config.ensemble
-    key_fingerprint = compute_key_fingerprint(bytes.fromhex(settings.secrets.tombstone_key))
-    identity = (key_fingerprint, ensemble.shard_count, ensemble.seed, ensemble.placement, ensemble.id_block_size)
-    files = open_archive_files(location, f"ledger-{compute_digest(msgpack.encode(identity))[:8].hex()}")
-    return ArchiveLocation(
-        files, location if isinstance(location, str) else f"s3://{location.bucket}/{location.prefix}"
-    )
-
-
-async def find_ledger_archives(
-    settings: ProcessSettings, items: Iterable[LedgerItem], first_version_limit: int | None
-) -> list[LedgerArchive]:
-    """Return the archives that a restore reads: the cluster's own, and those that ARCHIVE_KEY names in `items`.
-
-    The archives of other copies are left out, because an erasure in a rehearsal must not reach the original.
-    If those archives have no entry, `first_version_limit` selects the original's, which no item names.
-    """
-    if (location := open_archive_location(settings)) is None:
-        return []
-    owners = [msgpack.decode(item.value, type=ArchiveRecord).owner for item in items if item.key == ARCHIVE_KEY]
-    archives = [await location.find_archive(owner) for owner in dict.fromkeys([get_owner(settings), *owners])]
-    if first_version_limit is not None and not any(archive and archive.head.sequence for archive in archives):
-        archives += await location.list_archives(first_version_limit)
-    return list({archive.id: archive for archive in archives if archive}.values())

@@ -1,6 +1,7 @@
 """Copies between a real ledger and its archive that span several pages and blocks."""
 
 import shutil
+from pathlib import Path
 
 import pytest
 
@@ -8,11 +9,12 @@ from expunge.control.rollback import ArchiveRelation
 from expunge.errors import LedgerRolledBackError
 from expunge.formats import ErasureDetails, ErasureStatus, LedgerHead
 from expunge.services.controller.archive_client import backfill_archive, compare_archive
+from expunge.services.controller.archive_monitor import scrub_block
 from expunge.services.controller.ledger_check import find_missing_entry, repair_ledger
 from expunge.storage.archive_files import open_archive_files
 from expunge.storage.ledger import get_entry_head
-from expunge.storage.ledger_archive import SEQUENCES_PER_BLOCK
-from tests.storage.test_ledger_archive import create_chain, read_chain, write_archive
+from expunge.storage.ledger_archive import SEQUENCES_PER_BLOCK, ArchiveLocation
+from tests.storage.test_ledger_archive import OWNER, create_chain, read_chain, write_archive
 from tests.support.store_cluster import run_store_cluster
 
 
@@ -43,3 +45,42 @@ async def test_long_ledger_is_back_filled_and_a_gap_below_its_head_is_repaired(t
         await repair_ledger(ledger, head, 1, [foreign_archive, archive], [])
         assert len(await ledger.read_entries(LedgerHead(), head)) == len(items)
         assert await ledger.get_erasures([details.status.id]) == {details.status.id: details}
+
+
+@pytest.mark.parametrize("damage", [Path.unlink, lambda path: path.write_bytes(path.read_bytes()[:-1])])
+async def test_scrub_repairs_entries_and_finished_erasures_of_every_block(tmp_path, damage):
+    items = create_chain(SEQUENCES_PER_BLOCK + 3)
+    erasures = [ErasureDetails(ErasureStatus(f"erasure-{sequence}", sequence, 1, 0), []) for sequence in (1, 2)]
+    files = open_archive_files(str(tmp_path), "archive")
+    archive = await write_archive(files, items[:3])
+    await archive.append_entries(items[3:], 4)
+    for details in erasures:
+        await archive.put_erasures([details])
+    entry_paths = sorted(tmp_path.glob("archive/*/*_entries_*/*"))
+    for path in (entry_paths[1], entry_paths[-1], min(tmp_path.glob("archive/*/*_erasures_*/*"))):
+        damage(path)
+    async with run_store_cluster(tmp_path / "nodes", 3) as cluster:
+        ledger = cluster.open_ledger()
+        await ledger.merge_items(items)
+        await ledger.put_erasures(erasures)
+        for expected_counts in ([3, 2], [0, 0]):
+            last_result = await scrub_block(ledger, archive, archive.head)
+            first_result = await scrub_block(ledger, archive, last_result.next_head)
+            assert [last_result.repaired_count, first_result.repaired_count] == expected_counts
+            assert first_result.next_head == LedgerHead()
+    assert await read_chain(files) == items
+    assert len(await anext(archive.iterate_erasures(1, 2))) == 2
+
+
+async def test_comparison_skips_gaps_and_lists_them(tmp_path):
+    items, files = create_chain(6), open_archive_files(str(tmp_path), "archive")
+    await (await write_archive(files, items)).write_watermark(6)
+    entry_paths = sorted(tmp_path.glob("archive/*/*_entries_*/*"))
+    for sequence in (1, 4, 6):
+        entry_paths[sequence - 1].unlink()
+    archive = await ArchiveLocation(files).find_archive(OWNER)
+    async with run_store_cluster(tmp_path / "nodes", 3) as cluster:
+        await cluster.open_ledger().merge_items(items[:2])
+        comparison = await compare_archive(cluster.open_ledger(), archive, get_entry_head(items[1]), 2)
+    assert (comparison.relation, comparison.missing_sequences) == (ArchiveRelation.AHEAD, [4, 6])
+    assert comparison.archive_items == [items[2], items[4]]

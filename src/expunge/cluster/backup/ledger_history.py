@@ -8,9 +8,10 @@ from msgspec import msgpack
 
 from expunge.cluster.backup.directory import Backup
 from expunge.config import ProcessSettings
-from expunge.control.restore_plan import SKIPPED_EPOCH_COUNT, LedgerContents, RestorePlan
+from expunge.control.restore_plan import LOST_LEDGER_ADVICE, SKIPPED_EPOCH_COUNT, LedgerContents, RestorePlan
 from expunge.errors import InvalidInputError, UnavailableError
 from expunge.formats import EPOCH_SHIFT, ErasureDetails, LedgerEntry, LedgerHead
+from expunge.storage.archive_search import find_archives
 from expunge.storage.ledger import (
     ENTRY_PREFIX,
     FINISHED_ERASURE_PREFIX,
@@ -21,7 +22,7 @@ from expunge.storage.ledger import (
     get_revocation_epoch,
     paginate_erasures,
 )
-from expunge.storage.ledger_archive import ARCHIVE_KEY, find_ledger_archives
+from expunge.storage.ledger_archive import ARCHIVE_KEY, ArchiveRecord
 from expunge.storage.ledger_protocol import (
     VERSION_PREFIX,
     LedgerItem,
@@ -89,7 +90,7 @@ def read_backup_ledger(backup: Backup) -> LedgerSource:
 
 
 async def read_archived_ledgers(
-    settings: ProcessSettings, sources: list[LedgerSource], unknown_backup: LedgerSource | None
+    settings: ProcessSettings, sources: list[LedgerSource], unknown_backup: LedgerSource | None, accepts_loss: bool
 ) -> list[LedgerSource]:
     """Return the cluster's own archive, and those of the clusters that wrote `sources`.
 
@@ -100,21 +101,18 @@ async def read_archived_ledgers(
         # The backup predates its cluster's archive. A restored copy starts SKIPPED_EPOCH_COUNT epochs after its
         # backup, so an archive that starts in the first half of that range is the original's.
         first_version_limit = unknown_backup.contents.commit_number + (SKIPPED_EPOCH_COUNT << EPOCH_SHIFT) // 2
-    archive_items = [item for source in sources for item in source.archive_items]
+    records = [msgpack.decode(item.value, type=ArchiveRecord) for source in sources for item in source.archive_items]
+    search = await find_archives(settings, records, first_version_limit)
+    if search.error and not accepts_loss:
+        raise UnavailableError(f"cannot read the ledger archive ({search.error}), so {LOST_LEDGER_ADVICE}")
     archived_sources = []
-    try:
-        for archive in await find_ledger_archives(settings, archive_items, first_version_limit):
-            # A version is at most the number of its commit, and is in the same epoch.
-            contents = LedgerContents(commit_number=archive.version, head=archive.head)
-            archived_sources.append(LedgerSource(sources[0].key_fingerprint, contents))
-            async for items in archive.iterate_items():
-                archived_sources[-1].add_items(items)
-    except UnavailableError as error:
-        # No flag skips it: the archive matters most when the nodes' ledgers are lost.
-        raise UnavailableError(
-            f"cannot read the ledger archive: {error}. If it is lost, restore with a --config that sets"
-            ' [cluster] ledger_archive = "none"'
-        ) from error
+    for archive in search.archives:
+        head = archive.head if archive.head.sequence == archive.last_sequence else LedgerHead(archive.last_sequence)
+        # A version is at most the number of its commit, and is in the same epoch.
+        contents = LedgerContents(commit_number=archive.version, head=head)
+        archived_sources.append(LedgerSource(sources[0].key_fingerprint, contents))
+        async for items in archive.iterate_items():
+            archived_sources[-1].add_items(items)
     return archived_sources
 
 

@@ -139,6 +139,7 @@ class Restoration:
             self._settings,
             [self._node_ledger, *self._other_ledgers],
             self._other_ledgers[0] if is_backup_unknown else None,
+            accepts_loss=self._options.accepted_loss == "all_nodes",
         )
         if (
             self._backup is None

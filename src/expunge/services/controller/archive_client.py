@@ -2,26 +2,32 @@
 
 import asyncio
 import logging
+import secrets
 from collections.abc import AsyncIterator
 from dataclasses import dataclass
 
 from msgspec import msgpack
+from msgspec.structs import replace
 
 from expunge.config import ProcessSettings
 from expunge.control import events
 from expunge.control.rollback import ArchiveRelation, classify_archive
-from expunge.errors import UnavailableError
-from expunge.formats import LedgerHead
-from expunge.storage.commit_log import LeadershipLostError
-from expunge.storage.ledger import Ledger, create_entry_item, decode_entry, get_parent_head
-from expunge.storage.ledger_archive import (
-    ARCHIVE_KEY,
-    ArchiveLocation,
-    ArchiveRecord,
-    LedgerArchive,
-    get_block_index,
-    get_owner,
+from expunge.errors import ArchiveForkedError, UnavailableError
+from expunge.formats import EPOCH_SHIFT, LedgerHead
+from expunge.storage.archive_search import (
+    NO_LOCATION,
+    ArchiveSearch,
+    create_archive_record,
+    describe_id_rule_conflict,
+    find_archives,
+    get_id_rules,
+    is_archive_required,
+    is_same_location,
+    open_location,
 )
+from expunge.storage.commit_log import LeadershipLostError
+from expunge.storage.ledger import Ledger, create_entry_item, decode_entry, get_entry_head, get_parent_head
+from expunge.storage.ledger_archive import ARCHIVE_KEY, ArchiveRecord, LedgerArchive
 from expunge.storage.ledger_protocol import LedgerItem, create_item
 
 logger = logging.getLogger(__name__)
@@ -31,36 +37,42 @@ class RollbackSuspectedError(LeadershipLostError):
     """The leader has found its state behind the archive, or ahead of the ledger. It repeats the start-up checks."""
 
 
-class ArchiveLostError(UnavailableError):
-    """The location answers, but lacks the archive that this cluster has written there."""
-
-
 @dataclass(frozen=True)
 class ArchiveComparison:
     relation: ArchiveRelation
-    # The archive's entries after the last one that both chains have, in ascending order.
+    # The archive's intact entries after the last one that both chains have, in ascending order.
     archive_items: list[LedgerItem]
     # After a fork, the digest of the first entry of the cluster's branch.
     branch_digest: bytes
+    # The sequences after that common entry whose files the archive has lost.
+    missing_sequences: list[int]
 
 
 async def compare_archive(ledger: Ledger, archive: LedgerArchive, head: LedgerHead, version: int) -> ArchiveComparison:
     """Compare `archive` with the committed `head` and `version`. Each chain is read only back to their common entry."""
     local_items = _iterate_ledger(ledger, head)
-    archived_items = (item async for page in archive.iterate_entries(0, archive.head) for item in page)
+    archived_items = (item async for page in archive.iterate_intact_entries() for item in page)
     archive_items, archive_head, common_head, branch_digest = [], archive.head, head, b""
+    next_item: LedgerItem | None = None
     while archive_head != common_head:
-        if archive_head.sequence >= common_head.sequence:
-            archive_items.append(await anext(archived_items))
-            archive_head = get_parent_head(archive_items[-1])
-        else:
+        if archive_head.sequence < common_head.sequence:
             branch_digest = common_head.digest
             common_head = get_parent_head(await anext(local_items))
+            continue
+        next_item = next_item or await anext(archived_items, None)
+        next_head = get_entry_head(next_item) if next_item else LedgerHead()
+        if next_item and next_head == archive_head:
+            archive_items.append(next_item)
+            archive_head, next_item = get_parent_head(next_item), None
+        else:
+            archive_head = next_head  # This skips a gap.
     archive_items.reverse()
     # The cluster may be ahead by its whole ledger, so its entries are kept in memory only after a fork.
     local_entries = await ledger.read_entries(common_head, head) if archive_items else []
     relation = classify_archive(list(map(decode_entry, archive_items)), local_entries, archive.version, version)
-    return ArchiveComparison(relation, archive_items, branch_digest)
+    intact_sequences = {get_entry_head(item).sequence for item in archive_items}
+    missing_sequences = sorted(set(range(common_head.sequence + 1, archive.last_sequence + 1)) - intact_sequences)
+    return ArchiveComparison(relation, archive_items, branch_digest, missing_sequences)
 
 
 async def _iterate_ledger(ledger: Ledger, head: LedgerHead) -> AsyncIterator[LedgerItem]:
@@ -90,110 +102,161 @@ async def backfill_archive(ledger: Ledger, archive: LedgerArchive, head: LedgerH
 
 
 class ArchiveClient:
-    """Finds this cluster's archive at `location`. The methods raise UnavailableError."""
+    """Opens the configured archive, and keeps the ledger's record of it. The methods raise UnavailableError."""
 
-    def __init__(self, settings: ProcessSettings, ledger: Ledger, location: ArchiveLocation) -> None:
+    def __init__(self, settings: ProcessSettings, ledger: Ledger) -> None:
+        self.settings = settings
         self.ledger = ledger
-        self.location = location
-        self._owner = get_owner(settings)
-        # Nobody has promised to preserve the default location: a new container, for example, has an empty one.
-        self._is_loss_expected = settings.config.cluster.ledger_archive is None
-        self._is_loss_accepted = settings.skips_archive_check
+        # Without a marker.
+        self.configured_record = create_archive_record(settings)
+        self.is_enabled = self.configured_record.location != NO_LOCATION
+        # By location, why the last attempt to write a pointer into an earlier archive failed.
+        self.pointer_errors: dict[str, str] = {}
 
     async def read_record(self) -> tuple[ArchiveRecord | None, int]:
         """Return the ledger's record of the archive that this cluster last wrote, and the rank of that item."""
         items = await self.ledger.read_items([ARCHIVE_KEY])
         return (msgpack.decode(items[0].value, type=ArchiveRecord), items[0].rank) if items else (None, 0)
 
-    async def find_archive(self, record: ArchiveRecord | None) -> LedgerArchive | None:
-        """Return None if this cluster has no archive at the location yet, and raise ArchiveLostError if it had one."""
-        archive = await self.location.find_archive(self._owner, is_writable=True)
-        if archive is None and record and self._is_here(record) and self._owner.is_successor_of(record.owner):
-            if not self._is_loss_expected:
-                raise ArchiveLostError("this cluster's archive is no longer there; is the directory mounted?")
-            logger.warning("the ledger archive in %s is gone, and is written anew", self.location.description)
-        return archive
-
-    async def find_source_archive(self, record: ArchiveRecord | None) -> LedgerArchive | None:
-        """If this cluster's disks were moved or copied from another owner, return that one's archive, to read only."""
-        if record and self._is_here(record) and not self._owner.is_successor_of(record.owner):
-            return await self.location.find_archive(record.owner)
-        return None
+    async def find_archives(self) -> ArchiveSearch:
+        """Return every archive that may hold a part of this cluster's history, even if none is configured."""
+        record, _ = await self.read_record()
+        return await find_archives(self.settings, [record] if record else [])
 
     async def open_archive(self) -> LedgerArchive:
-        """Return this cluster's archive, which is created and recorded in the ledger if necessary."""
-        record, rank = await self.read_record()
-        try:
-            archive = await self.find_archive(record)
-        except ArchiveLostError:
-            if not self._is_loss_accepted:
-                raise
-            archive = None
-        archive = archive or await self.location.create_archive(self._owner)
-        if (new_record := ArchiveRecord(self.location.description, self._owner)) != record:
-            await self.ledger.merge_items([create_item(ARCHIVE_KEY, rank + 1, msgpack.encode(new_record))])
+        """Return the configured archive. It is created, unless the ledger's record says that it must exist."""
+        configured, (record, _) = self.configured_record, await self.read_record()
+        location = open_location(self.settings, configured)
+        is_required = record and is_same_location(record, configured) and is_archive_required(self.settings, record)
+        if record and is_required and not self.settings.skips_archive_check:
+            archive = await location.find_archive(configured.owner)
+            if archive is None or (record.marker and not await archive.has_marker(record.marker)):
+                raise UnavailableError("this cluster's archive is not there; is the directory mounted?")
+        archive = await location.create_archive(configured.owner)
+        id_rules, archived_rules = get_id_rules(self.settings.config), await archive.read_id_rules()
+        if archived_rules != id_rules:
+            if archived_rules and archive.last_sequence:
+                raise ArchiveForkedError(describe_id_rule_conflict(archived_rules, configured))
+            await archive.write_id_rules(id_rules)
         return archive
 
-    def _is_here(self, record: ArchiveRecord) -> bool:
-        return record.location == self.location.description
+    async def prepare_archive(self, head: LedgerHead, version: int) -> None:
+        """Put the configured archive on the chain of `head` and into the epoch of `version`, before that is served."""
+        if not self.is_enabled:
+            return
+        archive = await self.open_archive()
+        comparison = await compare_archive(self.ledger, archive, head, version)
+        if comparison.relation is ArchiveRelation.MERGED:
+            archive = archive.create_generation(comparison.branch_digest)
+            await backfill_archive(self.ledger, archive, head)
+            await archive.write_watermark(version)
+        elif archive.version >> EPOCH_SHIFT < version >> EPOCH_SHIFT:
+            await archive.write_watermark(version)
+
+    async def record_archive(self, archive: LedgerArchive | None) -> ArchiveRecord:
+        """Make the ledger and the earlier archives name `archive`, or None if the cluster has none.
+
+        Only a leader calls this, once `archive` has the whole chain. Returns the ledger's new record.
+        """
+        previous, rank = await self.read_record()
+        record = self.configured_record
+        if archive is not None:
+            is_marked = previous and previous.marker and await archive.has_marker(previous.marker)
+            record = replace(record, marker=previous.marker if previous and is_marked else secrets.token_hex(16))
+            if not is_marked:
+                await archive.write_marker(record.marker)
+        successor = await archive.read_successor() if archive else None
+        has_returned = successor is not None and not is_same_location(successor, record)
+        # A copy of a cluster must leave no pointer in the archives of its original.
+        predecessors = [*previous.predecessors] if previous and record.owner.is_successor_of(previous.owner) else []
+        if has_returned or (previous and not is_same_location(previous, record)):
+            predecessors += (await self.find_archives()).own_records
+        predecessors_by_location = {
+            predecessor.location: replace(predecessor, predecessors=())
+            for predecessor in predecessors
+            if not is_same_location(predecessor, record)
+        }
+        self.pointer_errors = {}
+        pending = [item for item in predecessors_by_location.values() if not await self._write_pointer(item, record)]
+        if archive and has_returned:
+            await archive.write_successor(record)
+        record = replace(record, predecessors=tuple(pending))
+        if record != previous and (previous or archive):
+            await self.ledger.merge_items([create_item(ARCHIVE_KEY, rank + 1, msgpack.encode(record))])
+        return record
+
+    async def _write_pointer(self, predecessor: ArchiveRecord, record: ArchiveRecord) -> bool:
+        """Return whether the archive of `predecessor` needs no more attempts. Failures go to `pointer_errors`."""
+        try:
+            location = open_location(self.settings, predecessor)
+            # A start accepts an absent archive at the default location, so it must find a pointer there.
+            open_archive = location.create_archive if predecessor.is_default else location.find_archive
+            # An absent archive may be unmounted. Until it is back, it misleads no start.
+            if archive := await open_archive(predecessor.owner):
+                await archive.write_successor(record)
+            return archive is not None
+        except UnavailableError as error:
+            if self.settings.skips_archive_check:
+                logger.warning("delete the previous ledger archive, %s, which has no pointer", predecessor.location)
+            else:
+                self.pointer_errors[predecessor.location] = str(error)
+            return self.settings.skips_archive_check
 
 
 class ArchiveSession:
     """Executes one term's commands for the archive."""
 
     def __init__(self, client: ArchiveClient) -> None:
-        self._client = client
+        self.client = client
         # None until an append has compared the archive with the committed state, and again after any failure.
-        self._archive: LedgerArchive | None = None
-        self._full_block_indexes: asyncio.Queue[int] = asyncio.Queue()
+        self.archive: LedgerArchive | None = None
+        self.record = client.configured_record
+        # Set while the other members do not contradict that the archive is outside this machine.
+        self.is_shared = asyncio.Event()
 
     async def execute_command(self, command: events.ArchiveCommand) -> events.Event:
         """Return the event that reports the result of `command`, or raise RollbackSuspectedError."""
+        if isinstance(command, events.ArchiveFinishedErasures):
+            await self.is_shared.wait()  # `purged` promises that an erasure survives the rollback of every disk.
         try:
             if isinstance(command, events.AppendToArchive):
-                archive = self._archive = self._archive or await self._open_archive(command)
-                await self._append_entries(archive, command)
-            elif self._archive is None:
+                if archive := self.archive:
+                    await self._append_entries(archive, command)
+                else:
+                    archive = self.archive = await self._open_archive(command)
+            elif (archive := self.archive) is None:
                 raise UnavailableError("an earlier write has failed")
             elif isinstance(command, events.WriteArchiveVersion):
-                await (archive := self._archive).check_existence()
+                # A write succeeds even after the archive was deleted or replaced.
+                await archive.check_marker(self.record.marker)
                 if command.version > archive.version:
                     await archive.write_watermark(command.version)
             else:
-                await (archive := self._archive).put_erasures(command.erasures)
+                await archive.put_erasures(command.erasures)
         except UnavailableError as error:
-            if self._archive is not None:
+            if self.archive is not None:
                 logger.warning("cannot write to the ledger archive: %s", error)
-            self._archive = None
-            return events.ArchiveCommandFailed(command, f"{self._client.location.description}: {error}")
+            self.archive = None
+            return events.ArchiveCommandFailed(command, f"{self.record.location}: {error}")
         return events.ArchiveUpdated(command, archive.head.sequence, archive.version)
 
-    async def compact_blocks(self) -> None:
-        """Run until cancelled. A block that is skipped after a failure or a change of leader only takes more space."""
-        while True:
-            block_index = await self._full_block_indexes.get()
-            try:
-                if archive := self._archive:
-                    await archive.write_watermark(archive.version)  # The search for the head now skips the block.
-                    await archive.compact_block(block_index)
-            except UnavailableError as error:
-                logger.warning("cannot compact block %d of the ledger archive: %s", block_index, error)
-
     async def _open_archive(self, command: events.AppendToArchive) -> LedgerArchive:
-        archive = await self._client.open_archive()
-        comparison = await compare_archive(self._client.ledger, archive, command.head, command.version)
+        try:
+            archive = await self.client.open_archive()
+        except ArchiveForkedError as error:
+            raise RollbackSuspectedError(str(error)) from error
+        comparison = await compare_archive(self.client.ledger, archive, command.head, command.version)
         if comparison.relation is not ArchiveRelation.BEHIND_OR_EQUAL:
             raise RollbackSuspectedError(f"the ledger archive is {comparison.relation.name.lower()}")
         # This proves that the archive is writable, and records the version before a back-fill, which may take long.
         await archive.write_watermark(command.version)
+        await self._append_entries(archive, command)
+        self.record = await self.client.record_archive(archive)
         return archive
 
     async def _append_entries(self, archive: LedgerArchive, command: events.AppendToArchive) -> None:
-        first_block_index = get_block_index(archive.head.sequence)
         entries = [entry for entry in command.recent_entries if entry.sequence > archive.head.sequence]
         items = [create_entry_item(entry) for entry in entries]
-        await backfill_archive(self._client.ledger, archive, get_parent_head(items[0]) if items else command.head)
+        await backfill_archive(self.client.ledger, archive, get_parent_head(items[0]) if items else command.head)
         if items:
             await archive.append_entries(items, command.version)
-        if get_block_index(archive.head.sequence) > first_block_index:
-            self._full_block_indexes.put_nowait(first_block_index)

@@ -23,6 +23,7 @@ from expunge.errors import ExpungeError, NotLeaderError, UnavailableError
 from expunge.services.clock import read_clock
 from expunge.services.controller.activity import ActivityMonitor
 from expunge.services.controller.archive_client import ArchiveSession
+from expunge.services.controller.archive_monitor import ArchiveMonitor
 from expunge.services.controller.ledger_commands import execute_ledger_command
 from expunge.services.controller.quorum_driver import QuorumDriver
 from expunge.services.controller.quorum_probe import QuorumProbe
@@ -48,7 +49,8 @@ class Leadership:
         quorum_driver: QuorumDriver,
     ) -> None:
         self._guard = guard
-        self._archive = ArchiveSession(guard.archive_client) if guard.archive_client else None
+        self._archive = ArchiveSession(guard.archive_client)
+        self._archive_monitor = ArchiveMonitor(self._archive)
         self._probe = probe
         self._quorum_driver = quorum_driver
         self._node_name = settings.node.name
@@ -60,7 +62,7 @@ class Leadership:
             log.position.commit_number,
             time.monotonic(),
             time.time(),
-            has_archive=self._archive is not None,
+            has_archive=guard.archive_client.is_enabled,
         )
         self.leader = Leader(machine, create_identity(settings).key_fingerprint)
         self._monitor = ActivityMonitor(machine)
@@ -76,8 +78,7 @@ class Leadership:
             self._start_task(coroutine)
         self._start_task(self._guard.watch_ledger(self._log, lambda: self.leader.machine.header.ledger_head))
         self._start_task(self._quorum_driver.run_steps(self.leader.machine))
-        if self._archive is not None:
-            self._start_task(self._archive.compact_blocks())
+        self._start_task(self._archive_monitor.run_checks())
         try:
             await self._term_end
         finally:
@@ -130,7 +131,6 @@ class Leadership:
         self._handle_event(await execute_ledger_command(self._ledger, command))
 
     async def _call_archive(self, command: events.ArchiveCommand) -> None:
-        assert self._archive is not None, "a leader without an archive issues no command for it"
         self._handle_event(await self._archive.execute_command(command))
 
     async def _send_ticks(self) -> None:
@@ -164,6 +164,7 @@ class Leadership:
                 unreachable_services,
                 quorum,
                 request.ensemble_name,
+                self._archive_monitor.list_problems(),
             )
         )
 

@@ -22,18 +22,13 @@ from expunge.errors import (
     RolledBackError,
     UnavailableError,
 )
-from expunge.formats import EPOCH_SHIFT, ErasureDetails, LedgerHead
-from expunge.services.controller.archive_client import (
-    ArchiveClient,
-    RollbackSuspectedError,
-    backfill_archive,
-    compare_archive,
-)
+from expunge.formats import ErasureDetails, LedgerHead
+from expunge.services.controller.archive_client import ArchiveClient, RollbackSuspectedError, compare_archive
 from expunge.services.controller.ledger_check import find_missing_entry, repair_ledger
 from expunge.services.controller.object_check import find_object_mismatch
 from expunge.storage.commit_log import CommitLog, LeadershipLostError, Position, read_position
 from expunge.storage.ledger import Ledger, decode_entry, get_entry_head
-from expunge.storage.ledger_archive import LedgerArchive, open_archive_location
+from expunge.storage.ledger_archive import LedgerArchive
 from expunge.storage.ledger_protocol import LedgerItem, paginate_items
 from expunge.storage.metadata import MetadataStore
 from expunge.transport.quorum import QuorumError
@@ -50,8 +45,7 @@ class RollbackGuard:
         self._pool = pool
         self._store = store
         self._ledger = ledger
-        location = open_archive_location(settings)
-        self.archive_client = ArchiveClient(settings, ledger, location) if location else None
+        self.archive_client = ArchiveClient(settings, ledger)
         # A worker is not stopped for a rollback, so its predictor may hold a lease that the old state does not list.
         self._old_lease_end_time = time.monotonic() + settings.config.serving.lease_seconds * (1 + MAX_CLOCK_DRIFT)
         # The controller clears this once it has seen a leader run.
@@ -67,7 +61,11 @@ class RollbackGuard:
         if not self.is_at_rest and not self.suspects_rollback:
             return position
         # The archives are read before the position is confirmed, so they cannot be ahead merely of an outdated read.
-        archives = await self._find_archives()
+        search = await self.archive_client.find_archives()
+        archives = search.archives
+        if search.error:
+            with self._apply_override(), self._report_archive_errors():
+                raise UnavailableError(search.error)
         log = CommitLog(self._store, position)
         await log.read_state()
         if await read_position(self._store) != position:
@@ -75,14 +73,15 @@ class RollbackGuard:
         head = rollback.load_header(log.state).ledger_head
         unfinished_ids = {details.status.id for details in restore.load_erasures(log.state)}
         with self._report_archive_errors():
-            await repair_ledger(self._ledger, head, position.commit_number, archives or [], unfinished_ids)
-        if archives is None:
+            await repair_ledger(self._ledger, head, position.commit_number, archives, unfinished_ids)
+        for archive in archives:
+            await self._apply_archive(log, leader_id, archive)
+        head = rollback.load_header(log.state).ledger_head
+        if search.error:
             # The disks may have been rolled back, and the versions that followed must then not be issued again.
             await self._start_epoch(log, leader_id, rollback.LostHistory([], head, {}), version=0)
-        else:
-            for archive in archives:
-                await self._apply_archive(log, leader_id, archive)
-            await self._prepare_archive(log)
+        with self._apply_override(), self._report_archive_errors():
+            await self.archive_client.prepare_archive(head, self._get_version(log))
         self.is_at_rest = self.suspects_rollback = False
         return log.position
 
@@ -94,24 +93,21 @@ class RollbackGuard:
                     raise RollbackSuspectedError(f"the ledger lacks the entry with sequence={missing_head.sequence}")
             await asyncio.sleep(LEDGER_CHECK_INTERVAL_SECONDS)
 
-    async def _find_archives(self) -> list[LedgerArchive] | None:
-        """Return the archives to compare the state with, or None if they are unreadable and the operator overrides."""
-        if (client := self.archive_client) is None:
-            return []
-        record, _ = await client.read_record()
-        with self._apply_override(), self._report_archive_errors():
-            archives = [await client.find_source_archive(record), await client.find_archive(record)]
-            return [archive for archive in archives if archive is not None]
-        return None
-
     async def _apply_archive(self, log: CommitLog, leader_id: bytes, archive: LedgerArchive) -> None:
         head, version = rollback.load_header(log.state).ledger_head, self._get_version(log)
         with self._report_archive_errors():
             comparison = await compare_archive(self._ledger, archive, head, version)
+        if comparison.relation is ArchiveRelation.FORKED and not archive.is_own:
+            logger.warning("this cluster has diverged from its original, whose ledger archive is ignored")
+            return
+        if comparison.relation in (ArchiveRelation.AHEAD, ArchiveRelation.FORKED) and comparison.missing_sequences:
+            await log.revoke_registrations()
+            raise LedgerRolledBackError(
+                "the disks were rolled back, and the ledger archive has lost the entry with sequence"
+                f" {comparison.missing_sequences[0]}. Stop the cluster, and put the archive's files back or run"
+                " `expunge restore --from-disks --allow-lost-ledger`, which applies every intact entry."
+            )
         if comparison.relation is ArchiveRelation.FORKED:
-            if not archive.is_writable:
-                logger.warning("this cluster has diverged from its original, whose ledger archive is ignored")
-                return
             await log.revoke_registrations()
             raise ArchiveForkedError(
                 f"the ledger archive has {len(comparison.archive_items)} entries that this cluster lacks, and the"
@@ -166,21 +162,6 @@ class RollbackGuard:
         await log.replace_state(first_number, changes)
         log.state = {key: value for key, value in changes.state.items() if value is not None}
 
-    async def _prepare_archive(self, log: CommitLog) -> None:
-        """Leave this cluster's archive on the state's chain and in its epoch, before any version of it is served."""
-        if self.archive_client is None:
-            return
-        head, version = rollback.load_header(log.state).ledger_head, self._get_version(log)
-        with self._apply_override(), self._report_archive_errors():
-            archive = await self.archive_client.open_archive()
-            comparison = await compare_archive(self._ledger, archive, head, version)
-            if comparison.relation is ArchiveRelation.MERGED:
-                archive = archive.create_generation(comparison.branch_digest)
-                await backfill_archive(self._ledger, archive, head)
-                await archive.write_watermark(version)
-            elif archive.version >> EPOCH_SHIFT < version >> EPOCH_SHIFT:
-                await archive.write_watermark(version)
-
     def _get_version(self, log: CommitLog) -> int:
         return restore.load_version_history(log.state, self._settings.config).version
 
@@ -188,15 +169,12 @@ class RollbackGuard:
     def _report_archive_errors(self) -> Iterator[None]:
         try:
             yield
-        except (QuorumError, LedgerRolledBackError):  # These are the ledger's errors.
+        except (QuorumError, RolledBackError):
             raise
         except UnavailableError as error:
-            if self.archive_client is None:
-                raise
             raise ArchiveUnreadableError(
-                f"the cluster serves nothing until it can use the ledger archive at"
-                f" {self.archive_client.location.description} ({error}). If the archive is lost and the disks were not"
-                " rolled back, start with --skip-archive-check."
+                f"the cluster serves nothing until it can use its ledger archive ({error}). If the archive is lost and"
+                " the disks were not rolled back, start with --skip-archive-check."
             ) from error
 
     @contextlib.contextmanager

@@ -15,6 +15,7 @@ from expunge.config import ProcessSettings
 from expunge.control.leader_lease import MIN_TAKEOVER_SECONDS
 from expunge.errors import ExpungeError, NotLeaderError, RolledBackError, UnavailableError
 from expunge.services.controller.archive_client import RollbackSuspectedError
+from expunge.services.controller.archive_monitor import ArchiveVerifier, VerifyArchiveAccess
 from expunge.services.controller.leadership import Leadership
 from expunge.services.controller.quorum_driver import QuorumDriver
 from expunge.services.controller.quorum_probe import QuorumProbe
@@ -164,6 +165,7 @@ async def run_controller(settings: ProcessSettings, stop: asyncio.Event) -> None
         if request_type.__module__ == protocol.__name__
     }
     handlers[protocol.ProbeLeader] = controller.answer_probe
+    handlers[VerifyArchiveAccess] = ArchiveVerifier(settings).verify_access
     server = RpcServer(settings.secrets.list_accepted_values("internal_token"), tls, handlers)
     await server.start(settings.node.host, settings.node.get_port("controller"))
     async with asyncio.TaskGroup() as tasks:

@@ -1,0 +1,268 @@
+"""Checks the ledger archive like a replica: that every member sees it, and that it holds all that the ledger does.
+
+No check is on the path of an acknowledgment. A bucket charges for each request, so an idle cluster makes about two
+a second (journal/archive-checks.md).
+"""
+
+import asyncio
+import contextlib
+import logging
+import math
+import time
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from expunge.api import Problem
+from expunge.config import NodeConfig, ProcessSettings
+from expunge.control.health import create_problem
+from expunge.errors import ExpungeError, UnavailableError
+from expunge.formats import LedgerHead, Message
+from expunge.protocol import Request
+from expunge.services.controller.archive_client import ArchiveSession
+from expunge.storage.archive_search import MissingKeysError, find_archives, get_id_rules, open_location
+from expunge.storage.ledger import Ledger, decode_entry, get_entry_head
+from expunge.storage.ledger_archive import (
+    SEQUENCES_PER_BLOCK,
+    ArchiveRecord,
+    LedgerArchive,
+    get_block_index,
+)
+from expunge.storage.quorum_view import open_quorum_view
+from expunge.transport.rpc import RpcPool
+
+logger = logging.getLogger(__name__)
+
+CHECK_INTERVAL_SECONDS = 5
+RETRY_INTERVAL_SECONDS = 1
+OPEN_POLL_SECONDS = 0.05
+# Longer than the timeout of a stalled mount or bucket, so that the member reports it.
+MEMBER_TIMEOUT_SECONDS = 30
+# The pause after a block is verified bounds the rates of requests and of bytes.
+MIN_SCRUB_PAUSE_SECONDS = 10
+SCRUB_PAUSE_SECONDS_PER_FILE = 2
+SCRUBBED_BYTES_PER_SECOND = 10_000
+REPAIR_NOTICE_SECONDS = 86_400
+
+
+class ArchiveAccess(Message, frozen=True):
+    # Why the member does not see the archive, or None if it does.
+    error: str | None = None
+    # False while a rolling restart has not yet given the member the table of a new bucket.
+    has_credentials: bool = True
+
+
+class VerifyArchiveAccess(Request[ArchiveAccess], frozen=True):
+    """Asks a controller to read the leader's archive, which has at least `sequence` and `version`."""
+
+    record: ArchiveRecord
+    sequence: int
+    version: int
+
+
+class ArchiveVerifier:
+    """A member's side of VerifyArchiveAccess. While the archive does not change, a request takes one read."""
+
+    def __init__(self, settings: ProcessSettings) -> None:
+        self._settings = settings
+        self._archive: LedgerArchive | None = None
+
+    async def verify_access(self, request: VerifyArchiveAccess) -> ArchiveAccess:
+        try:
+            archive = self._archive = self._archive or await self._find_archive(request.record)
+            await archive.check_marker(request.record.marker)
+            if archive.last_sequence < request.sequence or archive.version < request.version:
+                await archive.load_position()
+            if archive.last_sequence < request.sequence or archive.version < request.version:
+                raise UnavailableError(f"it has an old copy, with sequence={archive.last_sequence}")
+        except UnavailableError as error:
+            self._archive = None
+            return ArchiveAccess(str(error), has_credentials=not isinstance(error, MissingKeysError))
+        return ArchiveAccess()
+
+    async def _find_archive(self, record: ArchiveRecord) -> LedgerArchive:
+        open_location(self._settings, record)  # This raises MissingKeysError.
+        search = await find_archives(self._settings, [record])
+        for archive in search.archives:
+            if await archive.has_marker(record.marker):
+                return archive
+        raise UnavailableError(search.error or f"{record.location} has no archive of this cluster")
+
+
+class ScrubResult(NamedTuple):
+    # The last entry of the previous block.
+    next_head: LedgerHead
+    # The entries and finished erasures that were copied from the ledger.
+    repaired_count: int
+    pause_seconds: float
+
+
+async def scrub_block(ledger: Ledger, archive: LedgerArchive, head: LedgerHead) -> ScrubResult:
+    """Read the block of the archived `head`, and copy from the ledger what it lacks of the chain through `head`."""
+    block_index = get_block_index(head.sequence)
+    after_sequence, block = block_index * SEQUENCES_PER_BLOCK, await archive.read_block(block_index)
+    known_items, chain, erasure_ids = dict(block.entries), [], set[str]()
+    while head.sequence > after_sequence:
+        if head not in known_items:
+            known_items |= {get_entry_head(item): item for item in await ledger.read_ancestors(after_sequence, head)}
+        chain.append(known_items[head])
+        entry = decode_entry(chain[-1])
+        erasure_ids.update(erasure.id for erasure in entry.erasures)
+        head = LedgerHead(entry.sequence - 1, entry.parent_digest)
+    missing_entry_count = sum(get_entry_head(item) not in block.entries for item in chain)
+    erasure_ids -= {details.status.id for details in block.erasures}
+    if erasures := await ledger.get_erasures(sorted(erasure_ids)):
+        # An erasure reaches the archive before the ledger, but it may have reached both since the block was read.
+        block = await archive.read_block(block_index)
+        for details in block.erasures:
+            erasures.pop(details.status.id, None)
+    # The deletion comes first, because a new file may get the name of a damaged one.
+    await archive.delete_files(block.damaged_keys)
+    if missing_entry_count:
+        await archive.write_entries(chain[::-1], archive.version)
+    await archive.put_erasures(erasures.values())
+    byte_count = 2 * sum(len(item.value) for item in chain)  # The finished erasures take about as much.
+    pause_seconds = max(block.file_count * SCRUB_PAUSE_SECONDS_PER_FILE, byte_count / SCRUBBED_BYTES_PER_SECOND)
+    return ScrubResult(head, missing_entry_count + len(erasures), max(pause_seconds, MIN_SCRUB_PAUSE_SECONDS))
+
+
+class ArchiveMonitor:
+    """Runs on the leader, for one term."""
+
+    def __init__(self, session: ArchiveSession) -> None:
+        self._session = session
+        self._client = session.client
+        self._settings = session.client.settings
+        # By the name of each other member, its last answer, or None if it has given none.
+        self._member_accesses: dict[str, ArchiveAccess | None] = {}
+        # Blocks are verified from the archive's head to its start. This is the last entry of the next one.
+        self._scrub_head = LedgerHead()
+        self._scrub_time = time.monotonic() + MIN_SCRUB_PAUSE_SECONDS
+        self._scrub_error: str | None = None
+        self._repaired_count, self._repair_time = 0, -math.inf
+
+    def list_problems(self) -> Iterator[Problem]:
+        accesses = [(name, access) for name, access in sorted(self._member_accesses.items()) if access]
+        if errors := [(name, access.error) for name, access in accesses if access.error and access.has_credentials]:
+            yield create_problem(
+                "archive_not_shared",
+                f"{', '.join(name for name, _ in errors)} cannot see the leader's ledger archive ({errors[0][1]}), and"
+                " could not start the cluster after a power loss. Mount the same directory on every member. Purges"
+                " wait while no other member sees it.",
+            )
+        if names := [name for name, access in accesses if not access.has_credentials]:
+            yield create_problem("archive_moving", f"The ledger archive is not yet configured on {', '.join(names)}.")
+        for location, error in self._client.pointer_errors.items():
+            yield create_problem(
+                "archive_pointer_missing",
+                f"No pointer can be written into the previous ledger archive, {location} ({error}), so a snapshot from"
+                " before the move would miss later erasures. Make it writable. Otherwise delete it, and then start the"
+                " members once with --skip-archive-check.",
+            )
+        if self._scrub_error:
+            yield create_problem("archive_damaged", f"The ledger archive cannot be verified: {self._scrub_error}.")
+        if time.monotonic() < self._repair_time + REPAIR_NOTICE_SECONDS:
+            yield create_problem(
+                "archive_repaired",
+                f"The ledger archive had lost {self._repaired_count:,} item(s), which were copied from the ledger."
+                " Find out what deletes or damages its files.",
+            )
+
+    async def run_checks(self) -> None:
+        """Run until cancelled."""
+        async with asyncio.TaskGroup() as task_group:
+            task_group.create_task(self._complete_move())
+            if self._client.is_enabled:
+                task_group.create_task(self._verify_members())
+                task_group.create_task(self._maintain_blocks())
+
+    async def _wait_for_archive(self) -> LedgerArchive:
+        while self._session.archive is None:
+            await asyncio.sleep(OPEN_POLL_SECONDS)
+        return self._session.archive
+
+    async def _complete_move(self) -> None:
+        """Repeat the attempts to leave pointers. Without an archive, no session makes the first one."""
+        is_recorded = self._client.is_enabled
+        while True:
+            if not is_recorded or self._session.record.predecessors:
+                archive = await self._wait_for_archive() if self._client.is_enabled else None
+                with contextlib.suppress(UnavailableError):
+                    if archive:  # Another directory at the same path must not be recorded as the archive.
+                        await archive.check_marker(self._session.record.marker)
+                    self._session.record, is_recorded = await self._client.record_archive(archive), True
+            await asyncio.sleep(MIN_SCRUB_PAUSE_SECONDS if is_recorded else RETRY_INTERVAL_SECONDS)
+
+    # Members
+
+    async def _verify_members(self) -> None:
+        view = open_quorum_view(self._settings)
+        pool = RpcPool(self._settings.secrets.internal_token, self._settings.config.cluster.tls)
+        async with contextlib.AsyncExitStack() as resources:
+            resources.push_async_callback(pool.close)
+            while True:
+                members = view.get_quorum().members
+                peers = [node for node in members if node.name != self._settings.node.name]
+                self._member_accesses = {}
+                self._update_sharing(len(peers))
+                async with asyncio.TaskGroup() as task_group:
+                    tasks = [task_group.create_task(self._verify_member(pool, node, len(peers))) for node in peers]
+                    while view.get_quorum().members == members:
+                        await asyncio.sleep(RETRY_INTERVAL_SECONDS)
+                    for task in tasks:
+                        task.cancel()
+
+    async def _verify_member(self, pool: RpcPool, node: NodeConfig, peer_count: int) -> None:
+        while True:
+            archive = await self._wait_for_archive()
+            request = VerifyArchiveAccess(self._session.record, archive.head.sequence, archive.version)
+            try:
+                access = await pool.call(node.host, node.get_port("controller"), request, MEMBER_TIMEOUT_SECONDS)
+                self._member_accesses[node.name] = access
+            except ExpungeError:
+                # The health reports the member as down, and its last answer stands.
+                self._member_accesses.setdefault(node.name, None)
+            self._update_sharing(peer_count)
+            is_confirmed = self._member_accesses[node.name] == ArchiveAccess()
+            await asyncio.sleep(CHECK_INTERVAL_SECONDS if is_confirmed else RETRY_INTERVAL_SECONDS)
+
+    def _update_sharing(self, peer_count: int) -> None:
+        """An archive that only the leader sees may be on the leader's own disk, below an empty mount point."""
+        accesses = self._member_accesses.values()
+        is_denied = any(access and access.error and access.has_credentials for access in accesses)
+        if ArchiveAccess() in accesses or (len(accesses) == peer_count and not is_denied):
+            self._session.is_shared.set()
+        else:
+            self._session.is_shared.clear()
+
+    # Blocks
+
+    async def _maintain_blocks(self) -> None:
+        """One task compacts and verifies, so that no file is deleted between its listing and its read."""
+        open_block_index = get_block_index((await self._wait_for_archive()).head.sequence)
+        while True:
+            await asyncio.sleep(CHECK_INTERVAL_SECONDS)
+            archive = await self._wait_for_archive()
+            try:
+                while open_block_index < get_block_index(archive.head.sequence):
+                    await archive.write_watermark(archive.version)  # The search for the head now skips the block.
+                    await archive.compact_block(open_block_index)
+                    open_block_index += 1
+                await self._scrub_archive(archive)
+                self._scrub_error = None
+            except UnavailableError as error:
+                # During an outage, the health has `archive_lagging`.
+                self._scrub_error = str(error) if self._session.archive else None
+
+    async def _scrub_archive(self, archive: LedgerArchive) -> None:
+        if await archive.has_gap_in_last_block():
+            self._scrub_head = LedgerHead()
+        elif time.monotonic() < self._scrub_time:
+            return
+        # This also proves that the location is still the archive, before anything is written to it.
+        repaired_count = await archive.repair_identity(self._session.record, get_id_rules(self._settings.config))
+        head = self._scrub_head if self._scrub_head.sequence else archive.head
+        result = await scrub_block(self._client.ledger, archive, head)
+        self._scrub_head, self._scrub_time = result.next_head, time.monotonic() + result.pause_seconds
+        if repaired_count := repaired_count + result.repaired_count:
+            logger.warning("the ledger archive had lost %d item(s), and was repaired from the ledger", repaired_count)
+            self._repaired_count, self._repair_time = self._repaired_count + repaired_count, time.monotonic()
