@@ -5,7 +5,6 @@ so replacing one voter copies nothing, and the pages of the others stay mapped (
 """
 
 import ctypes
-import fcntl
 import heapq
 import math
 import mmap
@@ -19,6 +18,7 @@ import numpy as np
 
 from expunge.errors import InvalidInputError, UnavailableError
 from expunge.models.base import Array, Weights
+from expunge.models.memory_files import MFD_ALLOW_SEALING, MFD_CLOEXEC, create_memory_descriptor, seal_memory_file
 from expunge.models.weights import decode_weights, encode_weights
 
 # Without this, the first predictions of a voter would each take hundreds of page faults.
@@ -40,13 +40,13 @@ class MappedWeights(dict[str, Array]):
 def create_memory_file(weights: Weights) -> IO[bytes]:
     """Encode `weights` without their environment, so that voters of equal shapes have equal offsets."""
     if sys.platform == "linux":
-        file: IO[bytes] = os.fdopen(os.memfd_create("expunge-weights", os.MFD_CLOEXEC | os.MFD_ALLOW_SEALING), "wb")
+        file: IO[bytes] = os.fdopen(create_memory_descriptor("expunge-weights", MFD_CLOEXEC | MFD_ALLOW_SEALING), "wb")
     else:
         file = tempfile.TemporaryFile()  # noqa: SIM115
     file.write(encode_weights(weights))
     file.flush()
     if sys.platform == "linux":
-        fcntl.fcntl(file, fcntl.F_ADD_SEALS, fcntl.F_SEAL_WRITE | fcntl.F_SEAL_SHRINK | fcntl.F_SEAL_GROW)
+        seal_memory_file(file.fileno())
     return file
 
 
