@@ -84,3 +84,15 @@ the last byte, and the deadlock needs two.
 
 If all three disks go back to the same moment, the counters and the ledgers agree, and nothing notices. With two members
 behind there is no quorum to rejoin; they stay down, and the log names `expunge restore`.
+
+## A copy from a history that was rolled back
+
+Snapshot every member, restart twice, snapshot member 2, roll all back to the first snapshot and start, and then put the
+second snapshot on member 2. Its counter was higher than its peers knew, so it started with a Raft log from another history. If
+all three were stopped, its file also declared both peers old, and nobody started
+(`test_copy_from_a_history_that_was_rolled_back_rejoins`, before the fix).
+
+| Option | Result |
+|---|---|
+| A random id for each run, and a list of its own runs in each member's file | Not built. It detects the fork without a clock, but both sides then accuse each other, so it needs a vote, and an absent peer that remembers a run from before a rejoin forces another rejoin. |
+| The counter advances at least to the machine's Unix time | Chosen. It orders the two histories, and changes no rule. A member's counter is compared only with its own, so offsets between machines do not matter. A clock that was set back to before the abandoned copy gives the old behavior. |

@@ -182,6 +182,31 @@ async def test_copy_with_the_current_counter_does_not_outvote_the_member_with_th
     await read_member_ids(cluster)
 
 
+@pytest.mark.parametrize("stopped_indexes", [(2,), (0, 1, 2)])
+async def test_copy_from_a_history_that_was_rolled_back_rejoins(cluster, tmp_path, stopped_indexes):
+    """The copy of member 2 has started more often than its peers know, and its log has other entries than theirs."""
+    await write_value(cluster, b"1")
+    member_ids = await read_member_ids(cluster)
+    cluster.stop()
+    for index in range(3):
+        shutil.copytree(cluster.get_directory(index), tmp_path / f"first-{index}")
+    for _ in range(2):
+        cluster.start()
+        await write_value(cluster, b"rolled back")
+        await read_member_ids(cluster)
+        cluster.stop()
+    shutil.copytree(cluster.get_directory(2), tmp_path / "second")
+    for index in range(3):
+        replace_directory(cluster.get_directory(index), tmp_path / f"first-{index}")
+    cluster.start()
+    await write_value(cluster, b"2")
+    await read_member_ids(cluster)
+    cluster.stop(*stopped_indexes)
+    replace_directory(cluster.get_directory(2), tmp_path / "second")
+    cluster.start(*stopped_indexes)
+    await assert_only_member_2_was_replaced(cluster, member_ids, b"2")
+
+
 async def test_empty_members_of_a_restore_start_after_the_first_has_a_log(cluster, monkeypatch):
     """`expunge node --restore` trusts the disk, which does not apply to an empty one."""
     await read_member_ids(cluster)

@@ -22,7 +22,7 @@ from expunge.cluster.files import write_private_file
 from expunge.cluster.processes import SupervisedProcess
 from expunge.cluster.quorum_keeper import QuorumKeeper
 from expunge.cluster.raft_log import read_log_position
-from expunge.cluster.start_counters import GetMemberState, StartCounters
+from expunge.cluster.start_counters import GetMemberState, StartCounters, compute_next_counter
 from expunge.config import NodeConfig, ProcessSettings
 from expunge.control.quorum import has_majority
 from expunge.control.start_rule import NON_VOTING_POSITION, MemberState, can_start_election, is_disk_current
@@ -90,7 +90,7 @@ class ManagedEtcd(SupervisedProcess):
         self.wait_reason = "it is starting"
         command = await self._wait_until_disk_is_current()
         self.wait_reason = None
-        counter = self.counters.read_counter() + 1
+        counter = compute_next_counter(self.counters.read_counter())
         await self.counters.write_counter(counter)
         self._counter = counter
         await self.counters.exchange_counter(self._counter)

@@ -3,9 +3,13 @@
 Each member's directory holds its own counter and the last counter that each peer reported. A member makes a new counter
 durable before it reports it, so a peer that knows a higher one proves that the member's disk lost writes. The counter
 also advances while the member runs and when it exits, so that a copy from the current run is recognized too.
+
+A counter advances at least to the machine's Unix time. After a rollback of every disk, the counters therefore overtake
+those of the abandoned history at once, and a copy from that history is old too, however long it had run.
 """
 
 import asyncio
+import time
 from collections.abc import Iterable
 from pathlib import Path
 from typing import TypeVar
@@ -44,6 +48,10 @@ class CounterFile(msgspec.Struct, frozen=True):
     counters: dict[str, int] = {}
     # True if the member was added to a running cluster, as opposed to founding it.
     has_rejoined: bool = False
+
+
+def compute_next_counter(counter: int) -> int:
+    return max(counter + 1, time.time_ns() // 1_000_000)
 
 
 class StartCounters:
@@ -90,12 +98,13 @@ class StartCounters:
             )
 
     async def advance_counter(self, counter: int) -> int:
-        """Store and report `counter + 1` and return it, unless the file was replaced since it held `counter`."""
+        """Store, report and return the next counter, unless the file was replaced since it held `counter`."""
+        next_counter = compute_next_counter(counter)
         async with self._file_lock:
-            if self.read_counter() != counter or not await self._overwrite_counter(self._node.name, counter + 1):
+            if self.read_counter() != counter or not await self._overwrite_counter(self._node.name, next_counter):
                 return counter
-        await self.exchange_counter(counter + 1)
-        return counter + 1
+        await self.exchange_counter(next_counter)
+        return next_counter
 
     async def handle_exchange(self, request: ExchangeCounter) -> int:
         async with self._file_lock:
