@@ -157,7 +157,6 @@ async def measure_job_lookups(
     ledger, key = Ledger(pool, settings.config.cluster.nodes), bytes.fromhex(settings.secrets.tombstone_key)
     index = await TombstoneFollower(ledger, key, settings.node_directory).load_index(head)
     await pool.close()
-    index.prepare_lookups()
     shape, durations = (5, JOB_SLICE_COUNT, JOB_RECORD_COUNT // JOB_SLICE_COUNT, 2), []
     for slices in np.random.default_rng(seed).integers(2**64, size=shape, dtype=np.uint64):
         start_time = time.monotonic()

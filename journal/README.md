@@ -24,6 +24,7 @@ iteration, individual erasure and ingest job.
 - [The ledger archive](ledger-archive.md)
 - [Checking the archive like a replica](archive-checks.md)
 - [Tombstones in mapped runs, and a ledger that is ten years old](tombstone-runs.md)
+- [Tombstones that are verified when they are used](verified-tombstones.md)
 - [Backup and restore](backup-and-restore.md)
 - [Backups that a restore accepts](consistent-backups.md)
 - [One restore](one-restore.md)

@@ -39,8 +39,8 @@ LEDGER_ENTRY_FORMAT = Format(1)
 LEDGER_ARCHIVE_FORMAT = Format(1)
 
 # Files that only their own node reads.
-LEDGER_DATABASE_FORMAT = Format(1)
-TOMBSTONE_RUN_FORMAT = Format(1)
+LEDGER_DATABASE_FORMAT = Format(2)
+TOMBSTONE_RUN_FORMAT = Format(2, oldest_version=2)
 CLUSTER_FILE_FORMAT = Format(1)
 START_COUNTERS_FORMAT = Format(1)
 QUORUM_FILE_FORMAT = Format(1)

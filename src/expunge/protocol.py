@@ -118,6 +118,7 @@ class FinishShardJob(Request[None], frozen=True):
     """The result of a train or rewrite job. The objects are durable, apart from checkpoints."""
 
     attempt_id: int
+    ledger_head: LedgerHead
     manifest: ObjectReference
     record_count: int
     has_erased_records: bool
@@ -144,6 +145,7 @@ class AuditOutcome(Message, frozen=True):
 
 class FinishAudit(Request[None], frozen=True):
     attempt_id: int
+    ledger_head: LedgerHead
     outcome: AuditOutcome
 
 
@@ -157,7 +159,12 @@ class CopiedBatch(Message, frozen=True):
 
 class FinishCopy(Request[None], frozen=True):
     attempt_id: int
+    ledger_head: LedgerHead
     batches: list[CopiedBatch]
+
+
+# Its `ledger_head` ends the chain whose tombstones the job applied. It must be that of the job's snapshot.
+JobReport = FinishShardJob | FinishAudit | FinishCopy
 
 
 class FailJob(Request[None], frozen=True):

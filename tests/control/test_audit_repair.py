@@ -11,7 +11,9 @@ def finish_jobs(driver, is_audit_match):
     jobs = driver.list_jobs()
     driver.run_iteration(
         *(
-            protocol.FinishAudit(job.attempt_id, outcome) if job.kind == "audit" else driver.create_result(job)
+            protocol.FinishAudit(job.attempt_id, job.snapshot.ledger_head, outcome)
+            if job.kind == "audit"
+            else driver.create_result(job)
             for job in jobs
         )
     )
@@ -55,6 +57,6 @@ def test_failed_shard_keeps_voting_if_a_deadline_fence_of_the_same_commit_reache
     driver.run_iteration(protocol.RequestAudit(7))
     driver.advance_time(TICK_SECONDS)
     driver.now += 850
-    attempt_id = driver.machine.shards[7].attempt.job.attempt_id
-    driver.run_iteration(protocol.FinishAudit(attempt_id, protocol.AuditOutcome(b"served", b"computed", 100, 0)))
+    job, outcome = driver.machine.shards[7].attempt.job, protocol.AuditOutcome(b"served", b"computed", 100, 0)
+    driver.run_iteration(protocol.FinishAudit(job.attempt_id, job.snapshot.ledger_head, outcome))
     assert driver.list_dropped_shards() == [0, 1, 2]

@@ -30,7 +30,7 @@ def finish_jobs(driver, ensemble_ids=(0, 1)):
         if job.kind == "copy":
             routes = {target.id: ALL_LOCAL_INDEXES for target in job.copy_targets}
             batch = protocol.CopiedBatch(create_batch(job.attempt_id), b"", routes)
-            driver.run_iteration(protocol.FinishCopy(job.attempt_id, [batch]))
+            driver.run_iteration(protocol.FinishCopy(job.attempt_id, job.snapshot.ledger_head, [batch]))
         elif get_ensemble_id(job.snapshot.shard_index) in ensemble_ids:
             driver.run_iteration(driver.create_result(job))
     driver.advance_time(TICK_SECONDS)

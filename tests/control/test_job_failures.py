@@ -1,5 +1,7 @@
 """P7: jobs that keep failing must not keep a shard from being retrained."""
 
+from msgspec.structs import replace
+
 from expunge import protocol
 from expunge.control import scheduler
 from tests.support.control import TICK_SECONDS, ControlDriver
@@ -14,6 +16,18 @@ def run_jobs(driver, should_fail, seconds):
         ]
         driver.run_iteration(*reports)
         driver.advance_time(TICK_SECONDS)
+
+
+def test_result_from_another_chain_of_the_same_length_is_not_published():
+    driver = ControlDriver()
+    erasure_id = driver.erase(0)
+    (job,) = driver.list_jobs()
+    driver.run_iteration(replace(driver.create_result(job), ledger_head=replace(job.snapshot.ledger_head, digest=b"x")))
+    driver.advance_time(TICK_SECONDS)
+    assert driver.list_dropped_shards() == [0]
+    assert "the job applied the ledger through 1/78" in driver.machine.shards[0].error
+    run_jobs(driver, lambda trainer, job: False, 3)
+    assert driver.get_state(erasure_id) == "retrained"
 
 
 def test_job_moves_from_a_failing_trainer_to_another():

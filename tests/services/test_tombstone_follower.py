@@ -1,6 +1,7 @@
 """A node's processes share the old tombstones through files, and read only the recent ones from the ledger."""
 
 import fcntl
+import os
 import random
 from types import SimpleNamespace
 
@@ -10,12 +11,13 @@ from msgspec.structs import replace
 
 from expunge.config import EnsembleConfig
 from expunge.data.tombstones import TombstoneIndex, compute_user_hashes
+from expunge.errors import UnavailableError
 from expunge.formats import LedgerHead
 from expunge.services import tombstone_follower
 from expunge.services.tombstone_follower import TombstoneFollower
+from expunge.services.trainer.audit_ledger import AuditLedger
 from expunge.storage import tombstone_files
 from expunge.storage.ledger import Ledger, create_entry_item, get_entry_head, get_parent_head
-from expunge.storage.tombstone_files import DamagedRunError
 from tests.support.in_memory_shard import create_ledger_entry
 from tests.support.waiting import wait_until_async
 
@@ -72,11 +74,15 @@ async def start_process(ledger, node_directory):
     return await TombstoneFollower(ledger, KEY, str(node_directory)).load_index(ledger.heads[-1])
 
 
+def list_erased_rows(entry_targets):
+    erased = {target for targets in entry_targets for target in targets}
+    return [row for row, record in enumerate(RECORDS) if record in erased or record[0] in erased]
+
+
 def check_index(index, ledger):
     assert index.sequence == len(ledger.targets)
     for sequence in {0, index.sequence // 3, index.sequence - 1, index.sequence}:
-        erased = {target for targets in ledger.targets[:sequence] for target in targets}
-        expected_rows = [row for row, record in enumerate(RECORDS) if record in erased or record[0] in erased]
+        expected_rows = list_erased_rows(ledger.targets[:sequence])
         assert index.match_records(USER_HASHES, RECORD_IDS, sequence).rows.tolist() == expected_rows
     erasures = [entry.erasures[0] for entry in ledger.entries]
     found_erasures = [index.find_erasure(f"e{number}") for number in range(len(ledger.items))]
@@ -145,7 +151,7 @@ async def test_damaged_file_gives_no_wrong_answer_and_is_rebuilt(ledger, tmp_pat
     path.write_bytes(contents[damage])
     follower = TombstoneFollower(ledger, KEY, str(tmp_path))
     if damage == "zeroed arrays":
-        with pytest.raises(DamagedRunError):
+        with pytest.raises(UnavailableError):
             (await follower.load_index(head)).match_records(USER_HASHES, RECORD_IDS, head.sequence)
     check_index(await follower.load_index(head), ledger)
 
@@ -165,3 +171,61 @@ async def test_full_disk_keeps_the_tombstones_in_memory(ledger, tmp_path, monkey
     ledger.append_entries(50)
     check_index(await start_process(ledger, tmp_path), ledger)
     assert list_run_files(tmp_path) == []
+
+
+@pytest.mark.parametrize("fill_byte", [0, 255])
+async def test_damage_to_a_mapped_file_that_was_already_used_gives_no_wrong_answer(ledger, tmp_path, fill_byte):
+    head = ledger.append_entries(100)
+    follower, detected_count = TombstoneFollower(ledger, KEY, str(tmp_path)), 0
+    await follower.load_index(head)
+    for offset in range(0, list_run_files(tmp_path)[0].stat().st_size, 512):
+        check_index(index := await follower.load_index(head), ledger)
+        with list_run_files(tmp_path)[0].open("r+b") as file:
+            old_data = os.pread(file.fileno(), 512, offset)
+            os.pwrite(file.fileno(), bytes([fill_byte]) * len(old_data), offset)
+            try:
+                check_index(index, ledger)
+            except UnavailableError:
+                detected_count += 1
+            else:
+                os.pwrite(file.fileno(), old_data, offset)
+    assert detected_count > 0
+
+
+@pytest.mark.parametrize("new_entry_count", [0, 5, 30, 31, 60])
+@pytest.mark.parametrize("has_directory", [True, False])
+async def test_running_process_switches_to_the_chain_of_the_given_head(
+    ledger, tmp_path, new_entry_count, has_directory
+):
+    follower = TombstoneFollower(ledger, KEY, str(tmp_path) if has_directory else None)
+    for entry_count in (97, 3):
+        await follower.load_index(ledger.append_entries(entry_count))
+    ledger.truncate_chain(70)
+    for entry_count in (new_entry_count, 2):
+        index = await follower.load_index(ledger.append_entries(entry_count))
+        erased_rows = index.match_records(USER_HASHES, RECORD_IDS, len(ledger.targets)).rows.tolist()
+        assert erased_rows == list_erased_rows(ledger.targets)
+        check_index(index, ledger)
+
+
+async def test_entry_that_a_cache_has_changed_is_refused(ledger, tmp_path):
+    head = ledger.append_entries(3)
+    ledger.items[head] = replace(
+        ledger.items[head], value=create_entry_item(replace(ledger.entries[-1], erasures=[])).value
+    )
+    with pytest.raises(UnavailableError, match="digest"):
+        await start_process(ledger, tmp_path)
+
+
+async def test_audit_reads_each_entry_once_and_switches_to_the_chain_of_the_given_head(ledger):
+    audit_ledger = AuditLedger(ledger)
+    table = pa.table({"user_id": [user_id for user_id, _ in RECORDS], "record_id": RECORD_IDS})
+    # The sequence from which the chain continues, its new entries, and the entries that the audit must read.
+    for fork_sequence, entry_count, read_count in [(0, 20, 20), (20, 3, 3), (10, 13, 23), (10, 20, 30), (0, 0, 0)]:
+        ledger.truncate_chain(fork_sequence)
+        head, ledger.read_count = ledger.append_entries(entry_count), 0
+        tombstones = await audit_ledger.load_tombstones(head)
+        assert (tombstones.head, ledger.read_count) == (head, read_count)
+        for sequence in (head.sequence // 2, head.sequence):
+            erased_rows = tombstones.create_erased_mask(table, KEY, sequence).nonzero()[0].tolist()
+            assert erased_rows == list_erased_rows(ledger.targets[:sequence])

@@ -9,10 +9,12 @@ from msgspec.structs import replace
 
 from expunge.cluster.credentials import generate_secrets
 from expunge.config import Config, NodeConfig, ProcessSettings, TrainingConfig
+from expunge.data.tombstone_runs import create_run
 from expunge.errors import AttemptClosedError, UnavailableError
 from expunge.formats import ByteRange
 from expunge.protocol import AnnounceJobEnd, FailJob, FinishShardJob, Job, JobAssignment, PollJobs
 from expunge.services.tombstone_follower import TombstoneFollower
+from expunge.services.trainer.audit_ledger import AuditLedger
 from expunge.services.trainer.server import Trainer
 from expunge.storage.ledger import create_entry_item
 from tests.support.in_memory_shard import ONE_SHARD, InMemoryShard, compute_expected_digest, create_record
@@ -68,9 +70,6 @@ class ScriptedCluster:
     async def read_ancestors(self, after_sequence, head):
         return list(map(create_entry_item, self.shard.ledger_entries[after_sequence : head.sequence]))[::-1]
 
-    async def read_entries(self, after, head):
-        return self.shard.ledger_entries[after.sequence : head.sequence]
-
 
 @contextlib.asynccontextmanager
 async def run_trainer(min_slice_seconds: float = 0) -> AsyncIterator[ScriptedCluster]:
@@ -79,9 +78,8 @@ async def run_trainer(min_slice_seconds: float = 0) -> AsyncIterator[ScriptedClu
         role="trainer", node=NodeConfig("node-0"), node_directory="", config=config, secrets=generate_secrets()
     )
     cluster, stop = ScriptedCluster(), asyncio.Event()
-    trainer = Trainer(
-        settings, cluster, cluster, TombstoneFollower(cluster, cluster.shard.key, settings.node_directory)
-    )
+    cluster.follower = TombstoneFollower(cluster, cluster.shard.key, None)
+    trainer = Trainer(settings, cluster, cluster, cluster.follower, AuditLedger(cluster))
     async with asyncio.timeout(120), asyncio.TaskGroup() as tasks:
         tasks.create_task(trainer.run_until_stopped(stop))
         yield cluster
@@ -100,6 +98,22 @@ async def test_report_is_retried_and_a_finished_attempt_never_runs_again() -> No
         assert cluster.reports.empty()
         await cluster.assign_jobs(job)
         assert await cluster.reports.get() == FailJob(job.attempt_id, "the trainer had already ended this attempt")
+
+
+async def test_audit_does_not_share_a_wrong_cache_with_the_job() -> None:
+    async with run_trainer() as cluster:
+        shard = cluster.shard
+        shard.erase(erasure=["u0"])
+        cluster.follower.runs = [
+            create_run([replace(shard.ledger_entries[0], erasures=[])], shard.tombstones.head.digest)
+        ]
+        await cluster.assign_jobs(shard.create_job("train"))
+        report = await cluster.reports.get()
+        shard.manifest, shard.model, shard.batches = report.manifest, report.model, []
+        await cluster.assign_jobs(shard.create_job("audit"))
+        outcome = (await cluster.reports.get()).outcome
+        assert outcome.served_digest == compute_expected_digest(RECORDS)
+        assert outcome.computed_digest == compute_expected_digest(RECORDS[1:])
 
 
 async def test_refused_report_is_dropped() -> None:

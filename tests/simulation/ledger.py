@@ -92,7 +92,7 @@ class LedgerProcess(Process):
         self._loop = SimulatedLoop(self)
         state, pool = cluster.ledger, LedgerPool(self.world, self._loop)
         view = QuorumView(Quorum(FIRST_QUORUM_GENERATION, tuple(state.nodes)))
-        node = LedgerNode(state.disks[name], pool, name, view, state.start_ids[name], trusts_disk=False)
+        node = LedgerNode(state.disks[name], bytes(32), pool, name, view, state.start_ids[name], trusts_disk=False)
         self._handlers = node.get_handlers()
         self.start_task(lambda: self._loop.run_coroutine(node.run()))
 

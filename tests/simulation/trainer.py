@@ -84,6 +84,7 @@ class Trainer(LeaderCaller):
         await self._write_objects([*references, manifest])
         return protocol.FinishShardJob(
             job.attempt_id,
+            job.snapshot.ledger_head,
             manifest,
             len(remaining_rows),
             has_erased_records=len(rows) > len(remaining_rows),
@@ -96,14 +97,16 @@ class Trainer(LeaderCaller):
 
     async def _copy_records(self, job, records):
         if not records:
-            return protocol.FinishCopy(job.attempt_id, [])
+            return protocol.FinishCopy(job.attempt_id, job.snapshot.ledger_head, [])
         key = formats.create_object_key(formats.BATCH_GROUP, job.attempt_id, "copy")
         reference = self.cluster.catalog.create_object(key, list(records))
         await self._write_objects([reference])
         await self.sleep(self.random.random() * 0.3)
         routes = create_routes(job.copy_targets, [user for user, _ in records])
         return protocol.FinishCopy(
-            job.attempt_id, [protocol.CopiedBatch(formats.BatchObject(reference, 0, b""), *routes)]
+            job.attempt_id,
+            job.snapshot.ledger_head,
+            [protocol.CopiedBatch(formats.BatchObject(reference, 0, b""), *routes)],
         )
 
     async def _train_slices(self, job, old_keys, records, training_seconds):
@@ -126,7 +129,9 @@ class Trainer(LeaderCaller):
         await self._announce_end(job)
         await self.sleep(self.random.random() * 0.5)
         computed_digest = b"mismatch" if self.random.random() < 0.3 else b""
-        return protocol.FinishAudit(job.attempt_id, protocol.AuditOutcome(b"", computed_digest, len(records), 0))
+        return protocol.FinishAudit(
+            job.attempt_id, job.snapshot.ledger_head, protocol.AuditOutcome(b"", computed_digest, len(records), 0)
+        )
 
     async def _announce_end(self, job):
         if self.random.random() < 0.5:

@@ -100,7 +100,7 @@ class ControlDriver:
         snapshot, prefix = job.snapshot, f"shard-{job.snapshot.shard_index}/{job.attempt_id}"
         manifest = create_reference(f"{prefix}-manifest")
         if job.kind == "rewrite":
-            return protocol.FinishShardJob(job.attempt_id, manifest, self.record_count, False)
+            return protocol.FinishShardJob(job.attempt_id, job.snapshot.ledger_head, manifest, self.record_count, False)
         reference = create_reference(f"{prefix}-model")
         model = formats.ModelReference(
             reference,
@@ -112,7 +112,16 @@ class ControlDriver:
         )
         has_erased_records = bool(self.machine.shards[snapshot.shard_index].unclean)
         return protocol.FinishShardJob(
-            job.attempt_id, manifest, self.record_count, has_erased_records, model, (), 1, 1, self.training_seconds
+            job.attempt_id,
+            job.snapshot.ledger_head,
+            manifest,
+            self.record_count,
+            has_erased_records,
+            model,
+            (),
+            1,
+            1,
+            self.training_seconds,
         )
 
     def finish_jobs(self):

@@ -10,8 +10,10 @@ from typing import Any
 import numpy as np
 import pyarrow as pa
 from blake3 import blake3
+from msgspec.structs import replace
 
 from expunge.config import EnsembleConfig, TrainingSpecification
+from expunge.control.ledger_merge import compute_head
 from expunge.data.batches import encode_batch
 from expunge.data.records import REVISION_FIELD, get_record_schema, validate_records
 from expunge.data.shard_manifest import ShardManifest
@@ -24,7 +26,6 @@ from expunge.formats import (
     ByteRange,
     LedgerEntry,
     LedgerErasure,
-    LedgerHead,
     ModelReference,
     ObjectReference,
 )
@@ -32,6 +33,7 @@ from expunge.models.registry import load_model
 from expunge.models.weights import compute_weights_digest
 from expunge.protocol import AuditOutcome, FinishShardJob, Job, JobKind, ShardSnapshot
 from expunge.training.audit import train_records
+from expunge.training.audit_tombstones import AuditTombstones, list_erased_hashes
 from expunge.training.context import JobContext
 from expunge.training.jobs import run_job
 from expunge.training.manifests import read_manifest
@@ -162,11 +164,11 @@ class InMemoryShard:
     def erase(self, **erasures: Sequence[Target]) -> None:
         """Append one ledger entry. Each keyword is the id of an erasure."""
         entry = create_ledger_entry(self.tombstones.sequence + 1, erasures, self.key, self.specification.ensemble)
-        self.ledger_entries.append(entry)
-        self.tombstones.add_entries([entry])
+        self.ledger_entries.append(entry := replace(entry, parent_digest=self.tombstones.head.digest))
+        self.tombstones.add_entries([entry], compute_head(entry).digest)
 
     def create_snapshot(self, erasure_sequence: int | None = None) -> ShardSnapshot:
-        head = LedgerHead(self.tombstones.sequence)
+        head = self.tombstones.head
         sequence = head.sequence if erasure_sequence is None else erasure_sequence
         batches = list(self.batches)
         return ShardSnapshot(
@@ -190,6 +192,9 @@ class InMemoryShard:
             specification=self.specification,
             objects=self.objects,
             tombstones=self.tombstones,
+            audit_tombstones=AuditTombstones().extend_chain(
+                [list_erased_hashes(self.ledger_entries)], self.tombstones.head
+            ),
             **(defaults | options),
         )
 

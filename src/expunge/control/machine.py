@@ -143,6 +143,8 @@ class ControlMachine:
 
     def handle_request(self, request: protocol.Request[Any]) -> Any:
         """Apply `request` and return its reply. For a poll, `answer_poll` gives the reply."""
+        if isinstance(request, protocol.JobReport) and self.transitions.fail_job_of_other_chain(request, self.now):
+            return None
         match request:
             case protocol.PollVersion():
                 self.predictors.record_poll(request, self.now)

@@ -30,7 +30,7 @@ from expunge.control.versions import VersionTracker
 from expunge.control.write_batch import WriteBatch, load_values
 from expunge.errors import ConflictError
 from expunge.formats import ModelReference, ObjectReference
-from expunge.protocol import AuditOutcome, FinishShardJob, Job, JobKind, ShardSnapshot
+from expunge.protocol import AuditOutcome, FinishShardJob, Job, JobKind, JobReport, ShardSnapshot
 
 RETRY_DELAY_SECONDS = 1
 # A requested audit reports its error after this many attempts, which outlast the restart of a store.
@@ -157,6 +157,15 @@ class ShardTransitions:
         if get_train_attempt(shard):
             shard.retry_time = now + get_restart_delay_seconds(shard)
         self.close_attempt(shard)
+
+    def fail_job_of_other_chain(self, report: JobReport, now: float) -> bool:
+        """Fail the attempt and return True if it has applied other tombstones than those of its snapshot."""
+        shard, attempt = self._trainers.get_attempt(report.attempt_id)
+        if report.ledger_head == (expected_head := attempt.job.snapshot.ledger_head):
+            return False
+        heads = (f"{head.sequence}/{head.digest.hex()}" for head in (report.ledger_head, expected_head))
+        self.record_failure(shard, attempt, "the job applied the ledger through {}, expected {}".format(*heads), now)
+        return True
 
     def finish_job(self, result: FinishShardJob, now: float, unix_time: float) -> None:
         """Commit a rewrite. A train job's result waits in its attempt until `publication.py` publishes it."""

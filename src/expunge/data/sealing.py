@@ -13,10 +13,12 @@ from msgspec.structs import replace
 
 from expunge.catalog import Routes, get_ensemble_id
 from expunge.data.keys import derive_key
-from expunge.formats import Message, ShardResult
+from expunge.formats import Message, ShardResult, VersionHistory
 
 _ROUTES_DECODER = msgpack.Decoder(Routes)
 _PSEUDONYM_BYTES = 7
+# No MessagePack value starts with this byte.
+_SEALED_PREFIX = b"\xc1"
 
 
 class SealedFields(Message, frozen=True):
@@ -40,6 +42,23 @@ class RouteCipher:
         if not sealed_routes:
             return {}
         return _ROUTES_DECODER.decode(self._cipher.decrypt(sealed_routes, [owner_id.encode()]))
+
+
+class HistoryCipher:
+    """A version history names the shards that each erasure changed, in every ensemble.
+
+    Equal histories give equal bytes, so the copies of the ledger agree although each seals its own.
+    """
+
+    def __init__(self, tombstone_key: bytes) -> None:
+        self._cipher = AESSIV(derive_key(tombstone_key, "version history", 32))
+
+    def seal_history(self, data: bytes) -> bytes:
+        """`data` is an encoded VersionHistory, or is already sealed."""
+        return data if data.startswith(_SEALED_PREFIX) else _SEALED_PREFIX + self._cipher.encrypt(data, None)
+
+    def open_history(self, data: bytes) -> VersionHistory:
+        return msgpack.decode(self._cipher.decrypt(data.removeprefix(_SEALED_PREFIX), None), type=VersionHistory)
 
 
 class ResultCipher:

@@ -1,6 +1,6 @@
-"""A run: the tombstones of consecutive ledger entries, with sorted indexes, as immutable named arrays.
+"""A run: the tombstones of consecutive ledger entries, with sorted indexes, as immutable checked tables.
 
-A tombstone's position is its number in ledger order within the run. The arrays are in memory, or mapped from a file
+A tombstone's position is its number in ledger order within the run. The tables are in memory, or mapped from a file
 (`storage/tombstone_files.py`). Tombstones are permanent, so a run has no Python object for each erasure.
 """
 
@@ -10,6 +10,7 @@ from collections.abc import Mapping, Sequence
 import numpy as np
 from msgspec.structs import replace
 
+from expunge.data.checked_table import CheckedTable, create_checked_table
 from expunge.data.sorted_index import SortedIndex, create_sorted_index
 from expunge.formats import ERASURE_ID_BYTES, TOMBSTONE_BYTES, LedgerEntry, LedgerErasure, LedgerHead, Message
 
@@ -17,9 +18,13 @@ from expunge.formats import ERASURE_ID_BYTES, TOMBSTONE_BYTES, LedgerEntry, Ledg
 # it is this many times larger, which keeps both logarithmic.
 _SIZE_RATIO = 4
 _MIN_RUN_TOMBSTONES = 1024
-# Bounds the memory of a merge, at about 130 bytes for each tombstone.
+# Bounds the memory of a merge, at about 200 bytes for each tombstone.
 _MAX_RUN_TOMBSTONES = 2**21
 _ERASURE_ID_TYPE = np.dtype((np.bytes_, 2 * ERASURE_ID_BYTES))
+# The types of the tables that `TombstoneRun` describes. Each is a multiple of 8 bytes.
+_ORIGIN_TYPE = np.dtype([("sequence", "<i8"), ("erasure_index", "<i4"), ("shard_index", "<i4")])
+_ERASURE_TYPE = np.dtype([("id", _ERASURE_ID_TYPE), ("received_at", "<f8"), ("start", "<i4"), ("end", "<i4")])
+_ENTRY_TYPE = np.dtype([("digest_prefix", "<u8"), ("tombstone_count", "<i4"), ("erasure_count", "<i4")])
 _DIGEST_PREFIX_BYTES = 8
 _ODD_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
 
@@ -34,16 +39,21 @@ class RunHeader(Message, frozen=True):
 
 
 class TombstoneRun:
-    """`arrays` may extend past `header.head`. Whatever follows that entry is ignored.
+    """`tables` may extend past `header.head`. Whatever follows that entry is ignored.
 
-    For each tombstone: `words` (uint64[4]), `sequences`, `shard_indexes`, and `erasure_indexes` into the next two.
-    For each erasure: `erasure_ids` and `received_times`.
-    For each entry: `digest_prefixes`, which tell whether the run belongs to a given chain.
+    For each tombstone: its `words`, and its `origins` in the ledger.
+    For each erasure: `erasures`, with the range of its tombstones' positions.
+    For each entry: `entries`, with the run's counts through it. Its digest tells whether the run belongs to a chain.
     """
 
-    def __init__(self, header: RunHeader, arrays: Mapping[str, np.ndarray]) -> None:
+    def __init__(self, header: RunHeader, tables: Mapping[str, CheckedTable]) -> None:
         self.header = header
-        self.arrays = arrays
+        self.tables = tables
+
+    @property
+    def is_damaged(self) -> bool:
+        """Whether a read has found a damaged row."""
+        return any(table.is_damaged for table in self.tables.values())
 
     @functools.cached_property
     def targets(self) -> SortedIndex:
@@ -56,9 +66,24 @@ class TombstoneRun:
         return self._get_index("record_owners")
 
     @functools.cached_property
-    def erasures(self) -> SortedIndex:
+    def erasure_indexes(self) -> SortedIndex:
         """From the key of an erasure id to the index of the erasure."""
-        return self._get_index("erasures")
+        return self._get_index("erasure_indexes")
+
+    def read_words(self, positions: slice | np.ndarray) -> np.ndarray:
+        """Return the tombstones at `positions` as uint64[n, 4]."""
+        return self.tables["words"].read_rows(positions)
+
+    def read_origins(self, positions: slice | np.ndarray) -> np.ndarray:
+        """Return the `sequence`, `erasure_index` and `shard_index` of the tombstones at `positions`."""
+        return self.tables["origins"].read_rows(positions).view(_ORIGIN_TYPE)[:, 0]
+
+    def read_erasures(self, indexes: slice | np.ndarray) -> np.ndarray:
+        return self.tables["erasures"].read_rows(indexes).view(_ERASURE_TYPE)[:, 0]
+
+    def read_entries(self, after_sequence: int, sequence: int) -> np.ndarray:
+        rows = slice(after_sequence - self.header.parent.sequence, sequence - self.header.parent.sequence)
+        return self.tables["entries"].read_rows(rows).view(_ENTRY_TYPE)[:, 0]
 
     def count_tombstones(self, sequence: int) -> int:
         """Return the number of this run's tombstones through `sequence`."""
@@ -66,7 +91,7 @@ class TombstoneRun:
             return 0
         if sequence >= self.header.head.sequence:
             return self.header.tombstone_count
-        return int(self.arrays["sequences"].searchsorted(sequence, "right"))
+        return int(self.read_entries(sequence - 1, sequence)["tombstone_count"][0])
 
     def select_prefix(self, head: LedgerHead) -> "TombstoneRun | None":
         """Return the part of this run that ends with `head`, or None if `head` is not one of its entries."""
@@ -74,17 +99,15 @@ class TombstoneRun:
             return self
         if not self.header.parent.sequence < head.sequence < self.header.head.sequence:
             return None
-        entry_index = head.sequence - self.header.parent.sequence - 1
-        if self.arrays["digest_prefixes"][entry_index] != _get_digest_prefix(head.digest):
+        digest_prefix, tombstone_count, erasure_count = self.read_entries(head.sequence - 1, head.sequence).item()
+        if digest_prefix != _get_digest_prefix(head.digest):
             return None
-        tombstone_count = self.count_tombstones(head.sequence)
-        erasure_count = int(self.arrays["erasure_indexes"][tombstone_count - 1]) + 1 if tombstone_count else 0
         header = replace(self.header, head=head, tombstone_count=tombstone_count, erasure_count=erasure_count)
-        return TombstoneRun(header, self.arrays)
+        return TombstoneRun(header, self.tables)
 
     def list_erasure_ids(self, positions: np.ndarray) -> list[str]:
         """Return the id of the erasure of the tombstone at each of `positions`."""
-        erasure_ids = self.arrays["erasure_ids"][self.arrays["erasure_indexes"][positions]]
+        erasure_ids = self.read_erasures(self.read_origins(positions)["erasure_index"])["id"]
         return [erasure_id.decode() for erasure_id in erasure_ids.tolist()]
 
     def find_user_positions(self, user_hash: np.ndarray) -> np.ndarray:
@@ -95,18 +118,19 @@ class TombstoneRun:
         return positions[positions < self.header.tombstone_count]
 
     def find_erasure(self, erasure_id: str) -> LedgerErasure | None:
-        arrays, (key,) = self.arrays, _compute_erasure_keys(np.array([erasure_id.encode()], _ERASURE_ID_TYPE))
-        for index in self.erasures.list_positions(key)[::-1]:
+        (key,) = _compute_erasure_keys(np.array([erasure_id.encode()], _ERASURE_ID_TYPE))
+        indexes = self.erasure_indexes.list_positions(key)[::-1]
+        erasures = self.read_erasures(indexes[indexes < self.header.erasure_count])
+        for stored_id, received_at, start, end in erasures.tolist():
             # Ids can share a key: NumPy truncates a long one, and ignores trailing null bytes.
-            if index < self.header.erasure_count and arrays["erasure_ids"][index].decode() == erasure_id:
-                indexes = arrays["erasure_indexes"]
-                rows = slice(indexes.searchsorted(index, "left"), indexes.searchsorted(index, "right"))
-                tombstones, shard_indexes = arrays["words"][rows].tobytes(), arrays["shard_indexes"][rows].tobytes()
-                return LedgerErasure(erasure_id, float(arrays["received_times"][index]), tombstones, shard_indexes)
+            if stored_id.decode() == erasure_id:
+                words, origins = self.read_words(slice(start, end)), self.read_origins(slice(start, end))
+                shard_indexes = origins["shard_index"].astype("<u2").tobytes()
+                return LedgerErasure(erasure_id, received_at, words.tobytes(), shard_indexes)
         return None
 
     def _get_index(self, name: str) -> SortedIndex:
-        return SortedIndex(*(self.arrays[f"{name}/{field}"] for field in SortedIndex._fields))
+        return SortedIndex(*(self.tables[f"{name}/{field}"] for field in SortedIndex._fields))
 
 
 def get_targets(words: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
@@ -121,37 +145,38 @@ def create_run(entries: Sequence[LedgerEntry], head_digest: bytes) -> TombstoneR
     """Return the run of one or more consecutive `entries`, the last of which has `head_digest`."""
     erasures = [erasure for entry in entries for erasure in entry.erasures]
     counts = np.array([len(erasure.tombstones) // TOMBSTONE_BYTES for erasure in erasures], np.int64)
+    words = np.frombuffer(b"".join(erasure.tombstones for erasure in erasures), "<u8").reshape(-1, 4)
+    origins = np.empty(len(words), _ORIGIN_TYPE)
+    origins["sequence"] = np.array([entry.sequence for entry in entries for _ in entry.erasures]).repeat(counts)
+    origins["erasure_index"] = np.arange(len(erasures)).repeat(counts)
+    origins["shard_index"] = np.frombuffer(b"".join(erasure.shard_indexes for erasure in erasures), "<u2")
+    erasure_rows = np.array([(erasure.id.encode(), erasure.received_at, 0, 0) for erasure in erasures], _ERASURE_TYPE)
+    entry_rows = np.empty(len(entries), _ENTRY_TYPE)
     digests = [*(entry.parent_digest for entry in entries[1:]), head_digest]
-    arrays = {
-        "words": np.frombuffer(b"".join(erasure.tombstones for erasure in erasures), "<u8").reshape(-1, 4),
-        "sequences": np.array([entry.sequence for entry in entries for _ in entry.erasures], np.int64).repeat(counts),
-        "shard_indexes": np.frombuffer(b"".join(erasure.shard_indexes for erasure in erasures), "<u2"),
-        "erasure_indexes": np.arange(len(erasures), dtype=np.int32).repeat(counts),
-        "erasure_ids": np.array([erasure.id.encode() for erasure in erasures], _ERASURE_ID_TYPE),
-        "received_times": np.array([erasure.received_at for erasure in erasures], np.float64),
-        "digest_prefixes": np.array(list(map(_get_digest_prefix, digests)), np.uint64),
-    }
-    parent = LedgerHead(entries[0].sequence - 1, entries[0].parent_digest)
-    return _index_arrays(parent, LedgerHead(entries[-1].sequence, head_digest), arrays)
+    entry_rows["digest_prefix"] = list(map(_get_digest_prefix, digests))
+    entry_rows["erasure_count"] = np.cumsum([len(entry.erasures) for entry in entries])
+    parent, head = (
+        LedgerHead(entries[0].sequence - 1, entries[0].parent_digest),
+        LedgerHead(entries[-1].sequence, head_digest),
+    )
+    return _index_rows(parent, head, words, origins, erasure_rows, entry_rows)
 
 
 def merge_runs(runs: Sequence[TombstoneRun]) -> TombstoneRun:
     """Return one run with the entries of the consecutive `runs`."""
     if len(runs) == 1:
         return runs[0]
-    tombstone_counts = [run.header.tombstone_count for run in runs]
-    erasure_counts = [run.header.erasure_count for run in runs]
-    row_counts = {
-        **dict.fromkeys(["words", "sequences", "shard_indexes", "erasure_indexes"], tombstone_counts),
-        **dict.fromkeys(["erasure_ids", "received_times"], erasure_counts),
-        "digest_prefixes": [run.header.head.sequence - run.header.parent.sequence for run in runs],
-    }
-    arrays = {
-        name: np.concatenate([run.arrays[name][:count] for run, count in zip(runs, counts, strict=True)])
-        for name, counts in row_counts.items()
-    }
-    arrays["erasure_indexes"] += np.cumsum([0, *erasure_counts[:-1]], dtype=np.int32).repeat(tombstone_counts)
-    return _index_arrays(runs[0].header.parent, runs[-1].header.head, arrays)
+    parts, erasure_count = [], 0
+    for run in runs:
+        header, positions = run.header, slice(run.header.tombstone_count)
+        origins, entries = run.read_origins(positions), run.read_entries(header.parent.sequence, header.head.sequence)
+        origins["erasure_index"] += erasure_count
+        entries["erasure_count"] += erasure_count
+        parts.append((run.read_words(positions), origins, run.read_erasures(slice(header.erasure_count)), entries))
+        erasure_count += header.erasure_count
+    tables = list(map(np.concatenate, zip(*parts, strict=True)))
+    del parts
+    return _index_rows(runs[0].header.parent, runs[-1].header.head, *tables)
 
 
 def group_runs_for_merging(runs: Sequence[TombstoneRun]) -> list[list[TombstoneRun]]:
@@ -172,17 +197,29 @@ def _should_merge(older_size: int, newer_size: int) -> bool:
     return is_small and older_size + newer_size <= _MAX_RUN_TOMBSTONES
 
 
-def _index_arrays(parent: LedgerHead, head: LedgerHead, arrays: dict[str, np.ndarray]) -> TombstoneRun:
-    words, erasure_ids = arrays["words"], arrays["erasure_ids"]
+def _index_rows(
+    parent: LedgerHead,
+    head: LedgerHead,
+    words: np.ndarray,
+    origins: np.ndarray,
+    erasures: np.ndarray,
+    entries: np.ndarray,
+) -> TombstoneRun:
+    """Fill in the tombstones' positions in `erasures` and `entries`, and build the tables and indexes."""
+    bounds = origins["erasure_index"].searchsorted(np.arange(len(erasures) + 1, dtype=np.int32))
+    erasures["start"], erasures["end"] = bounds[:-1], bounds[1:]
+    entries["tombstone_count"] = bounds[entries["erasure_count"]]
+    rows = {"words": words, "origins": origins, "erasures": erasures, "entries": entries}
+    tables = {name: create_checked_table(values) for name, values in rows.items()}
     names_record, targets = get_targets(words)
     indexes = {
         "targets": create_sorted_index(targets),
         "record_owners": create_sorted_index(words[names_record, :2], np.flatnonzero(names_record)),
-        "erasures": create_sorted_index(_compute_erasure_keys(erasure_ids)),
+        "erasure_indexes": create_sorted_index(_compute_erasure_keys(erasures["id"].copy())),
     }
     for name, index in indexes.items():
-        arrays |= {f"{name}/{field}": array for field, array in index._asdict().items()}
-    return TombstoneRun(RunHeader(parent, head, len(words), len(erasure_ids), bool(names_record.any())), arrays)
+        tables |= {f"{name}/{field}": table for field, table in index._asdict().items()}
+    return TombstoneRun(RunHeader(parent, head, len(words), len(erasures), bool(names_record.any())), tables)
 
 
 def _compute_erasure_keys(erasure_ids: np.ndarray) -> np.ndarray:

@@ -17,7 +17,7 @@ from expunge.data.siphash import hash_column
 from expunge.data.sorted_index import NOT_FOUND
 from expunge.data.tombstone_runs import TombstoneRun, create_run, get_targets, group_runs_for_merging, merge_runs
 from expunge.errors import InvariantError
-from expunge.formats import LedgerEntry, LedgerErasure, ShardResult
+from expunge.formats import LedgerEntry, LedgerErasure, LedgerHead, ShardResult
 
 
 def compute_user_hashes(user_ids: pa.Array | pa.ChunkedArray, key: bytes) -> np.ndarray:
@@ -91,20 +91,24 @@ class TombstoneIndex:
     Whether a record is erased depends on its hashes alone. The shard indexes in a ledger entry describe one shard
     layout, so they only say which shard reports on a tombstone, and never which tombstones a shard applies.
 
-    One thread adds entries. Other threads may query, at the same time, any sequence that was added before.
+    A sequence that is passed to a method names an entry of the chain that ends with `head`. A method that reads a
+    damaged row raises UnavailableError. Threads may query at the same time.
     """
 
-    def __init__(self, key: bytes, base_runs: Sequence[TombstoneRun] = ()) -> None:
-        """`base_runs` are consecutive and start with the first entry. They are never copied."""
+    def __init__(self, key: bytes, runs: Sequence[TombstoneRun] = ()) -> None:
+        """`runs` are consecutive and start with the first entry."""
         self.key = key
-        self._base_run_count = len(base_runs)
         # Replaced in one assignment, and never changed in place.
-        self._runs = list(base_runs)
+        self._runs = list(runs)
+
+    @property
+    def head(self) -> LedgerHead:
+        return self._runs[-1].header.head if self._runs else LedgerHead()
 
     @property
     def sequence(self) -> int:
         """The sequence of the last entry."""
-        return self._runs[-1].header.head.sequence if self._runs else 0
+        return self.head.sequence
 
     @property
     def tombstone_count(self) -> int:
@@ -115,17 +119,14 @@ class TombstoneIndex:
         """Whether matching records requires their record ids."""
         return any(run.header.has_record_tombstones for run in self._runs)
 
-    def add_entries(self, entries: Sequence[LedgerEntry]) -> None:
-        """Append `entries`, or raise InvariantError and add none if they leave a gap or use another key."""
+    def add_entries(self, entries: Sequence[LedgerEntry], head_digest: bytes = b"") -> None:
+        """Append `entries`, or raise InvariantError and add none if they leave a gap or use another key.
+
+        Without `head_digest`, the digest of the last entry, the leader accepts no result from this index.
+        """
         check_entries(entries, self.sequence, self.key)
         if entries:
-            # These runs are never stored, so nothing reads the digest of their head.
-            added_runs = [*self._runs[self._base_run_count :], create_run(entries, head_digest=b"")]
-            self._runs = [*self._runs[: self._base_run_count], *map(merge_runs, group_runs_for_merging(added_runs))]
-
-    def prepare_lookups(self) -> None:
-        """Verify the mapped arrays that matching uses, so that the first request does not wait for that."""
-        self.may_name_users(np.empty(0, np.uint64), 0, self.sequence)
+            self._runs = list(map(merge_runs, group_runs_for_merging([*self._runs, create_run(entries, head_digest)])))
 
     def find_erasure(self, erasure_id: str) -> LedgerErasure | None:
         return next((erasure for run in reversed(self._runs) if (erasure := run.find_erasure(erasure_id))), None)
@@ -149,7 +150,7 @@ class TombstoneIndex:
         erasure_ids: set[str] = set()
         for user_hash, run in itertools.product(np.unique(user_hashes[rows], axis=0), self._runs):
             if len(positions := run.find_user_positions(user_hash)):
-                candidates = compute_tombstone_fingerprints(run.arrays["words"][positions]).tolist()
+                candidates = compute_tombstone_fingerprints(run.read_words(positions)).tolist()
                 erasure_ids.update(run.list_erasure_ids(positions[[item in fingerprints for item in candidates]]))
         return erasure_ids
 
@@ -194,7 +195,7 @@ class TombstoneIndex:
     def is_shard_named(self, shard_index: int, after_sequence: int, sequence: int) -> bool:
         """Return whether an entry in (`after_sequence`, `sequence`] lists `shard_index`."""
         ranges = self._list_ranges(after_sequence, sequence)
-        return any(shard_index in run.arrays["shard_indexes"][start:end] for run, _, start, end in ranges)
+        return any(shard_index in run.read_origins(slice(start, end))["shard_index"] for run, _, start, end in ranges)
 
     def create_results(
         self, shard_index: int, after_sequence: int, sequence: int, matches: Sequence[Matches], weights_digest: bytes
@@ -213,15 +214,15 @@ class TombstoneIndex:
             return ()
         for run, _, start, end in self._list_ranges(after_sequence, sequence):
             if matched_users is None:
-                is_selected = run.arrays["shard_indexes"][start:end] == shard_index
+                is_selected = run.read_origins(slice(start, end))["shard_index"] == shard_index
             else:
-                first_words = run.arrays["words"][start:end, 0]
+                first_words = run.read_words(slice(start, end))[:, 0]
                 is_selected = (
                     matched_users.take(np.searchsorted(matched_users, first_words), mode="clip") == first_words
                 )
             if len(rows := start + np.flatnonzero(is_selected)):
-                word_arrays.append(run.arrays["words"][rows])
-                sequences += run.arrays["sequences"][rows].tolist()
+                word_arrays.append(run.read_words(rows))
+                sequences += run.read_origins(rows)["sequence"].tolist()
                 erasure_ids += run.list_erasure_ids(rows)
         if not erasure_ids:
             return ()
@@ -261,7 +262,7 @@ class TombstoneIndex:
         """Return the first word of the hash of each user with a record in `matches`, sorted and distinct."""
         positions = np.unique(np.concatenate([np.empty((0, 2), np.int32), *(match.positions for match in matches)]))
         first_words = [
-            run.arrays["words"][positions[(positions >= offset) & (positions < offset + end)] - offset, 0]
+            run.read_words(positions[(positions >= offset) & (positions < offset + end)] - offset)[:, 0]
             for run, offset, _, end in self._list_ranges(0, sequence)
         ]
         return np.unique(np.concatenate([np.empty(0, np.uint64), *first_words]))
@@ -278,7 +279,7 @@ class TombstoneIndex:
         earliest_sequences = np.zeros(len(positions), np.int64)
         for run, offset, start, end in self._list_ranges(after_sequence, sequence):
             rows = np.flatnonzero((earliest_positions >= offset + start) & (earliest_positions < offset + end))
-            earliest_sequences[rows] = run.arrays["sequences"][earliest_positions[rows] - offset]
+            earliest_sequences[rows] = run.read_origins(earliest_positions[rows] - offset)["sequence"]
         # A position has 31 bits, so one integer holds the pair, and a one-dimensional sort finds the distinct ones.
         pairs, counts = np.unique(earliest_sequences[:, None] << 32 | positions, return_counts=True)
         return {(pair % 2**32, pair >> 32): count for pair, count in zip(pairs.tolist(), counts.tolist(), strict=True)}

@@ -5,7 +5,7 @@ which also carry the commits. So each reducer asks its parent in the broadcast t
 """
 
 import asyncio
-import math
+import contextlib
 import time
 
 from expunge.config import NodeConfig
@@ -17,8 +17,6 @@ from expunge.storage.quorum_view import QuorumView
 from expunge.transport.rpc import BulkRequest, RpcPool
 
 CACHE_TIMEOUT_SECONDS = 1
-# After a failure, a process reads from the ledger nodes for this long.
-CACHE_AVOIDANCE_SECONDS = 5
 ENTRY_RETENTION_SECONDS = 10
 MAX_CACHED_READ_ENTRIES = 256
 
@@ -61,15 +59,12 @@ class NodeLedger(Ledger):
         """Entries are read through the reducer of `cache_node`, or from the ledger nodes if that fails."""
         super().__init__(pool, view)
         self.cache_node = cache_node
-        self._avoidance_end_time = -math.inf
 
     async def read_ancestors(self, after_sequence: int, head: LedgerHead) -> list[LedgerItem]:
         # A rebuild of the whole index reads far more than the cache should hold, and only one process performs it.
         is_recent = head.sequence - after_sequence <= MAX_CACHED_READ_ENTRIES
-        if (node := self.cache_node) and is_recent and time.monotonic() >= self._avoidance_end_time:
+        if (node := self.cache_node) and is_recent and not self._pool.peers.is_avoided(node, "reducer"):
             request = ReadCachedAncestors(after_sequence, head)
-            try:
+            with contextlib.suppress(ExpungeError):
                 return await self._pool.call(node.host, node.get_port("reducer"), request, CACHE_TIMEOUT_SECONDS)
-            except ExpungeError:
-                self._avoidance_end_time = time.monotonic() + CACHE_AVOIDANCE_SECONDS
         return await super().read_ancestors(after_sequence, head)

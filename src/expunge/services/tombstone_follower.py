@@ -4,18 +4,21 @@ Old entries are runs in the node's files, and recent ones are in this process's 
 background task moves them to a file, or finds that another process has. So neither the start-up time nor the private
 memory of a process depends on the cluster's age (journal/tombstone-runs.md).
 
-The index is assembled backwards from a committed head, each run by its digest. A file of another history, from before a
-restore for example, is therefore never used.
+A worker has no directory, and keeps every run in memory.
+
+An index ends exactly at the committed head that the caller names, and is assembled backwards from it, each run by its
+digest. A run of another history, from before a restore for example, is therefore never used.
 """
 
 import asyncio
 import contextlib
 import fcntl
+import itertools
 import logging
 import os
 import random
 import time
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Sequence
 from typing import Protocol
 
 from expunge.data.tombstone_runs import TombstoneRun, create_run, group_runs_for_merging, merge_runs
@@ -23,9 +26,10 @@ from expunge.data.tombstones import TombstoneIndex, check_entries
 from expunge.errors import UnavailableError
 from expunge.formats import LedgerEntry, LedgerHead
 from expunge.protocol import GetLedgerHead
-from expunge.services.leader_client import LeaderClient
-from expunge.storage.ledger import Ledger, decode_entry
-from expunge.storage.tombstone_files import TombstoneDirectory, is_run_damaged, is_run_mapped
+from expunge.services.leader_client import LeaderCaller
+from expunge.storage.ledger import decode_ancestors
+from expunge.storage.ledger_protocol import LedgerItem
+from expunge.storage.tombstone_files import TombstoneDirectory, is_run_mapped
 
 logger = logging.getLogger(__name__)
 
@@ -45,115 +49,130 @@ CATCH_UP_INTERVAL_SECONDS = 60
 RETRY_DELAY_SECONDS = 0.2
 
 
-class TombstoneSource(Protocol):
-    async def load_index(self, head: LedgerHead) -> TombstoneIndex:
-        """Return the index once it holds every entry through the committed `head`. It may hold later ones too."""
+class EntryReader(Protocol):
+    async def read_ancestors(self, after_sequence: int, head: LedgerHead) -> list[LedgerItem]:
+        """Return one non-empty page of the chain, in descending order from `head`."""
 
 
 class TombstoneFollower:
-    def __init__(self, ledger: Ledger, key: bytes, node_directory: str) -> None:
+    def __init__(
+        self, ledger: EntryReader, key: bytes, node_directory: str | None, runs: Sequence[TombstoneRun] = ()
+    ) -> None:
+        """`runs` are those of another follower, whose pages a forked process shares."""
+        # One chain from the first entry on.
+        self.runs = list(runs)
         self._ledger = ledger
         self._key = key
-        self._directory = TombstoneDirectory(node_directory)
-        self._index = TombstoneIndex(key)
-        self._head = LedgerHead()
-        # The part of the index that came from the directory.
-        self._stored_runs: list[TombstoneRun] = []
+        self._directory = None if node_directory is None else TombstoneDirectory(node_directory)
         self._lock = asyncio.Lock()
         self._flush: asyncio.Task[None] | None = None
 
     async def load_index(self, head: LedgerHead) -> TombstoneIndex:
-        if head.sequence > self._head.sequence or self._is_damaged():
+        """Return the index of exactly the chain that ends with the committed `head`."""
+        if (runs := self._select_runs(head)) is None:
             async with self._lock:
-                await self._advance_index(head if head.sequence > self._head.sequence else self._head)
+                if (runs := self._select_runs(head)) is None:
+                    runs = self.runs = await self._load_runs(head)
             self._start_flush_if_due()
-        return self._index
+        return TombstoneIndex(self._key, runs)
 
-    async def catch_up(self, leader: LeaderClient) -> None:
+    async def catch_up(self, leader: LeaderCaller) -> None:
         """Load the current index, however long the leader and the ledger take, so that no request has to."""
         while True:
             try:
-                index = await self.load_index(await leader.call(GetLedgerHead()))
-                return await asyncio.to_thread(index.prepare_lookups)
+                await self.load_index(await leader.call(GetLedgerHead()))
+                return
             except UnavailableError as error:
                 logger.warning("cannot load the tombstones: %s", error)
                 await asyncio.sleep(RETRY_DELAY_SECONDS)
 
-    async def follow_ledger(self, leader: LeaderClient) -> None:
+    async def follow_ledger(self, leader: LeaderCaller) -> None:
         """Keep the node's files current even while it has no request and no job. One process of a node runs this."""
         while True:
             await self.catch_up(leader)
             await asyncio.sleep(CATCH_UP_INTERVAL_SECONDS)
 
-    def _is_damaged(self) -> bool:
-        return any(map(is_run_damaged, self._stored_runs))
+    def _get_head(self) -> LedgerHead:
+        return TombstoneIndex(self._key, self.runs).head
 
-    async def _advance_index(self, head: LedgerHead) -> None:
-        is_near = self._head.sequence > 0 and head.sequence - self._head.sequence <= MAX_DIRECT_ENTRIES
-        if is_near and not self._is_damaged():
-            self._index.add_entries(await self._ledger.read_entries(self._head, head))
-            self._head = head
-        elif self._directory.count_missing_entries(head.sequence) <= MAX_DIRECT_ENTRIES:
-            await self._replace_index(await self._assemble_runs(head, should_store=False), head)
-        else:
-            await self._replace_index(await self._store_runs(head), head)
+    def _select_runs(self, head: LedgerHead) -> list[TombstoneRun] | None:
+        """Return the part of `runs` that ends with `head`, or None if they lack that entry or are damaged before it."""
+        if head.sequence == 0:
+            return []
+        for index, run in enumerate(self.runs):
+            if run.is_damaged:
+                break
+            if prefix := run.select_prefix(head):
+                return [*self.runs[:index], prefix]
+        return None
 
-    async def _replace_index(self, runs: list[TombstoneRun], head: LedgerHead) -> None:
-        """Start a new index with `runs`, and extend it to `head`. Running jobs keep the old one."""
-        index = TombstoneIndex(self._key, runs)
-        index.add_entries(await self._ledger.read_entries(runs[-1].header.head if runs else LedgerHead(), head))
-        self._index, self._head = index, head
-        self._stored_runs = [run for run in runs if is_run_mapped(run)]
+    async def _load_runs(self, head: LedgerHead) -> list[TombstoneRun]:
+        self.runs = list(itertools.takewhile(lambda run: not run.is_damaged, self.runs))
+        is_near = bool(self.runs) and head.sequence - self._get_head().sequence <= MAX_DIRECT_ENTRIES
+        if is_near or self._directory is None:
+            return await self._extend_runs(head)
+        if self._directory.count_missing_entries(head.sequence) <= MAX_DIRECT_ENTRIES:
+            return await self._assemble_runs(self._directory, head, should_store=False)
+        return await self._store_runs(self._directory, head)
+
+    async def _extend_runs(self, head: LedgerHead) -> list[TombstoneRun]:
+        """Return the part of `runs` that is on the chain of `head`, followed by the rest of that chain."""
+        new_runs, known_sequence = [], self._get_head().sequence
+        while (known_runs := self._select_runs(head)) is None:
+            # If the chain has forked, the sequence of the fork is not known, so whole pages are read.
+            new_runs.append(await self._read_run(known_sequence if head.sequence > known_sequence else 0, head))
+            head = new_runs[-1].header.parent
+        # A merge would copy a mapped run into private memory.
+        kept_count = max((count for count, run in enumerate(known_runs, 1) if is_run_mapped(run)), default=0)
+        groups = group_runs_for_merging(known_runs[kept_count:] + new_runs[::-1])
+        return known_runs[:kept_count] + await asyncio.to_thread(list, map(merge_runs, groups))
 
     def _start_flush_if_due(self) -> None:
         if self._flush is not None and self._flush.done():
             flush, self._flush = self._flush, None
             flush.result()
-        headers = [run.header for run in self._stored_runs]
-        entry_count = self._head.sequence - sum(header.head.sequence - header.parent.sequence for header in headers)
-        tombstone_count = self._index.tombstone_count - sum(header.tombstone_count for header in headers)
-        if self._flush is None and (entry_count > MAX_PRIVATE_ENTRIES or tombstone_count > MAX_PRIVATE_TOMBSTONES):
-            self._flush = asyncio.create_task(self._flush_private_entries())
+        headers = [run.header for run in self.runs if not is_run_mapped(run)]
+        entry_count = sum(header.head.sequence - header.parent.sequence for header in headers)
+        tombstone_count = sum(header.tombstone_count for header in headers)
+        is_due = entry_count > MAX_PRIVATE_ENTRIES or tombstone_count > MAX_PRIVATE_TOMBSTONES
+        if is_due and self._flush is None and self._directory is not None:
+            self._flush = asyncio.create_task(self._flush_private_entries(self._directory))
 
-    async def _flush_private_entries(self) -> None:
+    async def _flush_private_entries(self, directory: TombstoneDirectory) -> None:
         await asyncio.sleep(FLUSH_DELAY_SECONDS * random.uniform(1, 2))
         try:
-            runs = await self._store_runs(self._head)
-            await asyncio.to_thread(TombstoneIndex(self._key, runs).prepare_lookups)
+            runs = await self._store_runs(directory, self._get_head())
             async with self._lock:
-                await self._replace_index(runs, self._head)
+                head, self.runs = self._get_head(), runs
+                self.runs = await self._extend_runs(head)
         except UnavailableError as error:
             logger.warning("cannot move recent tombstones to a file: %s", error)
 
-    async def _store_runs(self, head: LedgerHead) -> list[TombstoneRun]:
+    async def _store_runs(self, directory: TombstoneDirectory, head: LedgerHead) -> list[TombstoneRun]:
         """Return the chain through `head` as few runs, after writing those that the directory lacks."""
-        async with _hold_directory_lock(self._directory):
-            runs = await self._assemble_runs(head, should_store=True)
-            return await asyncio.to_thread(self._merge_files, runs, head)
 
-    def _merge_files(self, runs: list[TombstoneRun], head: LedgerHead) -> list[TombstoneRun]:
-        merged_runs = [self._directory.store_run(merge_runs(group)) for group in group_runs_for_merging(runs)]
-        self._directory.delete_superseded_files(merged_runs, head.sequence)
-        return merged_runs
+        def merge_files(runs: list[TombstoneRun]) -> list[TombstoneRun]:
+            merged_runs = [directory.store_run(merge_runs(group)) for group in group_runs_for_merging(runs)]
+            directory.delete_superseded_files(merged_runs, head.sequence)
+            return merged_runs
 
-    async def _assemble_runs(self, head: LedgerHead, *, should_store: bool) -> list[TombstoneRun]:
+        async with _hold_directory_lock(directory):
+            return await asyncio.to_thread(merge_files, await self._assemble_runs(directory, head, should_store=True))
+
+    async def _assemble_runs(
+        self, directory: TombstoneDirectory, head: LedgerHead, *, should_store: bool
+    ) -> list[TombstoneRun]:
         """Return runs that hold the chain through `head`, oldest first. What no file holds is read from the ledger."""
         runs: list[TombstoneRun] = []
         while head.sequence > 0:
-            run = await asyncio.to_thread(self._open_run, head)
+            run = await asyncio.to_thread(directory.open_run, head)
             if run is None:
-                run = await self._read_run(self._directory.find_last_sequence(head.sequence - 1), head)
+                run = await self._read_run(directory.find_last_sequence(head.sequence - 1), head)
                 if should_store:
-                    run = await asyncio.to_thread(self._directory.store_run, run)
+                    run = await asyncio.to_thread(directory.store_run, run)
             runs.append(run)
             head = run.header.parent
         return runs[::-1]
-
-    def _open_run(self, head: LedgerHead) -> TombstoneRun | None:
-        """Prefer the mapping that this process already has, whose arrays need not be verified again."""
-        run = self._directory.open_run(head)
-        intact_runs = {stored.header: stored for stored in self._stored_runs if not is_run_damaged(stored)}
-        return run and intact_runs.get(run.header, run)
 
     async def _read_run(self, after_sequence: int, head: LedgerHead) -> TombstoneRun:
         """Read the entries that end with `head`, back to `after_sequence` or for about MAX_READ_BYTES."""
@@ -161,7 +180,7 @@ class TombstoneFollower:
         parent, byte_count = head, 0
         while parent.sequence > after_sequence and byte_count < MAX_READ_BYTES:
             items = await self._ledger.read_ancestors(after_sequence, parent)
-            entries += map(decode_entry, items)
+            entries += decode_ancestors(items, parent)
             byte_count += sum(len(item.value) for item in items)
             parent = LedgerHead(entries[-1].sequence - 1, entries[-1].parent_digest)
         entries.reverse()

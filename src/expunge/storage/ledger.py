@@ -15,6 +15,7 @@ from msgspec.structs import replace
 
 from expunge.config import NodeConfig, Quorum
 from expunge.control.quorum import compute_majority_size
+from expunge.data.sealing import HistoryCipher
 from expunge.errors import InvariantError, QuorumChangedError, UnavailableError
 from expunge.formats import (
     ERASURE_STATES,
@@ -75,6 +76,16 @@ def create_entry_item(entry: LedgerEntry) -> LedgerItem:
 
 def decode_entry(item: LedgerItem) -> LedgerEntry:
     return msgpack.decode(item.value, type=LedgerEntry)
+
+
+def decode_ancestors(items: Iterable[LedgerItem], head: LedgerHead) -> list[LedgerEntry]:
+    """Decode a page of `read_ancestors`, which may come from a cache, after verifying that it descends from `head`."""
+    entries: list[LedgerEntry] = []
+    for item in items:
+        if compute_digest(item.value) != (entries[-1].parent_digest if entries else head.digest):
+            raise UnavailableError(f"the ledger entry {head.sequence - len(entries)} does not match its digest")
+        entries.append(decode_entry(item))
+    return entries
 
 
 def get_entry_head(item: LedgerItem) -> LedgerHead:
@@ -178,7 +189,7 @@ class Ledger:
         """Return the entries that follow `after`, through `head`, in ascending order."""
         entries: list[LedgerEntry] = []
         while head.sequence > after.sequence:
-            entries += map(decode_entry, await self.read_ancestors(after.sequence, head))
+            entries += decode_ancestors(await self.read_ancestors(after.sequence, head), head)
             head = LedgerHead(entries[-1].sequence - 1, entries[-1].parent_digest)
         if head.sequence == after.sequence and head.digest != after.digest:
             raise InvariantError(f"the ledger has diverged at sequence={after.sequence}")
@@ -220,10 +231,11 @@ class Ledger:
         return [status for status in statuses if start_time <= status.received_at < end_time]
 
     async def put_versions(self, history: VersionHistory) -> None:
+        """Each node seals `history` before it stores it."""
         item = create_item(_get_version_key(history.version), len(history.replaced), msgpack.encode(history))
         await self.merge_items([item])
 
-    async def get_versions(self, version: int) -> VersionHistory | None:
+    async def get_versions(self, version: int, tombstone_key: bytes) -> VersionHistory | None:
         """Return the stored history with the lowest `.version` that is at least `version`."""
 
         async def read_node(member: _MemberConnection) -> list[LedgerItem]:
@@ -231,7 +243,7 @@ class Ledger:
             return (await member.call(request)).items
 
         items = await self._read_majority(read_node)
-        return msgpack.decode(items[0].value, type=VersionHistory) if items else None
+        return HistoryCipher(tombstone_key).open_history(items[0].value) if items else None
 
     async def iterate_items(self, prefix: str, *, reads_all_nodes: bool = False) -> AsyncIterator[list[LedgerItem]]:
         """Yield non-empty pages of the items whose key starts with `prefix`, merged from a majority or all nodes."""

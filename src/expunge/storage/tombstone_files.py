@@ -1,28 +1,30 @@
 """Runs of tombstones in `<node_directory>/tombstones/`, which all processes of the node map and so share in memory.
 
 The files are a cache of the ledger: any may be deleted at any time. A file is written under a temporary name and never
-changed, so correctness needs no lock. It holds its arrays, then a footer, then the footer's digest and size. A process
-verifies an array when it first uses it, so that starting does not read the arrays that only receipts need.
+changed, so correctness needs no lock. It holds its tables, then a footer, then the footer's digest and size. The rows
+of the tables have their own checksums, and a process that reads a damaged one deletes the file.
 """
 
 import contextlib
 import errno
+import functools
 import logging
 import mmap
 import os
 import secrets
 import shutil
 import struct
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Collection
 from pathlib import Path
 
 import numpy as np
 from msgspec import msgpack
 
+from expunge.data.checked_table import CheckedTable
 from expunge.data.tombstone_runs import RunHeader, TombstoneRun
 from expunge.errors import UnavailableError
 from expunge.format_versions import TOMBSTONE_RUN_FORMAT
-from expunge.formats import ByteRange, LedgerHead, Message
+from expunge.formats import LedgerHead, Message
 from expunge.storage.durability import DISK_STEP_BYTES, write_all, write_durably
 from expunge.storage.objects import compute_digest
 
@@ -36,66 +38,45 @@ _ALIGNMENT_BYTES = 64
 _MIN_FREE_BYTES = 256 * 1024**2
 
 
-class DamagedRunError(UnavailableError):
-    """A run's file does not match its digests. It has been deleted, so a retry reads those entries from the ledger."""
-
-
-class _ArrayLocation(Message, frozen=True):
-    data_type: str
-    shape: tuple[int, ...]
-    byte_range: ByteRange
+class _TableLocation(Message, frozen=True):
+    offset: int
+    row_count: int
+    column_count: int
+    salt: int
 
 
 class _Footer(Message, frozen=True):
     header: RunHeader
-    arrays: dict[str, _ArrayLocation]
+    tables: dict[str, _TableLocation]
 
 
-class _MappedArrays(Mapping[str, np.ndarray]):
+class _MappedTables(dict[str, CheckedTable]):
     def __init__(self, path: Path) -> None:
         self.path = path
-        self.is_damaged = False
-        self._verified_arrays: dict[str, np.ndarray] = {}
         with path.open("rb") as file:
-            if os.fstat(file.fileno()).st_size < _TRAILER.size:
-                raise self._discard_file("the trailer")
-            self._data = memoryview(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ))
-        footer_digest, footer_size = _TRAILER.unpack(self._data[-_TRAILER.size :])
-        footer_range = ByteRange(len(self._data) - _TRAILER.size - footer_size, footer_size, footer_digest)
-        self.footer = msgpack.decode(self._read_verified(footer_range, "the footer"), type=_Footer)
+            is_empty = os.fstat(file.fileno()).st_size < _TRAILER.size
+            data = bytes(_TRAILER.size) if is_empty else mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)
+        footer_digest, footer_size = _TRAILER.unpack(data[-_TRAILER.size :])
+        footer_data = memoryview(data)[-_TRAILER.size - footer_size : -_TRAILER.size]
+        delete_file = functools.partial(_delete_damaged_file, path)
+        if compute_digest(footer_data) != footer_digest:
+            delete_file()
+            raise UnavailableError(f"the footer of {path} does not match its digest")
+        footer = msgpack.decode(footer_data, type=_Footer)
+        self.header = footer.header
+        for name, table in footer.tables.items():
+            words = np.frombuffer(data, np.uint64, table.row_count * table.column_count, table.offset)
+            self[name] = CheckedTable(words.reshape(-1, table.column_count), table.salt, delete_file)
 
-    def __getitem__(self, name: str) -> np.ndarray:
-        if name not in self._verified_arrays:
-            location = self.footer.arrays[name]
-            data = self._read_verified(location.byte_range, name)
-            self._verified_arrays[name] = np.frombuffer(data, location.data_type).reshape(location.shape)
-        return self._verified_arrays[name]
 
-    def __iter__(self) -> Iterator[str]:
-        return iter(self.footer.arrays)
-
-    def __len__(self) -> int:
-        return len(self.footer.arrays)
-
-    def _read_verified(self, byte_range: ByteRange, name: str) -> memoryview:
-        data = self._data[byte_range.offset : byte_range.offset + byte_range.size]
-        if compute_digest(data) != byte_range.digest:
-            raise self._discard_file(name)
-        return data
-
-    def _discard_file(self, damaged_part: str) -> DamagedRunError:
-        self.is_damaged = True
-        with contextlib.suppress(OSError):
-            self.path.unlink()
-        return DamagedRunError(f"{damaged_part} of {self.path} is damaged; the file is rebuilt from the ledger")
+def _delete_damaged_file(path: Path) -> None:
+    logger.error("%s is damaged, and is rebuilt from the ledger", path)
+    with contextlib.suppress(OSError):
+        path.unlink()
 
 
 def is_run_mapped(run: TombstoneRun) -> bool:
-    return isinstance(run.arrays, _MappedArrays)
-
-
-def is_run_damaged(run: TombstoneRun) -> bool:
-    return isinstance(run.arrays, _MappedArrays) and run.arrays.is_damaged
+    return isinstance(run.tables, _MappedTables)
 
 
 class TombstoneDirectory:
@@ -129,7 +110,7 @@ class TombstoneDirectory:
                     return run
             except FileNotFoundError:
                 return self.open_run(head)  # Another process has merged it into a new file.
-            except (OSError, DamagedRunError) as error:
+            except (OSError, UnavailableError) as error:
                 logger.warning("cannot use a tombstone file: %s", error)
         return None
 
@@ -152,7 +133,7 @@ class TombstoneDirectory:
 
     def delete_superseded_files(self, runs: Collection[TombstoneRun], head_sequence: int) -> None:
         """Delete the files that add nothing to `runs`, which hold the whole chain through `head_sequence`."""
-        mapped_paths = {run.arrays.path for run in runs if isinstance(run.arrays, _MappedArrays)}
+        mapped_paths = {run.tables.path for run in runs if isinstance(run.tables, _MappedTables)}
         if len(mapped_paths) < len(runs):
             return  # A merged run could not be written, so its inputs are still needed.
         later_paths = {path for path, sequences in self._list_files().items() if sequences[-1] > head_sequence}
@@ -170,23 +151,22 @@ class TombstoneDirectory:
 
 
 def _map_run(path: Path) -> TombstoneRun:
-    arrays = _MappedArrays(path)
-    return TombstoneRun(arrays.footer.header, arrays)
+    tables = _MappedTables(path)
+    return TombstoneRun(tables.header, tables)
 
 
 def _write_run(path: Path, run: TombstoneRun) -> None:
     path.parent.mkdir(mode=0o700, exist_ok=True)
-    if shutil.disk_usage(path.parent).free < _MIN_FREE_BYTES + sum(array.nbytes for array in run.arrays.values()):
+    if shutil.disk_usage(path.parent).free < _MIN_FREE_BYTES + sum(table.rows.nbytes for table in run.tables.values()):
         raise OSError(errno.ENOSPC, f"the disk would have less than {_MIN_FREE_BYTES} bytes free")
     descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600)
     try:
         locations, offset = {}, 0
-        for name, array in run.arrays.items():
-            data = array.reshape(-1).view(np.uint8).data
-            # The digests detect an incomplete file. Flushing in steps only keeps a large write from delaying fsyncs.
+        for name, table in run.tables.items():
+            data = table.rows.reshape(-1).view(np.uint8).data
+            # The checksums detect an incomplete file. Flushing in steps only keeps a large write from delaying fsyncs.
             (write_durably if len(data) > DISK_STEP_BYTES else write_all)(descriptor, data)
-            byte_range = ByteRange(offset, len(data), compute_digest(data))
-            locations[name] = _ArrayLocation(array.dtype.str, array.shape, byte_range)
+            locations[name] = _TableLocation(offset, len(table), table.rows.shape[1], table.salt)
             offset = os.lseek(descriptor, -len(data) % _ALIGNMENT_BYTES, os.SEEK_CUR)
         footer = msgpack.encode(_Footer(run.header, locations))
         write_all(descriptor, footer + _TRAILER.pack(compute_digest(footer), len(footer)))

@@ -1,4 +1,4 @@
-"""Training from nothing, from the raw fields of records. It reads no checkpoint and uses no stored hash."""
+"""Training from nothing, from the raw fields of records. It reads no checkpoint, stored hash or cached tombstone."""
 
 import time
 from collections.abc import Iterator
@@ -23,7 +23,6 @@ from expunge.data.records import get_input_field, get_record_schema
 from expunge.data.revisions import LOCAL_KEY, collect_markers, create_superseded_mask, remove_superseded_records
 from expunge.data.segments import SegmentReader
 from expunge.data.shard_manifest import ShardManifest
-from expunge.data.tombstones import compute_user_hashes
 from expunge.formats import ModelReference
 from expunge.models.arrow_inputs import get_inputs
 from expunge.models.base import Weights
@@ -119,7 +118,7 @@ def _select_training_records(
     A record that is stored in another shard, slice or range than its own is left out, so a model that learned it there
     fails.
     """
-    ensemble, tombstones = context.specification.ensemble, context.tombstones
+    ensemble, key = context.specification.ensemble, context.tombstones.key
     columns = [*get_record_schema(ensemble).names, "batch_number", "revision"]
     tables = [segment.read_table(columns) for segment in record_range.segments]
     if record_range.batch_records is not None:
@@ -128,9 +127,7 @@ def _select_training_records(
         return []
     table = pa.concat_tables(tables).combine_chunks()
     keys = RecordKeys(compute_slice_indexes(table, ensemble).astype(np.int64), compute_record_hashes(table, ensemble))
-    user_hashes = compute_user_hashes(table["user_id"], tombstones.key)
-    matches = tombstones.match_records(user_hashes, table["record_id"], served.erasure_sequence)
-    is_selected = matches.create_remaining_mask(table.num_rows)
+    is_selected = ~context.audit_tombstones.create_erased_mask(table, key, served.erasure_sequence)
     is_selected &= compute_shard_indexes(table["user_id"], ensemble) == get_local_index(
         context.job.snapshot.shard_index
     )

@@ -11,6 +11,7 @@ from expunge.data.tombstones import TombstoneIndex
 from expunge.formats import ObjectReference, create_object_key, get_shard_group
 from expunge.models.base import Model
 from expunge.protocol import Job
+from expunge.training.audit_tombstones import AuditTombstones
 from expunge.training.batch_reader import BatchIndexCache
 from expunge.training.objects import ObjectAccess
 
@@ -25,8 +26,9 @@ class JobContext:
     specification: TrainingSpecification
     model: Model
     objects: ObjectAccess
-    # Holds every entry through the snapshot's `erasure_sequence`, and possibly later ones, which the job ignores.
+    # These end with the snapshot's `ledger_head`. An audit has only the second, and every other job only the first.
     tombstones: TombstoneIndex
+    audit_tombstones: AuditTombstones = field(default_factory=AuditTombstones)
     # Sends CommitCheckpoints with the given manifest and waits for the reply. May raise ExpungeError.
     commit_checkpoints: Callable[[ObjectReference], None]
     # Sends AnnounceJobEnd without waiting. Only the first call has an effect.

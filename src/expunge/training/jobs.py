@@ -40,7 +40,7 @@ def run_job(context: JobContext) -> FinishShardJob | FinishAudit | FinishCopy:
     """Run `context.job`. Raises concurrent.futures.CancelledError if it is cancelled."""
     context.check_cancellation()
     if context.job.kind == "audit":
-        return FinishAudit(context.job.attempt_id, audit_shard(context))
+        return FinishAudit(context.job.attempt_id, context.audit_tombstones.head, audit_shard(context))
     if context.job.kind == "copy":
         return copy_records(context)
     manifest = read_manifest(context.job.snapshot, context.objects)
@@ -187,6 +187,7 @@ def _write_manifest(context: JobContext, writes: DurableWrites, manifest: ShardM
     has_erased_records = any(partition.has_erased_records for partition in manifest.partitions)
     return FinishShardJob(
         attempt_id=context.job.attempt_id,
+        ledger_head=context.tombstones.head,
         manifest=writes.write_manifest("manifest", manifest),
         record_count=sum(entry.record_count for entry in manifest.slices),
         # P8: the superseded checkpoints in a pack may have been trained on any record that is erased now.

@@ -40,7 +40,7 @@ def copy_records(context: JobContext) -> FinishCopy:
     if len(markers) and len(markers := _select_markers_to_send(context, markers)):
         markers["is_inherited"] = True
         batches.append(_write_batch(context, len(batches), encode_marker_batch(markers, layouts)))
-    return FinishCopy(job.attempt_id, batches)
+    return FinishCopy(job.attempt_id, tombstones.head, batches)
 
 
 def _select_markers_to_send(context: JobContext, markers: np.ndarray) -> np.ndarray:

@@ -1,12 +1,24 @@
 import asyncio
 import contextlib
+import itertools
 import shutil
+import sqlite3
 from pathlib import Path
 
 import pytest
+from msgspec import msgpack
+from msgspec.structs import astuple
 
 from expunge.errors import InvariantError, UnavailableError
-from expunge.formats import ErasureDetails, ErasureStatus, LedgerEntry, LedgerErasure, LedgerHead, VersionHistory
+from expunge.formats import (
+    ErasureDetails,
+    ErasureStatus,
+    LedgerEntry,
+    LedgerErasure,
+    LedgerHead,
+    VersionHistory,
+    VoterRecord,
+)
 from expunge.services.ledger import node
 from expunge.services.ledger.database import LedgerDatabase
 from expunge.storage.ledger import Ledger
@@ -195,13 +207,46 @@ async def test_finished_erasures_are_found_by_id_and_by_time(cluster: StoreClust
     assert await cluster.open_ledger(0).get_erasures(list(expected)) == expected
 
 
+def get_tombstone_key(cluster: StoreCluster) -> bytes:
+    return bytes.fromhex(cluster.create_settings(0).secrets.tombstone_key)
+
+
 async def test_newest_version_histories_are_kept(tmp_path: Path) -> None:
     async with run_store_cluster(tmp_path, 1) as cluster:
-        ledger = cluster.open_ledger()
+        ledger, key = cluster.open_ledger(), get_tombstone_key(cluster)
         for version in range(10, 4030, 10):
             await ledger.put_versions(VersionHistory(version, {}, {}))
-        assert [(await ledger.get_versions(version)).version for version in (1, 100, 101)] == [30, 100, 110]
-        assert await ledger.get_versions(4021) is None
+        assert [(await ledger.get_versions(version, key)).version for version in (1, 100, 101)] == [30, 100, 110]
+        assert await ledger.get_versions(4021, key) is None
+
+
+def create_version_history(version: int) -> VersionHistory:
+    return VersionHistory(version, {}, {version: {4096 + 17: VoterRecord(b"digest of version %d" % version, 1)}})
+
+
+def read_ledger_files(cluster: StoreCluster) -> bytes:
+    return b"".join(path.read_bytes() for path in cluster.get_directory(0).parent.glob("*/ledger/*"))
+
+
+async def test_no_ledger_file_shows_which_shards_a_version_changed(cluster: StoreCluster) -> None:
+    """Nodes get such items from a leader, from an old backup, and from the database of an earlier release."""
+    await cluster.open_ledger().put_versions(create_version_history(30))
+    await cluster.stop_nodes(0, 1, 2)
+    assert b"digest of version" not in read_ledger_files(cluster)
+    for index in range(3):
+        with contextlib.closing(sqlite3.connect(cluster.get_directory(index) / "ledger/ledger.sqlite")) as connection:
+            connection.executescript("PRAGMA user_version = 1; PRAGMA secure_delete = OFF")
+            for version in (10, 20):
+                item = create_item(f"version/{version:020d}", 1, msgpack.encode(create_version_history(version)))
+                connection.execute("INSERT INTO items VALUES (NULL, ?, ?, ?, ?)", astuple(item))
+            connection.execute("DELETE FROM items WHERE key = ?", [f"version/{10:020d}"])
+            connection.commit()
+    assert b"digest of version 10" in read_ledger_files(cluster)
+    await cluster.start_nodes(0, 1, 2)
+    for index, version in itertools.product(range(3), (20, 30)):
+        history = await cluster.open_ledger(index).get_versions(version, get_tombstone_key(cluster))
+        assert history == create_version_history(version)
+    assert b"digest of version" not in read_ledger_files(cluster)
 
 
 async def test_node_confirms_no_write_to_a_deleted_database(cluster: StoreCluster) -> None:

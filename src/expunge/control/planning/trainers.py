@@ -75,13 +75,16 @@ class SimulatedTrainers:
             running = self.running_jobs.pop(heapq.heappop(self._finish_times)[1])
             job, snapshot = running.job, running.job.snapshot
             if job.kind == "rewrite":
-                yield protocol.FinishShardJob(job.attempt_id, REFERENCE, 1, has_erased_records=False)
+                yield protocol.FinishShardJob(
+                    job.attempt_id, snapshot.ledger_head, REFERENCE, 1, has_erased_records=False
+                )
                 continue
             self.finished_job_count += 1
             self.shards[snapshot.shard_index].valid_slice_count = self._slice_count
             shard = machine.shards[snapshot.shard_index]
             yield protocol.FinishShardJob(
                 job.attempt_id,
+                snapshot.ledger_head,
                 REFERENCE,
                 record_count=1,
                 has_erased_records=bool(shard.unclean) and shard.unclean[0].sequence <= snapshot.erasure_sequence,

@@ -17,6 +17,6 @@ async def read_voters(
     if not includes_earlier_epochs and version >> EPOCH_SHIFT < history.version >> EPOCH_SHIFT:
         return None
     voters = find_voters(history, version)
-    if voters is None and (older := await context.ledger.get_versions(version)):
+    if voters is None and (older := await context.ledger.get_versions(version, context.tombstone_key)):
         return find_voters(older, version)
     return voters

@@ -8,6 +8,7 @@ from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Any
 
+from expunge.data.sealing import HistoryCipher
 from expunge.errors import DiskFullError, UnavailableError
 from expunge.format_versions import LEDGER_DATABASE_FORMAT
 from expunge.storage.durability import create_directory, sync_path
@@ -24,10 +25,11 @@ from expunge.storage.ledger_protocol import (
     ListChanges,
     ReadItemRange,
     Snapshot,
+    create_item,
     get_prefix_end,
 )
 
-_SCHEMA = f"""
+_SCHEMA = """
 PRAGMA journal_mode = WAL;
 PRAGMA synchronous = FULL;
 PRAGMA fullfsync = ON;
@@ -37,7 +39,6 @@ CREATE TABLE IF NOT EXISTS items (row_id INTEGER PRIMARY KEY, key TEXT UNIQUE, r
 CREATE TABLE IF NOT EXISTS sessions (number INTEGER PRIMARY KEY, id BLOB UNIQUE, first_row_id INTEGER);
 CREATE TABLE IF NOT EXISTS peer_cursors (peer_name TEXT PRIMARY KEY, session_id BLOB, row_id INTEGER);
 CREATE TABLE IF NOT EXISTS initialized (is_initialized INTEGER PRIMARY KEY);
-PRAGMA user_version = {LEDGER_DATABASE_FORMAT.version};
 COMMIT;
 """
 _SELECT_ITEMS = "SELECT row_id, key, rank, checksum, value FROM items"
@@ -71,7 +72,8 @@ def translate_errors() -> Iterator[None]:
 class LedgerDatabase:
     """Call the methods inside `translate_errors`."""
 
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, directory: Path, tombstone_key: bytes) -> None:
+        self._cipher = HistoryCipher(tombstone_key)
         self.path = directory / "ledger.sqlite"
         # Whether this database has ever merged those of all its peers.
         self.is_initialized = False
@@ -99,6 +101,10 @@ class LedgerDatabase:
         if format_version := self._query_value("PRAGMA user_version"):  # SQLite gives a new file version 0.
             LEDGER_DATABASE_FORMAT.check_version(format_version, self.path)
         connection.executescript(_SCHEMA)
+        if format_version == 1:
+            self._seal_stored_histories()
+        if format_version != LEDGER_DATABASE_FORMAT.version:
+            connection.execute(f"PRAGMA user_version = {LEDGER_DATABASE_FORMAT.version}")
         self._session_id = secrets.token_bytes(16)
         self._last_row_id = self._query_value("SELECT max(row_id) FROM items") or 0
         with connection:
@@ -107,6 +113,22 @@ class LedgerDatabase:
         rows = connection.execute("SELECT * FROM peer_cursors")
         self.peer_cursors = {name: ChangeCursor(session_id, row_id) for name, session_id, row_id in rows}
         self._saved_peer_cursors = dict(self.peer_cursors)
+
+    def _seal_stored_histories(self) -> None:
+        """Migrate from format 1. The file is then rewritten, because its free pages hold deleted histories too."""
+        query = "SELECT key FROM items WHERE key >= ? AND key < ?"
+        for (key,) in self._connection.execute(query, (VERSION_PREFIX, get_prefix_end(VERSION_PREFIX))).fetchall():
+            (item,) = map(self._seal_item, self.read_items([key]).items)
+            with self._connection as connection:
+                values = (item.checksum, item.value, key)
+                connection.execute("UPDATE items SET checksum = ?, value = ? WHERE key = ?", values)
+        self._connection.executescript("VACUUM; PRAGMA wal_checkpoint(TRUNCATE)")
+
+    def _seal_item(self, item: LedgerItem) -> LedgerItem:
+        """Every write passes here, so a history from an old backup is sealed like one from the leader."""
+        if not item.key.startswith(VERSION_PREFIX):
+            return item
+        return create_item(item.key, item.rank, self._cipher.seal_history(item.value))
 
     def close(self) -> None:
         self.snapshot = None
@@ -197,7 +219,7 @@ class LedgerDatabase:
     def _insert_winners(self, items: list[LedgerItem]) -> None:
         """One statement covers all rows, because each SQLite call has to wait for the GIL afterwards."""
         values: list[object] = []
-        for item in items:
+        for item in map(self._seal_item, items):
             self._last_row_id += 1
             values += (self._last_row_id, item.key, item.rank, item.checksum, item.value)
         with_clause = _create_with_clause(len(items), "row_id", "key", "rank", "checksum", "value")

@@ -58,12 +58,19 @@ class LedgerNode:
     """Calls SQLite directly, which blocks the event loop, so the node needs a loop of its own."""
 
     def __init__(
-        self, directory: Path, pool: RpcPool, name: str, view: QuorumView, start_id: str, trusts_disk: bool
+        self,
+        directory: Path,
+        tombstone_key: bytes,
+        pool: RpcPool,
+        name: str,
+        view: QuorumView,
+        start_id: str,
+        trusts_disk: bool,
     ) -> None:
         self._start_id = start_id
         self._start_id_path = directory / "start-id"
         self._trusts_disk = trusts_disk
-        self._database = LedgerDatabase(directory)
+        self._database = LedgerDatabase(directory, tombstone_key)
         self._snapshots = SnapshotSource(self._database)
         self._pool = pool
         self._name = name

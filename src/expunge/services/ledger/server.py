@@ -17,9 +17,8 @@ async def run_ledger(settings: ProcessSettings, stop: asyncio.Event) -> None:
     node, cluster, token = settings.node, settings.config.cluster, settings.secrets.internal_token
     pool = RpcPool(token, cluster.tls)
     directory = Path(settings.node_directory, "ledger")
-    ledger_node = LedgerNode(
-        directory, pool, node.name, open_quorum_view(settings), settings.start_id, settings.trusts_disk
-    )
+    view, key = open_quorum_view(settings), bytes.fromhex(settings.secrets.tombstone_key)
+    ledger_node = LedgerNode(directory, key, pool, node.name, view, settings.start_id, settings.trusts_disk)
     server = RpcServer(settings.secrets.list_accepted_values("internal_token"), cluster.tls, ledger_node.get_handlers())
     try:
         # The port is bound first, so that a second process of this node fails before it touches a file.

@@ -13,7 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 from expunge.catalog import FOUNDING_ENSEMBLE_ID, MAX_ENSEMBLE_COUNT, EnsembleDefinition, resolve_catalog
 from expunge.config import ProcessSettings
 from expunge.errors import AttemptClosedError, ExpungeError, InvariantError, UnavailableError
-from expunge.formats import ObjectReference
+from expunge.formats import LedgerHead, ObjectReference
 from expunge.models.base import Model
 from expunge.protocol import (
     MAX_ENDING_JOBS,
@@ -29,12 +29,15 @@ from expunge.services.ensemble_models import load_ensemble_model
 from expunge.services.leader_client import LeaderCaller, LeaderClient
 from expunge.services.node_ledger import NodeLedger
 from expunge.services.object_access import BlockingObjectAccess, LocalObjectAccess
-from expunge.services.tombstone_follower import TombstoneFollower, TombstoneSource
+from expunge.services.tombstone_follower import TombstoneFollower
+from expunge.services.trainer.audit_ledger import AuditLedger
 from expunge.services.trainer.segment_patches import SegmentPatcher
+from expunge.storage.ledger import Ledger
 from expunge.storage.local_objects import LocalObjects
 from expunge.storage.object_backends import open_object_store
 from expunge.storage.objects import ObjectStore
 from expunge.storage.quorum_view import open_quorum_view
+from expunge.training.audit_tombstones import AuditTombstones
 from expunge.training.batch_reader import BatchIndexCache
 from expunge.training.compilation import compile_kernels
 from expunge.training.context import JobContext
@@ -57,13 +60,15 @@ class Trainer:
         settings: ProcessSettings,
         leader: LeaderCaller,
         object_store: ObjectStore,
-        follower: TombstoneSource,
+        follower: TombstoneFollower,
+        audit_ledger: AuditLedger,
         local_objects: LocalObjects | None = None,
     ) -> None:
         self._settings = settings
         self._leader = leader
         self._object_store = object_store
         self._follower = follower
+        self._audit_ledger = audit_ledger
         self._local_objects = local_objects
         self._id = f"{settings.node.name}/{settings.process_index}/{secrets.token_hex(8)}"
         self._founding_ensemble = resolve_catalog(None, settings.config).get_ensemble(None)
@@ -164,12 +169,14 @@ class Trainer:
             # If this call fails, the report frees the slot.
             objects.start_operation(self._leader.call(AnnounceJobEnd(job.attempt_id), _COMMIT_TIMEOUT_SECONDS))
 
+        head, is_audit = job.snapshot.ledger_head, job.kind == "audit"
         context = JobContext(
             job=job,
             specification=ensemble.specification,
             model=model,
             objects=objects,
-            tombstones=await self._follower.load_index(job.snapshot.ledger_head),
+            tombstones=await self._follower.load_index(LedgerHead() if is_audit else head),
+            audit_tombstones=await self._audit_ledger.load_tombstones(head) if is_audit else AuditTombstones(),
             commit_checkpoints=commit_checkpoints,
             announce_end=announce_end if job.should_announce_end and not job.is_pipelined else lambda: None,
             # Pipelined jobs exclude each other by the compute lock, and a second shared lock could deadlock with it.
@@ -217,7 +224,8 @@ async def run_trainer(settings: ProcessSettings, stop: asyncio.Event) -> None:
     cluster = settings.config.cluster
     pool = RpcPool(settings.secrets.internal_token, cluster.tls)
     object_store = open_object_store(settings, pool)
-    ledger = NodeLedger(pool, open_quorum_view(settings), settings.node)
+    view = open_quorum_view(settings)
+    ledger, audit_ledger = NodeLedger(pool, view, settings.node), AuditLedger(Ledger(pool, view))
     follower = TombstoneFollower(ledger, bytes.fromhex(settings.secrets.tombstone_key), settings.node_directory)
     try:
         leader = LeaderClient(pool, settings)
@@ -228,7 +236,7 @@ async def run_trainer(settings: ProcessSettings, stop: asyncio.Event) -> None:
             task.cancel()
         await asyncio.gather(*finished)
         local_objects = LocalObjects(pool, settings.node, settings.node_directory)
-        await Trainer(settings, leader, object_store, follower, local_objects).run_until_stopped(stop)
+        await Trainer(settings, leader, object_store, follower, audit_ledger, local_objects).run_until_stopped(stop)
     finally:
         await object_store.close()
         await pool.close()

@@ -1,4 +1,4 @@
-"""The leader, the object store and the metadata store as a worker reaches them: through the relay of any node."""
+"""The leader, the ledger and the stores as a worker reaches them: through the relay of any node."""
 
 import asyncio
 import secrets
@@ -8,16 +8,17 @@ from collections.abc import Sequence
 from expunge.config import NodeConfig
 from expunge.control.replicas import get_placement_group, rank_nodes
 from expunge.errors import DiskFullError, ExpungeError, ObjectUnavailableError, UnauthorizedError, UnavailableError
-from expunge.formats import ByteRange, ObjectReference
+from expunge.formats import ByteRange, LedgerHead, ObjectReference
 from expunge.protocol import Reply, Request
 from expunge.services.leader_client import RETRY_DELAY_SECONDS
+from expunge.services.node_ledger import ReadCachedAncestors
 from expunge.services.worker.protocol import GetObjectRange, PutObject, ReadServingKeys
+from expunge.storage.ledger_protocol import LedgerItem
 from expunge.storage.objects import Buffer, compute_digest
 from expunge.transport.quorum import QuorumError, gather_quorum
 from expunge.transport.rpc import RpcPool
 
 MAX_RELAY_COUNT = 3
-AVOIDANCE_SECONDS = 30
 # Above the duration of a long poll, and far enough below the leader's timeouts that a frozen relay costs no job.
 LEADER_HEDGE_SECONDS = 1
 SYNC_HEDGE_SECONDS = 0.2
@@ -31,7 +32,6 @@ class RelayClient:
     def __init__(self, pool: RpcPool, nodes: Sequence[NodeConfig]) -> None:
         self.pool = pool
         self._nodes = {node.name: node for node in nodes}
-        self._avoided_until: dict[str, float] = {}
         # Spreads the processes over the nodes.
         self._default_group = secrets.token_hex(8)
 
@@ -46,11 +46,8 @@ class RelayClient:
         group: str = "",
     ) -> Reply:
         """Return the first relay's answer. The owners of the objects of `group` are asked first."""
-        now = time.monotonic()
         names = rank_nodes(group or self._default_group, self._nodes)
-        names = sorted(names, key=lambda name: max(now, self._avoided_until.get(name, now)))[:MAX_RELAY_COUNT]
-
-        nodes = [self._nodes[name] for name in names]
+        nodes = self.pool.peers.sort_nodes([self._nodes[name] for name in names], "store")[:MAX_RELAY_COUNT]
 
         async def call_relay(node: NodeConfig) -> Reply | ExpungeError:
             try:
@@ -58,12 +55,11 @@ class RelayClient:
             except (ObjectUnavailableError, DiskFullError) as error:
                 return error  # The relay has already tried the other nodes.
             except (UnavailableError, UnauthorizedError):
-                self._avoid_relays([node.name])
                 raise
             except ExpungeError as error:
                 return error
-            # These were called earlier, and have not answered.
-            self._avoid_relays(names[: names.index(node.name)])
+            for earlier_node in nodes[: nodes.index(node)]:  # It was called first, and has not answered.
+                self.pool.peers.report_degraded(earlier_node, "store")
             return reply
 
         try:
@@ -77,9 +73,6 @@ class RelayClient:
         if isinstance(result, ExpungeError):
             raise result
         return result
-
-    def _avoid_relays(self, node_names: list[str]) -> None:
-        self._avoided_until |= dict.fromkeys(node_names, time.monotonic() + AVOIDANCE_SECONDS)
 
 
 class RelayedLeader:
@@ -97,6 +90,16 @@ class RelayedLeader:
                 await asyncio.sleep(RETRY_DELAY_SECONDS)
                 if time.monotonic() >= deadline:
                     raise
+
+
+class RelayedLedger:
+    """Implements `EntryReader`."""
+
+    def __init__(self, relay: RelayClient) -> None:
+        self._relay = relay
+
+    async def read_ancestors(self, after_sequence: int, head: LedgerHead) -> list[LedgerItem]:
+        return await self._relay.call(ReadCachedAncestors(after_sequence, head))
 
 
 class RelayedMetadata:

@@ -7,7 +7,7 @@ import msgspec
 from msgspec import Meta, Struct
 
 from expunge.config import Config
-from expunge.formats import ByteRange, ClusterIdentity, LedgerHead, ObjectReference
+from expunge.formats import ByteRange, ClusterIdentity, ObjectReference
 from expunge.protocol import Request
 from expunge.services.authorization import TokenDigests
 from expunge.transport.rpc import BulkRequest
@@ -54,13 +54,6 @@ class PutObject(BulkRequest[ObjectReference], frozen=True):
     reference: ObjectReference
     is_durable: bool
     data: memoryview
-
-
-class ReadLedgerPage(BulkRequest[list[bytes]], frozen=True):
-    """Return encoded entries above `after_sequence`, in descending order from `head`."""
-
-    after_sequence: int
-    head: LedgerHead
 
 
 class ReadServingKeys(Request[list[bytes | None]], frozen=True):

@@ -14,15 +14,14 @@ from expunge.protocol import Reply, Request
 from expunge.services.authorization import Authorizer, TokenDigests
 from expunge.services.identity import create_identity
 from expunge.services.leader_client import LeaderClient
+from expunge.services.node_ledger import NodeLedger, ReadCachedAncestors
 from expunge.services.worker.protocol import (
     GetObjectRange,
     GetTokenDigests,
     PutObject,
-    ReadLedgerPage,
     ReadServingKeys,
     derive_relay_token,
 )
-from expunge.storage.ledger import Ledger
 from expunge.storage.metadata import MetadataStore
 from expunge.storage.metadata_backends import open_metadata_store
 from expunge.storage.objects import ObjectStore, check_digest
@@ -43,7 +42,6 @@ LEADER_REQUEST_TYPES: tuple[type[Request[Any]], ...] = (
 )
 SERVING_KEY_PREFIX = "serving/"
 LEADER_TIMEOUT_SECONDS = 2
-CACHED_PAGE_COUNT = 8
 
 
 def list_relay_tokens(settings: ProcessSettings) -> list[str]:
@@ -58,18 +56,16 @@ class WorkerRelay:
         self._settings = settings
         self._objects = objects
         self._leader = LeaderClient(pool, settings)
-        self._ledger = Ledger(pool, open_quorum_view(settings))
+        # In a wave, hundreds of slots ask for the same entries, and the ledger must stay free for acknowledgments.
+        self._ledger = NodeLedger(pool, open_quorum_view(settings), settings.node)
         self._metadata_store: MetadataStore | None = None
-        # In a wave, hundreds of slots ask for the same pages, and the ledger must stay free for acknowledgments.
-        self._pages: dict[ReadLedgerPage, list[bytes]] = {}
-        self._page_lock = asyncio.Lock()
 
     def get_handlers(self) -> dict[type[Request[Any]], Handler]:
         return {
             **dict.fromkeys(LEADER_REQUEST_TYPES, self._call_leader),
             GetObjectRange: self._get_object_range,
             PutObject: self._put_object,
-            ReadLedgerPage: self._read_ledger_page,
+            ReadCachedAncestors: lambda request: self._ledger.read_ancestors(request.after_sequence, request.head),
             ReadServingKeys: self._read_serving_keys,
             GetTokenDigests: self._get_token_digests,
         }
@@ -96,15 +92,6 @@ class WorkerRelay:
             raise ForbiddenError(f"a worker may write only the objects of a shard: {key=}")
         await asyncio.to_thread(check_digest, request.reference, request.data)
         return await self._objects.put(key, request.data, is_durable=request.is_durable)
-
-    async def _read_ledger_page(self, request: ReadLedgerPage) -> list[bytes]:
-        async with self._page_lock:
-            if request not in self._pages:
-                items = await self._ledger.read_ancestors(request.after_sequence, request.head)
-                if len(self._pages) >= CACHED_PAGE_COUNT:
-                    del self._pages[next(iter(self._pages))]
-                self._pages[request] = [item.value for item in items]
-            return self._pages[request]
 
     async def _read_serving_keys(self, request: ReadServingKeys) -> list[bytes | None]:
         if not all(key.startswith(SERVING_KEY_PREFIX) for key in request.keys):

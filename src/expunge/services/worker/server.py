@@ -13,10 +13,17 @@ from expunge.services.predictor.batcher import WaitLimits
 from expunge.services.predictor.connections import HttpLimits
 from expunge.services.predictor.ensemble_loader import compile_scoring_kernels
 from expunge.services.predictor.server import Predictor, reserve_file_descriptors
+from expunge.services.tombstone_follower import TombstoneFollower
+from expunge.services.trainer.audit_ledger import AuditLedger
 from expunge.services.trainer.server import Trainer
-from expunge.services.worker.clients import RelayClient, RelayedLeader, RelayedMetadata, RelayedObjectStore
+from expunge.services.worker.clients import (
+    RelayClient,
+    RelayedLeader,
+    RelayedLedger,
+    RelayedMetadata,
+    RelayedObjectStore,
+)
 from expunge.services.worker.protocol import Enrollment, GetTokenDigests
-from expunge.services.worker.tombstones import MemoryTombstones
 from expunge.transport.rpc import RpcPool
 
 TOKEN_REFRESH_SECONDS = 1
@@ -34,14 +41,15 @@ class WorkerServices:
         relay = self._create_relay_client(settings)
         async with contextlib.AsyncExitStack() as stack:
             stack.push_async_callback(relay.pool.close)
-            tombstones = MemoryTombstones(relay, self._key, [])
+            tombstones = TombstoneFollower(RelayedLedger(relay), self._key, None)
             await tombstones.load_index(await RelayedLeader(relay).call(GetLedgerHead(), timeout_seconds))
             self._tombstone_runs = tombstones.runs
 
     async def run_trainer(self, settings: ProcessSettings, stop: asyncio.Event) -> None:
         relay = self._create_relay_client(settings)
-        tombstones = MemoryTombstones(relay, self._key, self._tombstone_runs)
-        await Trainer(settings, RelayedLeader(relay), RelayedObjectStore(relay), tombstones).run_until_stopped(stop)
+        leader, ledger, objects = RelayedLeader(relay), RelayedLedger(relay), RelayedObjectStore(relay)
+        follower = TombstoneFollower(ledger, self._key, None, self._tombstone_runs)
+        await Trainer(settings, leader, objects, follower, AuditLedger(ledger)).run_until_stopped(stop)
 
     async def run_predictor(self, settings: ProcessSettings, stop: asyncio.Event) -> None:
         limits = HttpLimits(reserve_file_descriptors(settings.config.get_specification()))
