@@ -178,6 +178,15 @@ groups:
         annotations:
           summary: The cluster's status has {{ $value }} warning(s); run `expunge status`.
 
+      - alert: ExpungeBackupOld
+        expr: |
+          time() - max without (instance) (expunge_last_backup_timestamp_seconds) > 2 * 86400
+          and max without (instance) (expunge_records) > 0
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: The cluster has records, and no backup from the last two days; run `expunge backup`.
+
       - alert: ExpungeCertificateExpiring
         expr: expunge_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: { severity: warning }

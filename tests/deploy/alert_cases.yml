@@ -194,6 +194,17 @@ tests:
     promql_expr_test:
       - { expr: ALERTS, eval_time: 10m, exp_samples: [] }
 
+  - name: a backup that is not repeated
+    interval: 2m
+    input_series:
+      - { series: 'expunge_last_backup_timestamp_seconds{instance="a"}', values: 3600x1560 }
+      - { series: 'expunge_records{instance="a"}', values: 100x1560 }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 48h, exp_samples: [] }
+      - expr: *firing
+        eval_time: 51h
+        exp_samples: [{ labels: '{alertname="ExpungeBackupOld"}', value: 1 }]
+
   - name: certificates that expire in 29 and in 31 days
     interval: 1m
     input_series:

@@ -47,6 +47,28 @@ async def test_slow_down_is_retried_with_backoff(mock_s3):
     report_unknown_outcome.assert_not_called()
 
 
+@pytest.mark.parametrize(("status", "error_code"), [(408, ""), (409, "OperationAborted")])
+async def test_put_is_retried_after_a_transient_client_error(mock_s3, status, error_code):
+    report_unknown_outcome = Mock()
+    fail_requests(mock_s3, 2, status, error_code)
+    await open_bucket(mock_s3).write("key", DATA, report_unknown_outcome)
+    assert list(mock_s3.objects.values()) == [DATA]
+    report_unknown_outcome.assert_not_called()
+
+
+async def test_bare_404_of_a_proxy_is_not_an_absent_object(mock_s3):
+    fail_requests(mock_s3, 1, 404, "")
+    with pytest.raises(UnavailableError, match="404"):
+        await open_bucket(mock_s3).read("key", 0, 5)
+
+
+async def test_bare_404_does_not_pass_the_versioning_check(mock_s3):
+    mock_s3.version_id = "1"
+    mock_s3.intercept_request = lambda request: (404, "") if "versionId" in request.query else None
+    with pytest.raises(UnavailableError, match="404"):
+        await open_bucket(mock_s3).write("key", DATA, Mock())
+
+
 async def test_successful_retry_still_reports_an_unknown_outcome(mock_s3):
     report_unknown_outcome = Mock()
     fail_requests(mock_s3, 1, 500, "InternalError")

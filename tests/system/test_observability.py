@@ -3,10 +3,12 @@
 import json
 import os
 import signal
+import time
 from pathlib import Path
 
 from prometheus_client.parser import text_string_to_metric_families
 
+from tests.support.commands import get_json_output
 from tests.support.in_memory_shard import create_record
 from tests.support.system import create_config, create_records, get_shard_index, read_reply, send_request, start_request
 from tests.support.waiting import WAIT_SECONDS, wait_until
@@ -41,6 +43,15 @@ def assert_no_marker(cluster) -> None:
     assert len(outputs) > 20
     private_values = [MARKER, description.token, description.predict_token, description.monitor_token]
     assert [name for name, data in outputs.items() if any(value.encode() in data for value in private_values)] == []
+
+
+def test_time_of_the_last_backup_is_a_metric_that_survives_a_restart(start_cluster, tmp_path):
+    cluster, name = start_cluster(create_config(), node_count=1), "expunge_last_backup_timestamp_seconds"
+    wait_until(lambda: read_metrics(cluster).get(name) == 0)
+    start_time = int(time.time())
+    get_json_output("backup", "--output", tmp_path / "backup", "--data-directory", cluster.data_directory)
+    cluster.start()
+    assert start_time <= wait_until(lambda: read_metrics(cluster).get(name)) <= time.time()
 
 
 def test_erasures_and_leader_changes_are_logged_and_counted_without_any_text_or_id(start_cluster, metadata):

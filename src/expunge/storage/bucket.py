@@ -23,6 +23,9 @@ SAFETY_CHECK_INTERVAL_SECONDS = 10
 MIN_BYTES_PER_SECOND = 1e6
 # obstore has one timeout for all requests of a client, so asyncio.timeout bounds each transfer instead.
 _DISABLED_TIMEOUT_SECONDS = 86400
+# The client errors after which a PUT was not applied, and a repetition may succeed.
+_TRANSIENT_STATUSES = (HTTPStatus.REQUEST_TIMEOUT, HTTPStatus.TOO_MANY_REQUESTS)
+_TRANSIENT_ERROR_CODES = ("RequestTimeout", "OperationAborted")
 
 
 def compute_transfer_timeout(size: int) -> float:
@@ -64,7 +67,7 @@ class Bucket:
                 # A 503 without the error code may come from a proxy that has forwarded the request.
                 if not is_client_error and error.error_code != "SlowDown":
                     report_unknown_outcome()
-                is_transient = error.status == HTTPStatus.TOO_MANY_REQUESTS or error.error_code == "RequestTimeout"
+                is_transient = error.status in _TRANSIENT_STATUSES or error.error_code in _TRANSIENT_ERROR_CODES
                 if (is_client_error and not is_transient) or time.monotonic() + backoff_seconds > retry_deadline:
                     raise
             await asyncio.sleep(random.uniform(backoff_seconds / 2, backoff_seconds))
@@ -97,9 +100,7 @@ class Bucket:
         try:
             with translate_errors():
                 await obstore.delete_async(self._store, keys)
-        except NotFoundError as error:
-            if "NoSuchKey" not in str(error):  # A 404 without an error code may come from a proxy.
-                raise UnavailableError(str(error)) from error
+        except NotFoundError:
             if len(keys) > 1:
                 await self._delete_keys(keys[: len(keys) // 2])
                 await self._delete_keys(keys[len(keys) // 2 :])

@@ -93,6 +93,7 @@ def translate_errors() -> Iterator[None]:
         code_match = re.search(r"(?:<Code>|\(code: )([\w.]+)", text)
         error_code = code_match[1] if code_match else ""
         message = f"{f'S3 {error_code}'.strip()}: {text[:_MAX_MESSAGE_LENGTH]}"
-        if error_code in ("NoSuchKey", "NoSuchVersion") or (isinstance(error, FileNotFoundError) and not error_code):
+        # A 404 without an error code may come from a proxy that has lost its route to the bucket.
+        if error_code in ("NoSuchKey", "NoSuchVersion"):
             raise NotFoundError(message) from error
         raise S3Error(message, int(status_match[1]) if status_match else 0, error_code) from error

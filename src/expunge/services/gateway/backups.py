@@ -4,6 +4,7 @@ import asyncio
 import functools
 import logging
 import secrets
+import time
 from collections.abc import AsyncIterator, Awaitable, Callable
 from concurrent.futures import ThreadPoolExecutor
 
@@ -32,6 +33,8 @@ from expunge.training.shard_copy import ShardCopier
 logger = logging.getLogger(__name__)
 
 MAX_QUEUED_PARTS = 4
+# The rank of this ledger item is the Unix time at which the last part of a backup was sent.
+LAST_BACKUP_KEY = "last-backup"
 
 # Writes the parts of an archive from a worker thread, and returns its contents.
 Producer = Callable[[ArchiveWriter, BlockingObjectAccess], Awaitable[object]]
@@ -127,6 +130,8 @@ class BackupRoutes:
         async for items in ledger.iterate_items(""):
             data = msgspec.msgpack.encode(items)
             await asyncio.get_running_loop().run_in_executor(self._executor, writer.start_put, items[0].key, data)
+        # `expunge backup` requests the ledger after it has verified every shard.
+        await ledger.merge_items([create_item(LAST_BACKUP_KEY, int(time.time()), b"")])
         return LedgerCopy(
             create_identity(self._context.settings), marker_key, erasures, await self._context.fetch_catalog()
         )

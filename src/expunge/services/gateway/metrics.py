@@ -29,16 +29,19 @@ from expunge.config import ProcessSettings
 from expunge.control.health import PROBLEM_SEVERITIES, create_status_error
 from expunge.errors import OverloadedError, UnavailableError
 from expunge.protocol import ACKNOWLEDGMENT_BOUNDS_SECONDS, ClusterActivity, GetActivity, GetClusterStatus
+from expunge.services.gateway.backups import LAST_BACKUP_KEY
 from expunge.services.gateway.machine_metrics import MachineMetrics
 from expunge.services.leader_client import LeaderClient
+from expunge.storage.ledger import Ledger
 
 # Longer than a takeover, so that a change of leader does not fail a scrape.
 STATUS_TIMEOUT_SECONDS = 4
 
 
 class GatewayMetrics(Collector):
-    def __init__(self, leader: LeaderClient, settings: ProcessSettings) -> None:
+    def __init__(self, leader: LeaderClient, ledger: Ledger, settings: ProcessSettings) -> None:
         self._leader = leader
+        self._ledger = ledger
         disable_created_metrics()  # type: ignore[no-untyped-call]
         self._cluster_metrics: list[Metric] = []
         self._registry = CollectorRegistry()
@@ -61,9 +64,10 @@ class GatewayMetrics(Collector):
     async def get_metrics(self, request: Request) -> Response:
         """Return the metrics in Prometheus's text format."""
         try:
-            status_data, activity = await asyncio.gather(
+            status_data, activity, backup_metrics = await asyncio.gather(
                 self._leader.call(GetClusterStatus(), STATUS_TIMEOUT_SECONDS),
                 self._leader.call(GetActivity(), STATUS_TIMEOUT_SECONDS),
+                self._read_backup_metrics(),
             )
         except (UnavailableError, OverloadedError) as error:
             self._cluster_metrics = list(_collect_verdict(create_status_error(error)))
@@ -74,8 +78,18 @@ class GatewayMetrics(Collector):
                 *_collect_status(status),
                 *_collect_nodes(status),
                 *_collect_activity(activity),
+                *backup_metrics,
             ]
         return Response(generate_latest(self._registry), media_type=CONTENT_TYPE_LATEST)
+
+    async def _read_backup_metrics(self) -> list[Metric]:
+        """An outage of the ledger must not hide the leader's metrics."""
+        try:
+            items = await asyncio.wait_for(self._ledger.read_items([LAST_BACKUP_KEY]), STATUS_TIMEOUT_SECONDS)
+        except (UnavailableError, TimeoutError):
+            return []
+        description = "When the last backup ended, or 0 if there was none."
+        return [GaugeMetricFamily("expunge_last_backup_timestamp_seconds", description, items[0].rank if items else 0)]
 
     def collect(self) -> Iterator[Metric]:
         yield from self._cluster_metrics

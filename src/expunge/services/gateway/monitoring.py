@@ -52,7 +52,7 @@ class MonitoringRoutes:
         page_directory = files(__package__) / "status_page"
         self._page_files = {name: (page_directory / name).read_bytes() for name in PAGE_MEDIA_TYPES}
         self.activity = ActivityRecorder(context.leader)
-        self.metrics = GatewayMetrics(context.leader, context.settings)
+        self.metrics = GatewayMetrics(context.leader, context.ledger, context.settings)
         self.endpoints = [
             *other_endpoints,
             Endpoint("GET", "/health/live", None, self.check_liveness, Contract(Liveness)),
