@@ -3,6 +3,9 @@
 A message may name a row, a field or an object key. It never holds message text or a user id.
 """
 
+from collections.abc import Iterable
+from typing import Self
+
 
 class ExpungeError(Exception):
     """Base class. `code` and `http_status` identify the type in HTTP replies and in calls between processes."""
@@ -37,6 +40,19 @@ class NotFoundError(ExpungeError):
 
     code = "not_found"
     http_status = 404
+
+
+class UnreadableModelsError(NotFoundError):
+    """No reachable node has these models, so only the leader can help. The message is the list of their keys."""
+
+    code = "unreadable_models"
+
+    @classmethod
+    def from_keys(cls, keys: Iterable[str]) -> Self:
+        return cls(" ".join(sorted(keys)))
+
+    def list_keys(self) -> list[str]:
+        return str(self).split()
 
 
 class AttemptClosedError(ExpungeError):

@@ -2,9 +2,9 @@
 
 import asyncio
 import random
-import sys
 import threading
 import time
+import weakref
 from pathlib import Path
 from typing import Any
 
@@ -14,6 +14,7 @@ import pytest
 from expunge.config import EnsembleConfig, ModelConfig
 from expunge.formats import get_registration_key
 from expunge.models.base import unpack_texts
+from expunge.models.voter_ensemble import VoterEnsemble
 from expunge.protocol import PollVersion, RegisterPredictor, ReleasePredictor
 from expunge.services.clock import LEASE_CLOCK
 from expunge.services.predictor import scoring
@@ -21,6 +22,8 @@ from expunge.services.predictor.batcher import WaitLimits
 from tests.support.fake_serving import FakeControlPlane, create_config, encode_request, read_response, start_predictor
 from tests.support.model_plugins import ByteModel
 from tests.support.waiting import wait_until_async
+
+UNFUSED = EnsembleConfig(aggregation="mean_probability")
 
 
 async def test_pushed_drop_is_applied_and_confirmed_without_a_sync(tmp_path: Path) -> None:
@@ -188,7 +191,7 @@ async def test_rolled_back_store_ends_the_lease(tmp_path: Path) -> None:
 
 
 async def test_prefetched_model_is_reported_and_mapped_once(tmp_path: Path) -> None:
-    async with start_predictor(tmp_path) as running:
+    async with start_predictor(tmp_path, create_config(ensemble=UNFUSED)) as running:
         plane = running.plane
         model = plane.create_model(9)
         prefetch_number = plane.announce_models([model])
@@ -216,7 +219,7 @@ async def test_prefetch_is_reported_while_a_later_one_is_loading(tmp_path: Path)
 
 
 async def test_swept_model_causes_a_sync_that_keeps_loaded_models(tmp_path: Path) -> None:
-    async with start_predictor(tmp_path, create_config(lease_seconds=60)) as running:
+    async with start_predictor(tmp_path, create_config(lease_seconds=60, ensemble=UNFUSED)) as running:
         plane = running.plane
         swept_model, kept_model = plane.create_model(8), plane.create_model(9)
         del plane.objects[swept_model.key]
@@ -228,21 +231,23 @@ async def test_swept_model_causes_a_sync_that_keeps_loaded_models(tmp_path: Path
         assert plane.mapped_keys.count(kept_model.key) == 1
 
 
-async def test_dropped_and_never_committed_models_are_unmapped(tmp_path: Path) -> None:
-    async with start_predictor(tmp_path) as running:
+async def test_dropped_and_never_committed_models_are_unmapped(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    map_voter, mappings = VoterEnsemble.map_voter, []
+
+    def record_mapping(ensemble: VoterEnsemble, file: Any) -> Any:
+        mappings.append((weakref.ref(weights := map_voter(ensemble, file)), file))
+        return weights
+
+    async with start_predictor(tmp_path, create_config(ensemble=UNFUSED)) as running:
+        monkeypatch.setattr(VoterEnsemble, "map_voter", record_mapping)
         plane = running.plane
         models = [plane.create_model(8), plane.create_model(9)]
-
-        def count_references() -> list[int]:
-            return [sys.getrefcount(plane.objects[model.key]) for model in models]
-
-        unmapped_counts = count_references()
         plane.announce_models(models)
         version = plane.commit_version({2: models[0]})
         await wait_until_async(lambda: plane.confirmed_version == version and plane.loaded_prefetch_number)
-        assert all(count > unmapped for count, unmapped in zip(count_references(), unmapped_counts, strict=True))
+        assert len(mappings) == 2
         plane.commit_version({2: None})
-        await wait_until_async(lambda: count_references() == unmapped_counts)
+        await wait_until_async(lambda: all(weights() is None and file.closed for weights, file in mappings))
 
 
 async def test_scores_match_their_version_during_random_swaps(tmp_path: Path) -> None:

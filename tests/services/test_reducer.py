@@ -1,6 +1,7 @@
 """The reduction and the broadcast of sums, between real reducers beside real stores."""
 
 import asyncio
+import contextlib
 import random
 import socket
 from collections import Counter
@@ -11,23 +12,33 @@ from msgspec.structs import replace
 
 from expunge.cluster.ports import is_listening
 from expunge.config import Config, EnsembleConfig
-from expunge.errors import AttemptClosedError, ForbiddenError, ObjectUnavailableError, OverloadedError
+from expunge.errors import (
+    ForbiddenError,
+    ObjectUnavailableError,
+    OverloadedError,
+    UnavailableError,
+    UnreadableModelsError,
+)
 from expunge.formats import Voter
 from expunge.models.base import pack_texts
-from expunge.models.checksums import compute_checksum, compute_voter_checksum
+from expunge.models.checksums import compute_voter_checksum
 from expunge.models.ensemble import create_ensemble
-from expunge.models.fused_ensemble import copy_accumulators
 from expunge.models.registry import load_model
 from expunge.models.weights import encode_weights
 from expunge.protocol import ShardReferences
-from expunge.services.reducer import model_cache, sum_service
+from expunge.services.reducer import sum_service
 from expunge.services.reducer.server import Reducer
-from expunge.services.sums.protocol import GetSum, ReadModel
-from expunge.services.sums.voter_sums import VoterSum, decode_sum, encode_sum
+from expunge.services.sums import reducer_client
+from expunge.services.sums.protocol import GetSum, SumModels
+from expunge.services.sums.stripes import StripeLayout, encode_stripe
+from expunge.storage.object_client import ObjectClient
+from expunge.transport import rpc
+from expunge.transport.rpc import BulkRequest, RpcPool
 from tests.support.store_cluster import run_store_cluster
 from tests.support.waiting import wait_until_async
 
 SPECIFICATION = Config(ensemble=EnsembleConfig()).get_specification()
+LAYOUT = StripeLayout(create_ensemble(SPECIFICATION).fusion)
 STORE_COUNT = 6
 SHARD_COUNT = 24
 
@@ -40,9 +51,12 @@ class Shards:
         self._objects = cluster.open_objects()
         self._attempt_id = 0
         self.reducers = {}
+        self.pools = {}
 
     async def start_reducer(self, index):
-        stop, reducer = asyncio.Event(), Reducer(self.cluster.create_settings(index), self.cluster.pool)
+        settings = self.cluster.create_settings(index)
+        self.pools[index] = RpcPool(settings.secrets.internal_token, None)
+        stop, reducer = asyncio.Event(), Reducer(settings, self.pools[index])
         self.reducers[index] = stop, asyncio.create_task(reducer.run(stop))
         while not await is_listening(self.cluster.nodes[index], "reducer"):
             assert not self.reducers[index][1].done()
@@ -51,6 +65,7 @@ class Shards:
         stop, task = self.reducers.pop(index)
         stop.set()
         await task
+        await self.pools[index].close()
 
     async def publish_models(self, shard_indexes):
         model = load_model(SPECIFICATION)
@@ -71,18 +86,49 @@ class Shards:
 
     async def get_sum(self, node_index, voters):
         node, voters = self.cluster.nodes[node_index], frozenset(voters)
-        return decode_sum(await self.cluster.pool.call(node.host, node.get_port("reducer"), GetSum(voters), 60), voters)
+        stripes = await self.cluster.pool.call(node.host, node.get_port("reducer"), GetSum(voters), 60)
+        return LAYOUT.decode_sum(stripes, voters)
 
-    async def check_sums(self):
-        """Every running reducer must return the accumulators of an ensemble that is built from the weights."""
+    async def check_sums(self, faulty_index=None):
+        """Every other running reducer must return the accumulators of an ensemble that is built from the weights."""
         expected = create_ensemble(SPECIFICATION).replace_voters({index: self._weights[index] for index in self.voters})
-        for actual in await asyncio.gather(*(self.get_sum(index, self.voters.values()) for index in self.reducers)):
-            np.testing.assert_equal(actual.accumulators, expected.accumulators)
+        indexes = self.reducers.keys() - {faulty_index}
+        for actual in await asyncio.gather(*(self.get_sum(index, self.voters.values()) for index in indexes)):
+            np.testing.assert_equal(actual, expected.accumulators)
+
+    def delete_model(self, shard_index):
+        key = self.voters[shard_index].reference.key
+        for node_index in self.cluster.list_holders(key):
+            self.cluster.get_path(node_index, key).unlink()
+        return key
 
 
 def disable_timeouts(monkeypatch):
-    monkeypatch.setattr("expunge.services.sums.peers.LEVEL_TIMEOUT_SECONDS", 60)
-    monkeypatch.setattr("expunge.services.sums.peers.PROBE_TIMEOUT_SECONDS", 60)
+    monkeypatch.setattr(reducer_client, "LEVEL_TIMEOUT_SECONDS", 60)
+    monkeypatch.setattr(reducer_client, "STRAGGLER_SECONDS", 60)
+    monkeypatch.setattr(rpc, "PING_TIMEOUT_SECONDS", 60)
+
+
+def intercept_calls(monkeypatch, interceptor):
+    """Await `interceptor(pool, port, request)` before every call."""
+    send_request = RpcPool._send_request
+
+    async def send_intercepted_request(pool, host, port, request, timeout_seconds):
+        await interceptor(pool, port, request)
+        return await send_request(pool, host, port, request, timeout_seconds)
+
+    monkeypatch.setattr(RpcPool, "_send_request", send_intercepted_request)
+
+
+def intercept_reads(monkeypatch, interceptor):
+    """Await `interceptor(node_name, key)` before every read of an object."""
+    get_object = ObjectClient.get
+
+    async def get_intercepted_object(client, reference):
+        await interceptor(client._node.name, reference.key)
+        return await get_object(client, reference)
+
+    monkeypatch.setattr(ObjectClient, "get", get_intercepted_object)
 
 
 @pytest.fixture
@@ -111,13 +157,64 @@ async def test_sums_are_exact_while_voters_change_and_nodes_restart(shards):
         await shards.start_reducer(stopped_index)
 
 
-@pytest.mark.parametrize("frozen_index", [0, STORE_COUNT - 2, STORE_COUNT - 1], ids=["leaf", "inner", "root"])
-async def test_frozen_node_is_bypassed(shards, frozen_index):
-    await shards.cluster.freeze_node(frozen_index)
-    await shards.stop_reducer(frozen_index)
-    node = shards.cluster.nodes[frozen_index]
-    with socket.create_server((node.host, node.get_port("reducer"))):
+@pytest.mark.parametrize("frozen_indexes", [[0], [5], [1, 4]], ids=str)
+async def test_frozen_nodes_are_bypassed(shards, frozen_indexes):
+    await wait_until_async(
+        lambda: all(len(shards.cluster.list_holders(v.reference.key)) >= 3 for v in shards.voters.values())
+    )
+    with contextlib.ExitStack() as sockets:
+        for index in frozen_indexes:
+            await shards.cluster.freeze_node(index)
+            await shards.stop_reducer(index)
+            node = shards.cluster.nodes[index]
+            sockets.enter_context(socket.create_server((node.host, node.get_port("reducer"))))
         await shards.check_sums()
+
+
+@pytest.mark.parametrize("fault", ["refused", "dropped", "slow_link", "read_error", "stalled_disk"])
+async def test_faulty_node_that_answers_pings_is_bypassed(shards, monkeypatch, fault):
+    faulty_index = STORE_COUNT - 1
+    node = shards.cluster.nodes[faulty_index]
+
+    async def inject_network_fault(pool, port, request):
+        is_outgoing = pool is shards.pools[faulty_index]
+        if fault == "refused" and is_outgoing:
+            raise UnavailableError("cannot connect")
+        is_transfer = isinstance(request, BulkRequest) and (is_outgoing or port == node.get_port("reducer"))
+        if (fault == "dropped" and is_outgoing) or (fault == "slow_link" and is_transfer):
+            await asyncio.Future()
+
+    async def inject_read_fault(node_name, key):
+        if fault == "read_error" and node_name == node.name:
+            raise ObjectUnavailableError("403 from the bucket")
+        if fault == "stalled_disk" and node_name == node.name:
+            await asyncio.Future()
+
+    intercept_calls(monkeypatch, inject_network_fault)
+    intercept_reads(monkeypatch, inject_read_fault)
+    await shards.check_sums(faulty_index)
+    for shard_index in range(3):
+        del shards.voters[shard_index]
+        await shards.check_sums(faulty_index)
+
+
+async def test_next_sum_does_not_wait_for_a_slow_node_again(shards, monkeypatch):
+    monkeypatch.setattr("expunge.transport.peer_table.MIN_AVOIDANCE_SECONDS", 600)
+    slow_node, slow_requests = shards.cluster.nodes[1], []
+
+    async def delay_transfers(pool, port, request):
+        if port == slow_node.get_port("reducer") and isinstance(request, BulkRequest):
+            slow_requests.append(request)
+            await asyncio.Future()
+
+    intercept_calls(monkeypatch, delay_transfers)
+    await shards.check_sums(faulty_index=1)
+    assert slow_requests
+    slow_requests.clear()
+    disable_timeouts(monkeypatch)
+    del shards.voters[0]
+    await shards.check_sums(faulty_index=1)
+    assert not slow_requests
 
 
 async def test_sums_need_no_store_process(shards):
@@ -128,35 +225,42 @@ async def test_sums_need_no_store_process(shards):
     await shards.check_sums()
 
 
-async def test_slow_reducers_that_answer_probes_cause_no_repeated_work(shards, monkeypatch):
-    monkeypatch.setattr("expunge.services.sums.peers.PROBE_INTERVAL_SECONDS", 0.01)
-    disable_timeouts(monkeypatch)
-    update_sum, summed_voters = sum_service.update_sum, []
-
-    async def update_slowly(fusion, base, voters, read_model):
-        summed_voters.extend(voters)
-        await asyncio.sleep(1)
-        return await update_sum(fusion, base, voters, read_model)
-
-    monkeypatch.setattr(sum_service, "update_sum", update_slowly)
+async def test_reducers_that_are_all_slow_cause_no_repeated_work(shards, monkeypatch):
     await shards.check_sums()
-    assert Counter(summed_voters) == Counter(shards.voters.values())
+    await shards.publish_models(range(SHARD_COUNT))
+    monkeypatch.setattr(reducer_client, "LEVEL_TIMEOUT_SECONDS", 60)
+    monkeypatch.setattr(rpc, "PING_TIMEOUT_SECONDS", 60)
+    read_keys = []
+
+    async def read_slowly(node_name, key):
+        read_keys.append(key)
+        await asyncio.sleep(2)
+
+    intercept_reads(monkeypatch, read_slowly)
+    await shards.check_sums()
+    assert Counter(read_keys) == Counter(voter.reference.key for voter in shards.voters.values())
 
 
-async def test_next_sum_reads_only_the_changed_models(shards, monkeypatch):
+async def test_next_sum_reads_only_the_changed_models_and_calls_only_their_owners(shards, monkeypatch):
     disable_timeouts(monkeypatch)
     await shards.check_sums()
-    read_file_range, read_keys = model_cache.read_file_range, []
-
-    def record_read(directory, object_range):
-        read_keys.append(object_range.key)
-        return read_file_range(directory, object_range)
-
-    monkeypatch.setattr(model_cache, "read_file_range", record_read)
-    del shards.voters[0]
+    changed_keys = [shards.voters.pop(0).reference.key, shards.voters[1].reference.key]
     await shards.publish_models([1])
+    read_keys, called_ports = [], set()
+
+    async def record_read(node_name, key):
+        read_keys.append(key)
+
+    async def record_call(pool, port, request):
+        if isinstance(request, SumModels):
+            called_ports.add(port)
+
+    intercept_reads(monkeypatch, record_read)
+    intercept_calls(monkeypatch, record_call)
     await shards.check_sums()
     assert read_keys == [shards.voters[1].reference.key]
+    owners = [shards.cluster.nodes[shards.cluster.rank_indexes(key)[0]] for key in changed_keys]
+    assert called_ports == {node.get_port("reducer") for node in owners}
 
 
 async def test_released_models_without_checksums_are_summed(shards):
@@ -164,22 +268,19 @@ async def test_released_models_without_checksums_are_summed(shards):
     await shards.check_sums()
 
 
-async def test_wrong_partial_sum_is_refused_although_it_matches_its_own_checksum(shards, monkeypatch):
-    reduce_models, corrupted_requests = sum_service.SumService.reduce_models, []
+@pytest.mark.parametrize("method_name", ["sum_models", "reduce_stripe"])
+async def test_wrong_stripe_is_refused_although_it_matches_its_own_checksum(shards, monkeypatch, method_name):
+    compute_stripe, wrong_stripe_ids = getattr(sum_service.SumService, method_name), []
 
-    async def reduce_wrongly(self, request):
-        reply = await reduce_models(self, request)
-        if next(iter(request.assignments)) != "node-3":
-            return reply
-        corrupted_requests.append(request)
-        voters = frozenset().union(*request.assignments.values())
-        accumulators = copy_accumulators(decode_sum(reply, voters).accumulators)
-        accumulators["weights"][7] += 1
-        return encode_sum(VoterSum(voters, accumulators, compute_checksum(accumulators)))
+    async def compute_wrong_stripe(service, stripe_id):
+        if service._node_name != "node-3":
+            return await compute_stripe(service, stripe_id)
+        wrong_stripe_ids.append(stripe_id)
+        return encode_stripe(LAYOUT.split_sum(LAYOUT.zeros, stripe_id.count)[stripe_id.index], should_compress=True)
 
-    monkeypatch.setattr(sum_service.SumService, "reduce_models", reduce_wrongly)
-    await shards.check_sums()
-    assert corrupted_requests
+    monkeypatch.setattr(sum_service.SumService, method_name, compute_wrong_stripe)
+    await shards.check_sums(faulty_index=3)
+    assert wrong_stripe_ids
 
 
 async def test_corrupt_copy_is_replaced_by_another_replica(shards):
@@ -190,14 +291,13 @@ async def test_corrupt_copy_is_replaced_by_another_replica(shards):
 
 
 async def test_sums_and_models_leave_the_memory_after_their_sweep(shards, monkeypatch):
-    for module in (model_cache, sum_service):
-        monkeypatch.setattr(module, "RETENTION_SECONDS", 0)
+    monkeypatch.setattr(sum_service, "RETENTION_SECONDS", 0)
     await shards.check_sums()
     tainted_voters = list(shards.voters.values())
     del shards.voters[0]
     await shards.sweep()
     for node_index in range(STORE_COUNT):
-        with pytest.raises(AttemptClosedError):
+        with pytest.raises(UnreadableModelsError):
             await request_repeatedly(shards, node_index, tainted_voters)
 
 
@@ -207,34 +307,47 @@ async def request_repeatedly(shards, node_index, voters):
         await shards.get_sum(node_index, voters)
 
 
-async def test_reducer_serves_no_object_but_models(shards):
-    node, reference = shards.cluster.nodes[0], replace(shards.voters[0].reference, key="shard-0/1-segment")
+async def test_reducer_sums_no_object_but_models(shards):
+    voter = Voter(replace(shards.voters[0].reference, key="shard-0/1-segment"))
     with pytest.raises(ForbiddenError):
-        await shards.cluster.pool.call(node.host, node.get_port("reducer"), ReadModel(reference), 60)
+        await shards.get_sum(0, [voter])
 
 
-async def test_lost_model_fails_the_sum(shards):
-    key = shards.voters[0].reference.key
-    for node_index in shards.cluster.list_holders(key):
-        shards.cluster.get_path(node_index, key).unlink()
-    with pytest.raises(ObjectUnavailableError):
+@pytest.mark.parametrize("stopped_indexes", [[], [2]], ids=["all_up", "one_down"])
+async def test_sum_names_every_lost_model_and_succeeds_without_them(shards, stopped_indexes):
+    for index in stopped_indexes:
+        await shards.stop_reducer(index)
+    await shards.cluster.stop_nodes(*range(STORE_COUNT))  # Otherwise they could repair a half-deleted model.
+    lost_indexes = range(0, SHARD_COUNT, 3)
+    lost_keys = sorted(map(shards.delete_model, lost_indexes))
+    await shards.cluster.start_nodes(*range(STORE_COUNT))
+    with pytest.raises(UnreadableModelsError) as error:
+        await shards.get_sum(0, shards.voters.values())
+    assert error.value.list_keys() == lost_keys
+    for index in lost_indexes:
+        del shards.voters[index]
+    await shards.check_sums()
+
+
+async def test_reducer_that_reaches_no_other_reports_no_model_as_lost(shards, monkeypatch):
+    async def refuse_outgoing_calls(pool, port, request):
+        if pool is shards.pools[0]:
+            raise UnavailableError("cannot connect")
+
+    intercept_calls(monkeypatch, refuse_outgoing_calls)
+    with pytest.raises(UnavailableError):
         await shards.get_sum(0, shards.voters.values())
 
 
-async def test_requests_for_many_different_sums_are_refused_and_not_rerouted(shards, monkeypatch):
+async def test_requests_for_too_many_different_sums_are_refused(shards, monkeypatch):
     disable_timeouts(monkeypatch)
-    update_sum, may_finish = sum_service.update_sum, asyncio.Event()
-
-    async def update_later(*arguments):
-        await may_finish.wait()
-        return await update_sum(*arguments)
-
-    monkeypatch.setattr(sum_service, "update_sum", update_later)
+    may_read = asyncio.Event()
+    intercept_reads(monkeypatch, lambda node_name, key: may_read.wait())
     voters = list(shards.voters.values())
-    requests = [asyncio.create_task(shards.get_sum(index % STORE_COUNT, voters[index:])) for index in range(12)]
+    requests = [asyncio.create_task(shards.get_sum(0, voters[index:])) for index in range(12)]
     refused_count = len(requests) - sum_service.MAX_FETCH_COUNT
     await wait_until_async(lambda: sum(request.done() for request in requests) == refused_count)
-    may_finish.set()
+    may_read.set()
     results = await asyncio.gather(*requests, return_exceptions=True)
-    assert Counter(map(type, results)) == {OverloadedError: refused_count, VoterSum: sum_service.MAX_FETCH_COUNT}
+    assert Counter(map(type, results)) == {OverloadedError: refused_count, dict: sum_service.MAX_FETCH_COUNT}
     await shards.check_sums()

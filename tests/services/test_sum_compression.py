@@ -5,30 +5,46 @@ from msgspec.structs import replace
 from expunge.errors import UnavailableError
 from expunge.formats import ObjectReference, Voter
 from expunge.models.checksums import compute_checksum
-from expunge.services.sums.voter_sums import VoterSum, decode_sum, encode_sum
+from expunge.services.sums.stripes import StripeLayout, encode_stripe
 
 
-def create_sum(dtype):
-    limits = np.iinfo(dtype)
-    weights = np.random.default_rng(1).integers(-100, 100, (1001, 3), dtype)
-    accumulators = {"weights": weights, "bias": np.array([limits.min, limits.max, -1], dtype)}
-    checksum = compute_checksum(accumulators)
-    return VoterSum(frozenset([Voter(ObjectReference("shard-0/1-model", 0, b""), checksum)]), accumulators, checksum)
+class FixedSum:
+    """Plays the fusion. `bias` has fewer elements than there are stripes."""
+
+    def __init__(self, dtype):
+        limits = np.iinfo(dtype)
+        weights = np.random.default_rng(1).integers(-100, 100, (4001, 3), dtype)
+        self.accumulators = {"weights": weights, "bias": np.array([limits.min, limits.max, -1], dtype)}
+        self.voters = frozenset(
+            [Voter(ObjectReference("shard-0/1-model", 0, b""), compute_checksum(self.accumulators))]
+        )
+        self.layout = StripeLayout(self)
+        stripes = self.layout.split_sum(self.accumulators, stripe_count=4)
+        self.stripes = [encode_stripe(stripe, should_compress=True) for stripe in stripes]
+
+    def create_accumulators(self):
+        return {name: np.zeros_like(array) for name, array in self.accumulators.items()}
 
 
 @pytest.mark.parametrize("dtype", [np.int32, np.int64])
 def test_compressed_sum_is_exact_and_omits_the_sign_bytes(dtype):
-    expected = create_sum(dtype)
-    encoded = encode_sum(expected, should_compress=True)
-    np.testing.assert_equal(decode_sum(encoded, expected.voters).accumulators, expected.accumulators)
-    assert len(encoded.accumulators) < 1.2 * expected.accumulators["weights"].size
+    fixed = FixedSum(dtype)
+    np.testing.assert_equal(fixed.layout.decode_sum(fixed.stripes, fixed.voters), fixed.accumulators)
+    assert sum(len(stripe.values) for stripe in fixed.stripes) < 1.2 * fixed.accumulators["weights"].size
 
 
 @pytest.mark.parametrize("offset", [0, 20, 1000, -1])
-def test_damaged_compressed_sum_is_refused(offset):
-    voter_sum = create_sum(np.int32)
-    encoded = encode_sum(voter_sum, should_compress=True)
-    data = bytearray(encoded.accumulators)
+def test_damaged_compressed_stripe_is_refused(offset):
+    fixed = FixedSum(np.int32)
+    data = bytearray(fixed.stripes[1].values)
     data[offset] ^= 0x55
+    fixed.stripes[1] = replace(fixed.stripes[1], values=memoryview(data))
     with pytest.raises(UnavailableError):
-        decode_sum(replace(encoded, accumulators=memoryview(data)), voter_sum.voters)
+        fixed.layout.decode_sum(fixed.stripes, fixed.voters)
+
+
+@pytest.mark.parametrize("indexes", [[0, 1, 2], [0, 2, 1, 3], []], ids=str)
+def test_missing_or_reordered_stripes_are_refused(indexes):
+    fixed = FixedSum(np.int32)
+    with pytest.raises(UnavailableError):
+        fixed.layout.decode_sum([fixed.stripes[index] for index in indexes], fixed.voters)

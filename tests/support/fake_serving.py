@@ -19,10 +19,14 @@ from expunge.models.base import Weights, pack_texts
 from expunge.models.ensemble import create_ensemble
 from expunge.models.registry import load_model
 from expunge.models.weights import decode_weights, encode_weights
+from expunge.services.model_reads import read_missing_models
 from expunge.services.predictor.batcher import WaitLimits
 from expunge.services.predictor.connections import HttpLimits
 from expunge.services.predictor.server import Predictor, compile_scoring_kernels
+from expunge.services.sums.protocol import GetSum
+from expunge.services.sums.stripes import StripeLayout, encode_stripe
 from expunge.storage.objects import compute_digest
+from expunge.transport.rpc import Ping, RpcPool
 from tests.support.waiting import wait_until_async
 
 PAGE_SIZE = 4
@@ -44,18 +48,34 @@ def find_free_port() -> int:
         return probe.getsockname()[1]
 
 
-class UnreachableStores:
-    """Plays the connection pool, so that the predictor must compute every sum from the models."""
+class FakeReducers(RpcPool):
+    """Plays the connection pool. Every reducer sums the objects of `plane`."""
 
-    async def call(self, host: str, port: int, request: Any, timeout_seconds: float) -> Any:
-        raise UnavailableError("the store is down")
+    def __init__(self, plane: "FakeControlPlane") -> None:
+        super().__init__("internal", None)
+        self.requests: list[GetSum] = []
+        # The hosts whose sums are wrong.
+        self.corrupt_hosts: set[str] = set()
+        self._plane = plane
+
+    async def _send_request(self, host: str, port: int, request: Any, timeout_seconds: float) -> Any:
+        if isinstance(request, Ping):
+            return None
+        self.requests.append(request)
+        models: dict[formats.Voter, memoryview] = {}
+        await read_missing_models(request.voters, models, self._plane.map)
+        weights = dict(enumerate(map(decode_weights, models.values())))
+        ensemble: Any = create_ensemble(self._plane.specification).replace_voters(weights)
+        stripes = StripeLayout(ensemble.fusion).split_sum(ensemble.accumulators, 2)
+        max(stripes[0].values.values(), key=len)[0] += host in self.corrupt_hosts
+        return [encode_stripe(stripe, should_compress=False) for stripe in stripes]
 
 
 class FakeControlPlane:
     """Plays the leader (`call`), the metadata store (`read`) and the object store (`map` and `get`)."""
 
     def __init__(self, config: Config) -> None:
-        self.stores: Any = UnreachableStores()
+        self.reducers = FakeReducers(self)
         self.specification = config.get_specification()
         self.values: dict[str, bytes] = {}
         self.objects: dict[str, bytes] = {}
@@ -260,7 +280,7 @@ async def start_predictor(
         config=config,
         secrets=SECRETS,
     )
-    predictor = Predictor(settings, plane, plane, plane, plane.stores, http_limits, wait_limits)
+    predictor = Predictor(settings, plane, plane, plane, plane.reducers, http_limits, wait_limits)
     stop = asyncio.Event()
     task = asyncio.create_task(predictor.serve(stop))
     try:

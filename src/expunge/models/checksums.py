@@ -19,11 +19,17 @@ CHECKSUM_MODULUS = 2**61 - 1
 
 
 def compute_checksum(accumulators: Accumulators) -> int:
-    checksum = 0
-    for name, array in accumulators.items():
-        low, middle, high = compute_dot_product_limbs(array.ravel(), _create_multipliers(name, array.size))
-        checksum += low + (middle << 32) + (high << 64)
-    return checksum % CHECKSUM_MODULUS
+    checksums = (compute_range_checksum(name, array.size, slice(None), array) for name, array in accumulators.items())
+    return sum(checksums) % CHECKSUM_MODULUS
+
+
+def compute_range_checksum(accumulator_name: str, size: int, element_range: slice, values: Array) -> int:
+    """Return the checksum of an accumulator of `size` elements that has `values` in `element_range`, and else zeros."""
+    multipliers = _create_multipliers(accumulator_name, size)[element_range]
+    if values.size != multipliers.size:
+        raise ValueError(f"{accumulator_name}: {values.size=}, {multipliers.size=}")
+    low, middle, high = compute_dot_product_limbs(values.ravel(), multipliers)
+    return (low + (middle << 32) + (high << 64)) % CHECKSUM_MODULUS
 
 
 def compute_voter_checksum(specification: TrainingSpecification, model: Model, weights: Weights) -> int | None:

@@ -1,17 +1,11 @@
-"""The voters of committed versions, and what a loader of their ensembles reports."""
+"""The voters of committed versions."""
 
-from collections.abc import Callable
 from dataclasses import dataclass, field
-from typing import NamedTuple
 
 from expunge.catalog import Catalog
-from expunge.formats import ObjectReference, Voter, VoterPage
-from expunge.models.ensemble import ServedEnsemble
+from expunge.formats import Voter, VoterPage
 
 EMPTY_PAGE = VoterPage({})
-LOAD_RETRY_SECONDS = 0.1
-# What was loaded for an announcement is kept for this long, in which the leader commits it or never will.
-PREFETCH_RETENTION_SECONDS = 2.0
 
 
 @dataclass(eq=False)
@@ -23,7 +17,6 @@ class CommittedVersion:
     pages: dict[int, VoterPage] = field(default_factory=dict)
     threshold: float | None = None
     catalog: Catalog | None = None
-    missing_keys: set[str] = field(default_factory=set)
 
     def find_changes(self, earlier: "CommittedVersion") -> dict[int, Voter | None]:
         """Return the voters that differ from those of `earlier`, by shard index. None is a dropped shard."""
@@ -36,14 +29,3 @@ class CommittedVersion:
                     if reference != earlier_page.voters.get(shard_index):
                         changes[shard_index] = Voter(reference, page.checksums.get(shard_index))
         return changes
-
-    def list_added_models(self, earlier: "CommittedVersion") -> list[ObjectReference]:
-        return [voter.reference for voter in self.find_changes(earlier).values() if voter]
-
-
-class LoadListener(NamedTuple):
-    apply_version: Callable[[CommittedVersion, ServedEnsemble], None]
-    # The argument is the number of an announcement that is loaded or has failed, as have all before it.
-    report_prefetch: Callable[[int], None]
-    # A model may have been swept, in which case a newer version exists.
-    report_failure: Callable[[], None]

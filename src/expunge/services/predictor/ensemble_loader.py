@@ -1,41 +1,55 @@
-"""Follows the committed versions for one ensemble. Its loaders see that ensemble's voters, by local shard index."""
+"""Loads the committed versions of one ensemble.
+
+The leader announces models before it commits them, so a new version is usually loaded already.
+"""
 
 import asyncio
+import contextlib
+import itertools
 import logging
 from collections.abc import Callable, Mapping
-from typing import NamedTuple, TypeVar
-
-from msgspec.structs import replace
+from typing import NamedTuple
 
 from expunge.catalog import FOUNDING_ENSEMBLE_ID, EnsembleDefinition, get_local_index
 from expunge.config import TrainingSpecification
 from expunge.control.lease import NO_VERSION
-from expunge.errors import ExpungeError
-from expunge.formats import VoterPage
-from expunge.models.ensemble import Ensemble, ServedEnsemble, create_ensemble
-from expunge.models.fused_ensemble import FusedEnsemble
+from expunge.errors import ExpungeError, UnavailableError, UnreadableModelsError
+from expunge.formats import Voter
+from expunge.models.ensemble import ServedEnsemble, create_ensemble, create_fusion
 from expunge.models.registry import load_model
 from expunge.models.validation import create_probe_input
+from expunge.models.voter_ensemble import VoterEnsemble
 from expunge.models.weights import decode_weights, encode_weights
 from expunge.protocol import VersionUpdate
 from expunge.services.ensemble_models import load_ensemble_model
-from expunge.services.predictor.committed_versions import CommittedVersion, LoadListener
+from expunge.services.predictor.committed_versions import CommittedVersion
 from expunge.services.predictor.model_loader import ModelLoader
 from expunge.services.predictor.sum_loader import SumLoader
-from expunge.services.sums.peers import SumPeers
+from expunge.services.sums.reducer_client import ReducerClient
+from expunge.services.sums.result_cache import ResultCache
 from expunge.storage.objects import ObjectStore
 
 logger = logging.getLogger(__name__)
-Value = TypeVar("Value")
+
+# Each voter with its local shard index.
+ShardVoters = frozenset[tuple[int, Voter]]
 
 MODEL_RETRY_SECONDS = 5
+LOAD_RETRY_SECONDS = 0.1
+# What was loaded for an announcement is kept for this long, in which the leader commits it or never will.
+PREFETCH_RETENTION_SECONDS = 2.0
+MAX_CACHED_ENSEMBLE_COUNT = 4
+# A fence does not wait for the load of the preceding version. More loads would add to the overload that delays them.
+MAX_CONCURRENT_VERSION_COUNT = 2
+# The others are an announced group, and an announcement of up to MAX_INDIVIDUAL_CHANGE_COUNT changes beside it.
+MAX_CONCURRENT_LOAD_COUNT = MAX_CONCURRENT_VERSION_COUNT + 2
+MAX_INDIVIDUAL_CHANGE_COUNT = 4
 
 
 class LoaderResources(NamedTuple):
     node_name: str
-    objects_directory: str
     object_store: ObjectStore
-    sum_peers: SumPeers
+    reducers: ReducerClient
     tasks: asyncio.TaskGroup
 
 
@@ -57,23 +71,36 @@ class EnsembleLoader:
         report_prefetch: Callable[[int], None],
         report_failure: Callable[[], None],
     ) -> None:
-        """The first argument of `report_version` and of `report_prefetch` is the ensemble's id."""
+        """The first argument of `report_version` and of `report_prefetch` is the ensemble's id.
+
+        `report_failure` is called after each failed load. A model may have been swept, so a newer version may exist.
+        """
+        # The last announcement that is loaded or has failed.
         self.loaded_prefetch_number = 0
+        # The models that no reachable node had for the last load of a version.
+        self.unreadable_keys: list[str] = []
         self._definition = definition
         self._resources = resources
+        self._report_version = report_version
         self._report_prefetch = report_prefetch
-        self._listener = LoadListener(
-            lambda version, ensemble: report_version(definition.id, version, ensemble),
-            self._record_prefetch,
-            report_failure,
+        self._report_failure = report_failure
+        self._ensembles: ResultCache[ShardVoters, ServedEnsemble] = ResultCache(
+            MAX_CACHED_ENSEMBLE_COUNT, MAX_CONCURRENT_LOAD_COUNT
         )
-        # The latest version, with the voters of all ensembles and with only this one's.
-        self._shared_version = self._version = CommittedVersion(NO_VERSION)
-        # None until the model is loaded.
+        self._latest = CommittedVersion(NO_VERSION)
+        self._latest_voters: ShardVoters = frozenset()
+        self._loaded_version = NO_VERSION
+        self._loading_versions: set[int] = set()
+        # The number and the voters of the newest announcement whose load has not started.
+        self._announcement: tuple[int, ShardVoters] | None = None
+        self._announced_changes: Mapping[int, Voter | None] = {}
+        self._is_prefetching = False
+        self._individual_prefetch: asyncio.Task[None] | None = None
+        # None until the model is loaded, and after `close`.
         self._loader: ModelLoader | SumLoader | None = None
         self._preparation: asyncio.Task[None] | None = None
         if definition.id == FOUNDING_ENSEMBLE_ID:  # The process has compiled its kernels at its start.
-            self._create_loader(create_ensemble(definition.specification))
+            self._loader = self._create_loader()
         else:
             self._preparation = resources.tasks.create_task(self._prepare_model())
 
@@ -82,62 +109,115 @@ class EnsembleLoader:
             self._preparation.cancel()
         if self._loader is not None:
             self._loader.close()
+        self._loader = None
+        self._ensembles.close()
 
     def add_version(self, version: CommittedVersion) -> None:
-        previous, self._shared_version = self._shared_version, version
-        pages = {
-            index: self._version.pages[index] if page is previous.pages.get(index) else self._select_page(page)
-            for index, page in version.pages.items()
-        }
-        self._version = CommittedVersion(version.version, {}, pages, version.threshold, version.catalog)
+        self._latest_voters = self._apply_changes(self._select_shards(version.find_changes(self._latest)))
+        self._latest = version
         self._load_latest_version()
 
     def prefetch_models(self, update: VersionUpdate) -> None:
-        if self._loader is not None:
-            voters = self._select_shards(update.announced_voters)
-            self._loader.prefetch_models(replace(update, announced_voters=voters))
+        tasks, changes = self._resources.tasks, self._select_shards(update.announced_voters)
+        new_changes = dict(changes.items() - self._announced_changes.items())
+        has_earlier_changes = self._is_prefetching or len(new_changes) < len(changes)
+        is_idle = self._individual_prefetch is None or self._individual_prefetch.done()
+        if has_earlier_changes and is_idle and 0 < len(new_changes) <= MAX_INDIVIDUAL_CHANGE_COUNT:
+            # The fence or the model of an individual erasure may be committed before the earlier group.
+            self._individual_prefetch = tasks.create_task(self._prefetch_ensemble(self._apply_changes(new_changes)))
+        self._announced_changes, self._announcement = changes, (update.prefetch_number, self._apply_changes(changes))
+        if not self._is_prefetching:
+            self._is_prefetching = True
+            tasks.create_task(self._load_announcements())
 
     async def release_unused_models(self) -> None:
-        if self._loader is not None:
-            await self._loader.release_unused_models()
+        """Drop the ensembles that no version will need, since they may hold erased users' terms (P8)."""
+        for voters in self._ensembles.list_idle_keys(PREFETCH_RETENTION_SECONDS):
+            if voters != self._latest_voters:
+                self._ensembles.drop_result(voters)
 
-    def _select_shards(self, values: Mapping[int, Value]) -> dict[int, Value]:
+    def _select_shards(self, changes: Mapping[int, Voter | None]) -> dict[int, Voter | None]:
         indexes = self._definition.shard_indexes
-        return {get_local_index(index): value for index, value in values.items() if index in indexes}
+        return {get_local_index(index): voter for index, voter in changes.items() if index in indexes}
 
-    def _select_page(self, page: VoterPage) -> VoterPage:
-        return VoterPage(self._select_shards(page.voters), self._select_shards(page.checksums))
+    def _apply_changes(self, changes: Mapping[int, Voter | None]) -> ShardVoters:
+        """Return the voters of the latest version after `changes`."""
+        kept_voters = [item for item in self._latest_voters if item[0] not in changes]
+        return frozenset([*kept_voters, *((index, voter) for index, voter in changes.items() if voter)])
 
     async def _prepare_model(self) -> None:
         """A model that this machine cannot load must not stop the other ensembles."""
 
-        def create_empty_ensemble() -> Ensemble:
+        def load_model_and_create_loader() -> ModelLoader | SumLoader:
             load_ensemble_model(self._definition)
             compile_scoring_kernels(self._definition.specification)
-            return create_ensemble(self._definition.specification)
+            return self._create_loader()
 
         while self._loader is None:
             try:
-                self._create_loader(await asyncio.to_thread(create_empty_ensemble))
+                self._loader = await asyncio.to_thread(load_model_and_create_loader)
             except Exception as error:
                 reason = error if isinstance(error, ExpungeError) else type(error).__name__
                 logger.error("cannot load the model of ensemble %s: %s", self._definition.name, reason)
                 await asyncio.sleep(MODEL_RETRY_SECONDS)
         self._load_latest_version()
 
-    def _create_loader(self, ensemble: Ensemble) -> None:
-        node_name, objects_directory, object_store, sum_peers, tasks = self._resources
-        if isinstance(ensemble, FusedEnsemble):
-            self._loader = SumLoader(
-                ensemble.fusion, node_name, objects_directory, object_store, sum_peers, self._listener, tasks
-            )
-        else:
-            self._loader = ModelLoader(ensemble, object_store, self._listener, tasks)
+    def _create_loader(self) -> ModelLoader | SumLoader:
+        specification, resources = self._definition.specification, self._resources
+        model = load_model(specification)
+        if fusion := create_fusion(specification, model):
+            return SumLoader(fusion, resources.node_name, resources.reducers)
+        return ModelLoader(VoterEnsemble.create_empty(model, specification.ensemble), resources.object_store)
 
     def _load_latest_version(self) -> None:
-        if self._loader is not None:
-            self._loader.add_version(self._version)
+        version, voters = self._latest, self._latest_voters
+        if self._loader is None or version.version in (self._loaded_version, *self._loading_versions):
+            return
+        # Without a task, because each iteration of the event loop takes tens of milliseconds under overload.
+        if ensemble := self._ensembles.find_result(voters):
+            self._finish_version(version, ensemble)
+        elif len(self._loading_versions) < MAX_CONCURRENT_VERSION_COUNT:
+            self._loading_versions.add(version.version)
+            self._resources.tasks.create_task(self._load_version(version, voters))
 
-    def _record_prefetch(self, prefetch_number: int) -> None:
-        self.loaded_prefetch_number = prefetch_number
-        self._report_prefetch(self._definition.id)
+    async def _load_version(self, version: CommittedVersion, voters: ShardVoters) -> None:
+        """Retry until `version` is loaded, or has failed and is no longer the latest."""
+        for attempt_count in itertools.count(1):
+            try:
+                self._finish_version(version, await self._load_ensemble(voters))
+                break
+            except ExpungeError as error:
+                if attempt_count == 10:
+                    logger.warning("cannot load version %d: %.500r", version.version, error)
+                if version.version > self._loaded_version:
+                    self.unreadable_keys = error.list_keys() if isinstance(error, UnreadableModelsError) else []
+                    self._report_failure()
+            if version is self._latest:
+                await asyncio.sleep(LOAD_RETRY_SECONDS * min(attempt_count, 10))
+            if version is not self._latest or self._loader is None:
+                break
+        self._loading_versions.remove(version.version)
+        self._load_latest_version()
+
+    def _finish_version(self, version: CommittedVersion, ensemble: ServedEnsemble) -> None:
+        if version.version > self._loaded_version:
+            self._loaded_version, self.unreadable_keys = version.version, []
+            self._report_version(self._definition.id, version, ensemble)
+
+    async def _load_announcements(self) -> None:
+        while self._announcement is not None:
+            (prefetch_number, voters), self._announcement = self._announcement, None
+            await self._prefetch_ensemble(voters)
+            self.loaded_prefetch_number = prefetch_number
+            self._report_prefetch(self._definition.id)
+        self._is_prefetching = False
+
+    async def _prefetch_ensemble(self, voters: ShardVoters) -> None:
+        """A failure counts like a success. If the voters are committed, the load of their version retries."""
+        with contextlib.suppress(ExpungeError):
+            await self._load_ensemble(voters)
+
+    async def _load_ensemble(self, voters: ShardVoters) -> ServedEnsemble:
+        if (loader := self._loader) is None:
+            raise UnavailableError(f"the model of ensemble {self._definition.name} is not loaded")
+        return await self._ensembles.get_result(voters, lambda: loader.load_ensemble(dict(voters)))

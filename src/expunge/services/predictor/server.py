@@ -27,11 +27,10 @@ from expunge.services.predictor.synchronizer import Synchronizer
 from expunge.services.predictor.version_checker import VersionChecker
 from expunge.services.predictor.versions import VersionLoader
 from expunge.services.predictor.weight_sharing import DESCRIPTORS_PER_SHARED_MODEL
-from expunge.services.sums.peers import SumPeers
+from expunge.services.sums.reducer_client import ReducerClient
 from expunge.storage.metadata import MetadataReader
 from expunge.storage.metadata_backends import open_metadata_store
 from expunge.storage.object_backends import open_object_store
-from expunge.storage.object_files import get_objects_directory
 from expunge.storage.objects import ObjectStore
 from expunge.transport.rpc import RpcPool
 from expunge.transport.tls import create_server_context
@@ -97,16 +96,11 @@ class Predictor:
         config, node = settings.config, settings.node
         self._settings = settings
         self._object_store = object_store
-        self._sum_peers = SumPeers(pool, config.cluster.nodes)
+        self._reducers = ReducerClient(pool, config.cluster.nodes)
         self._tasks = asyncio.TaskGroup()
         self._lease = lease = Lease(config.serving.lease_seconds)
-        self._loader = loader = VersionLoader(
-            config,
-            lease,
-            LoaderResources(
-                node.name, get_objects_directory(settings.node_directory), object_store, self._sum_peers, self._tasks
-            ),
-        )
+        resources = LoaderResources(node.name, object_store, self._reducers, self._tasks)
+        self._loader = loader = VersionLoader(config, lease, resources)
         self._synchronizer = synchronizer = Synchronizer(lease, loader, metadata_store, self._tasks)
         self._checker = VersionChecker(lease, leader)
         loader.failure_listeners.append(synchronizer.request_sync)
@@ -145,7 +139,6 @@ class Predictor:
         finally:
             self._synchronizer.stop()
             self._loader.close()
-            self._sum_peers.close()
             listener.close()
             for connection in list(self._http.connections):
                 connection.close()
@@ -171,7 +164,7 @@ class Predictor:
 
     def _set_nodes(self, nodes: Sequence[NodeConfig]) -> None:
         self._object_store.set_nodes(nodes)
-        self._sum_peers.set_nodes(nodes)
+        self._reducers.set_nodes(nodes)
         predictor_count = len(nodes) * self._settings.config.serving.processes_per_node
         self._synchronizer.set_predictor_count(predictor_count)
         self._checker.set_predictor_count(predictor_count)

@@ -60,6 +60,11 @@ class VersionLoader:
     def list_loaded_ensemble_ids(self) -> tuple[int, ...]:
         return tuple(self._loaded)
 
+    @property
+    def unreadable_keys(self) -> tuple[str, ...]:
+        """The models that no reachable node had when a version last failed to load."""
+        return tuple(key for loader in self._loaders.values() for key in loader.unreadable_keys)
+
     def get_known_pages(self) -> Mapping[int, VoterPage]:
         return self._latest.pages
 

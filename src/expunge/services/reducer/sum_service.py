@@ -1,143 +1,173 @@
-"""One reducer's part in the reduction and the broadcast of one ensemble's sums.
+"""One reducer's part in the sums of one ensemble: a reduce-scatter followed by an all-gather.
+
+`get_sum` collects each stripe from the reducer that `reduce_stripe` adds it on, from the partial sums that `sum_models`
+computes on the voters' owners. Each level calls only the next, so requests form no cycle.
 
 P8: a sum is tainted like its models. It is never written to a disk, and leaves the memory within seconds of the sweep.
 """
 
 import asyncio
-import contextlib
+import functools
 import logging
-import time
+from collections.abc import Iterator
+from typing import Any, NamedTuple
 
-from expunge.control.sum_tree import Assignments, VoterSet
-from expunge.errors import ObjectUnavailableError, OverloadedError, UnavailableError
+from expunge.config import NodeConfig
+from expunge.control.replicas import get_placement_group
+from expunge.errors import UnavailableError
 from expunge.models.fused_ensemble import Fusion
-from expunge.services.reducer.model_cache import RETENTION_SECONDS, ModelCache
-from expunge.services.sums.peers import SharedTasks, SumPeers
-from expunge.services.sums.protocol import EncodedSum, GetSum, ReduceModels
-from expunge.services.sums.voter_sums import (
-    VoterSum,
-    add_sums,
-    count_bytes,
-    create_empty_sum,
-    encode_sum,
-    find_nearest_sum,
+from expunge.services.model_reads import read_missing_models
+from expunge.services.reducer.partial_sums import PartialSum, derive_sum
+from expunge.services.sums.protocol import EncodedStripe, ReduceStripe, StripeId, SumModels, VoterSet
+from expunge.services.sums.reducer_client import CallLevel, ReducerClient
+from expunge.services.sums.result_cache import ResultCache
+from expunge.services.sums.stripes import (
+    Stripe,
+    StripeLayout,
+    add_stripes,
+    encode_stripe,
     run_arithmetic,
-    update_sum,
+    verify_checksums,
 )
+from expunge.storage.objects import ObjectStore
 
 logger = logging.getLogger(__name__)
 
-# Enough for every part of two consecutive reductions at the root of 256 nodes.
-MAX_CACHED_SUM_COUNT = 32
-# Predictors that have fallen behind ask for different versions, and failures split a reduction into many parts. Without
-# these limits that work makes calls time out, which causes more of it (journal/sum-distribution.md).
-MAX_FETCH_COUNT = 3
+# Each stripe costs a call to every node.
+MAX_STRIPE_COUNT = 16
+# The served version, the next one, an announced group, and a fence.
+CACHED_VERSION_COUNT = 4
+# Predictors that have fallen behind ask for different versions, and failures split a sum into more parts. Without these
+# limits that work makes calls time out, which causes more of it (journal/sum-distribution.md).
+MAX_FETCH_COUNT = 4
 MAX_REDUCTION_COUNT = 16
+# A sum with a swept model is kept for this long after its last use, for a predictor that lags by a version.
+RETENTION_SECONDS = 3.0
+
+
+class _SplitSum(NamedTuple):
+    partial_sum: PartialSum
+    stripes: list[Stripe]
 
 
 class SumService:
-    def __init__(self, fusion: Fusion, node_name: str, models: ModelCache, peers: SumPeers) -> None:
+    def __init__(self, fusion: Fusion, node_name: str, objects: ObjectStore, reducers: ReducerClient) -> None:
         self._fusion = fusion
         self._node_name = node_name
-        self._models = models
-        self._peers = peers
-        # The last sum of this node's own models, from which the next one starts.
-        self._empty_sum = self._local_sum = create_empty_sum(fusion)
-        self._local_lock = asyncio.Lock()
-        self._sum_bytes = count_bytes(self._empty_sum.accumulators)
-        # Sums and the time of their last use, oldest first. A part whose voters have not changed is not called again.
-        self._cache: dict[VoterSet, tuple[VoterSum, float]] = {}
-        self._reduction_slots = asyncio.Semaphore(MAX_REDUCTION_COUNT)
-        self._fetches: SharedTasks[EncodedSum] = SharedTasks()
+        self._objects = objects
+        self._reducers = reducers
+        self._layout = StripeLayout(fusion)
+        self._sums: ResultCache[VoterSet, list[EncodedStripe]] = ResultCache(CACHED_VERSION_COUNT, MAX_FETCH_COUNT)
+        self._stripes: ResultCache[StripeId, EncodedStripe] = ResultCache(MAX_REDUCTION_COUNT, MAX_REDUCTION_COUNT)
+        # The inputs of `_stripes`. A node whose voters have not changed is not called again.
+        self._partial_stripes: ResultCache[StripeId, Stripe] = ResultCache(0, 0)
+        # By the id of stripe 0.
+        self._partial_sums: ResultCache[StripeId, _SplitSum] = ResultCache(CACHED_VERSION_COUNT, MAX_REDUCTION_COUNT)
+        self._caches: list[ResultCache[Any, Any]] = [
+            self._sums,
+            self._stripes,
+            self._partial_stripes,
+            self._partial_sums,
+        ]
 
     def close(self) -> None:
-        self._fetches.cancel_tasks()
+        for cache in self._caches:
+            cache.close()
 
-    async def get_sum(self, request: GetSum) -> EncodedSum:
-        if request.voters not in self._cache and self._fetches.count_other_tasks(request.voters) >= MAX_FETCH_COUNT:
-            raise OverloadedError(f"{self._node_name} is fetching {MAX_FETCH_COUNT} other sums")
-        return await self._fetches.run_task(request.voters, lambda: self._fetch_sum(request.voters))
+    def list_model_keys(self) -> set[str]:
+        """Return the keys of the models in the sums that `drop_tainted_sums` may drop."""
+        voter_sets = {voters for _, _, voters in self._iterate_idle_sums()}
+        return {voter.reference.key for voters in voter_sets for voter in voters}
 
-    async def reduce_models(self, request: ReduceModels) -> EncodedSum:
-        if self._reduction_slots.locked():
-            raise OverloadedError(f"{self._node_name} has {MAX_REDUCTION_COUNT} reductions in progress")
-        async with self._reduction_slots:
-            voter_sum = await self._reduce_assignments(request.assignments, request.excluded_names)
-        return await self._encode_sum(voter_sum)
+    def drop_tainted_sums(self, swept_keys: frozenset[str]) -> None:
+        for cache, key, voters in self._iterate_idle_sums() if swept_keys else ():
+            if any(voter.reference.key in swept_keys for voter in voters):
+                cache.drop_result(key)
 
-    async def drop_garbage(self) -> None:
-        """Drop the unused sums, and subtract the models that the sweeper has deleted from the local one."""
-        oldest_time = time.monotonic() - RETENTION_SECONDS
-        self._cache = {voters: entry for voters, entry in self._cache.items() if entry[1] >= oldest_time}
-        if not self._local_lock.locked():
-            voters = frozenset(voter for voter in self._local_sum.voters if self._models.is_on_disk(voter.reference))
-            if voters != self._local_sum.voters:
-                with contextlib.suppress(UnavailableError):
-                    await self._sum_locally(voters)
-        self._models.retain_models(voter.reference for voter in self._local_sum.voters)
+    def _iterate_idle_sums(self) -> Iterator[tuple[ResultCache[Any, Any], Any, VoterSet]]:
+        for cache in self._caches:
+            for key in cache.list_idle_keys(RETENTION_SECONDS):
+                yield cache, key, key.voters if isinstance(key, StripeId) else key
 
-    async def _fetch_sum(self, voters: VoterSet) -> EncodedSum:
-        voter_sum = (
-            self._find_cached_sum(voters)
-            or await self._peers.fetch_sum(voters, self._peers.tree.list_sources(self._node_name))
-            or await self._reduce_voters(voters, frozenset())
-        )
-        return await self._encode_sum(self._cache_sum(voter_sum))
+    async def get_sum(self, voters: VoterSet) -> list[EncodedStripe]:
+        return await self._sums.get_result(voters, lambda: self._gather_stripes(voters))
 
-    async def _encode_sum(self, voter_sum: VoterSum) -> EncodedSum:
-        # Within one machine, compressing takes longer than the copies that it saves.
-        return await run_arithmetic(self._sum_bytes, encode_sum, voter_sum, self._peers.has_several_hosts())
+    async def reduce_stripe(self, stripe_id: StripeId) -> EncodedStripe:
+        return await self._stripes.get_result(stripe_id, lambda: self._add_partial_stripes(stripe_id))
 
-    async def _reduce_voters(self, voters: VoterSet, excluded_names: frozenset[str]) -> VoterSum:
-        excluded_names |= self._peers.avoided_names
-        assignments = self._peers.tree.assign_voters(voters, excluded_names, self._node_name)
-        return await self._add_parts(assignments, excluded_names)
+    async def sum_models(self, stripe_id: StripeId) -> EncodedStripe:
+        return await self._encode_stripe(await self._get_own_stripe(stripe_id))
 
-    async def _add_parts(self, assignments: Assignments, excluded_names: frozenset[str]) -> VoterSum:
-        parts = self._peers.tree.split_assignments(assignments)
-        sums = await asyncio.gather(*(self._reduce_assignments(part, excluded_names) for part in parts))
-        return await run_arithmetic(self._sum_bytes, add_sums, sums or [self._empty_sum])
+    async def _gather_stripes(self, voters: VoterSet) -> list[EncodedStripe]:
+        default_names = list(self._reducers.nodes)[:MAX_STRIPE_COUNT]
 
-    async def _reduce_assignments(self, assignments: Assignments, excluded_names: frozenset[str]) -> VoterSum:
-        voters = self._empty_sum.voters.union(*assignments.values())
-        if (voter_sum := self._find_cached_sum(voters)) is None:
-            if self._node_name not in assignments:
-                voter_sum = await self._delegate_reduction(ReduceModels(assignments, excluded_names), voters)
-            elif len(assignments) > 1:
-                voter_sum = await self._add_parts(assignments, excluded_names)
-            else:
-                voter_sum = await self._sum_locally(voters)
-        return self._cache_sum(voter_sum)
+        async def fetch_stripe(node: NodeConfig, index: int) -> tuple[int, EncodedStripe]:
+            stripe_id = StripeId(voters, index, len(default_names))
+            if node.name == self._node_name:
+                return index, await self.reduce_stripe(stripe_id)
+            encoded = await self._reducers.call_reducer(node, ReduceStripe(stripe_id))
+            await self._decode_stripe(encoded, stripe_id)
+            return index, encoded
 
-    async def _delegate_reduction(self, request: ReduceModels, voters: VoterSet) -> VoterSum:
-        """Call the first node of `request`. If it fails, assign the voters again without it."""
-        node_name = next(iter(request.assignments))
+        async def fetch_stripes(node: NodeConfig, indexes: frozenset[int]) -> list[tuple[int, EncodedStripe]]:
+            return await asyncio.gather(*(fetch_stripe(node, index) for index in indexes))
+
+        rankings = {
+            index: self._reducers.rank_reducers(f"stripe-{index}", name) for index, name in enumerate(default_names)
+        }
+        parts = await self._reducers.distribute_items(rankings, fetch_stripes, CallLevel.REDUCE_STRIPE, voters)
+        stripes = {index: encoded for part in parts for index, encoded in part}
+        return [stripes[index] for index in rankings]
+
+    async def _add_partial_stripes(self, stripe_id: StripeId) -> EncodedStripe:
+        async def fetch_partial_stripe(node: NodeConfig, voters: VoterSet) -> Stripe:
+            partial_id = StripeId(voters, stripe_id.index, stripe_id.count)
+            if node.name == self._node_name:
+                return await self._get_own_stripe(partial_id)
+            if (stripe := self._partial_stripes.find_result(partial_id)) is None:
+                encoded = await self._reducers.call_reducer(node, SumModels(partial_id))
+                stripe = self._partial_stripes.store_result(partial_id, await self._decode_stripe(encoded, partial_id))
+            return stripe
+
+        self._partial_stripes.max_result_count = CACHED_VERSION_COUNT * len(self._reducers.nodes)
+        voters = stripe_id.voters
+        rankings = {voter: self._reducers.rank_reducers(get_placement_group(voter.reference.key)) for voter in voters}
+        parts = await self._reducers.distribute_items(rankings, fetch_partial_stripe, CallLevel.SUM_MODELS, voters)
+        byte_count = self._layout.sum_bytes * len(parts) // stripe_id.count
+        return await self._encode_stripe(await run_arithmetic(byte_count, add_stripes, parts))
+
+    async def _get_own_stripe(self, stripe_id: StripeId) -> Stripe:
+        key = StripeId(stripe_id.voters, 0, stripe_id.count)
+        split_sum = await self._partial_sums.get_result(key, functools.partial(self._compute_partial_sum, key))
+        return split_sum.stripes[stripe_id.index]
+
+    async def _compute_partial_sum(self, stripe_id: StripeId) -> _SplitSum:
+        voters = stripe_id.voters
+        sums = [PartialSum({}, self._layout.zeros), *(item.partial_sum for item in self._partial_sums.results.values())]
+        models = {voter: known.models[voter] for known in sums for voter in voters.intersection(known.models)}
+        await read_missing_models(voters, models, self._objects.get)
+        base = min(sums, key=lambda partial_sum: partial_sum.count_changes(voters))
+
+        def derive_and_split_sum() -> _SplitSum:
+            partial_sum = derive_sum(self._fusion, base, models)
+            return _SplitSum(partial_sum, self._layout.split_sum(partial_sum.accumulators, stripe_id.count))
+
+        split_sum = await run_arithmetic(base.count_changes(voters) * self._layout.sum_bytes, derive_and_split_sum)
         try:
-            if voter_sum := await self._peers.request_sum(node_name, request, voters):
-                return voter_sum
-        except ObjectUnavailableError:
-            # A model that one node cannot read may be on another owner. A part with several nodes has tried those.
-            if len(request.assignments) > 1:
-                raise
-        return await self._reduce_voters(voters, request.excluded_names | {node_name})
+            verify_checksums(split_sum.stripes[0].checksums, voters)
+        except UnavailableError as error:
+            logger.error("%s, although every model matched its digest", error)
+            for key in list(self._partial_sums.results):  # This process's memory may be corrupt.
+                self._partial_sums.drop_result(key)
+            raise
+        return split_sum
 
-    async def _sum_locally(self, voters: VoterSet) -> VoterSum:
-        async with self._local_lock:
-            base = find_nearest_sum([self._empty_sum, self._local_sum], voters)
-            voter_sum = await update_sum(self._fusion, base, voters, self._models.read_model)
-            if not voter_sum.matches_voters():
-                self._local_sum = self._empty_sum
-                logger.error("the sum of %d verified models does not match their checksums", len(voters))
-                raise ObjectUnavailableError(f"the models on {self._node_name} do not match their checksums")
-            self._local_sum = voter_sum
-            return voter_sum
+    async def _encode_stripe(self, stripe: Stripe) -> EncodedStripe:
+        # Within one machine, compressing takes longer than the copies that it saves.
+        should_compress = len({node.host for node in self._reducers.nodes.values()}) > 1
+        byte_count = self._layout.sum_bytes // len(stripe.checksums)
+        return await run_arithmetic(byte_count, encode_stripe, stripe, should_compress)
 
-    def _find_cached_sum(self, voters: VoterSet) -> VoterSum | None:
-        return self._cache[voters][0] if voters in self._cache else None
-
-    def _cache_sum(self, voter_sum: VoterSum) -> VoterSum:
-        self._cache.pop(voter_sum.voters, None)
-        self._cache[voter_sum.voters] = (voter_sum, time.monotonic())
-        if len(self._cache) > MAX_CACHED_SUM_COUNT:
-            del self._cache[next(iter(self._cache))]
-        return voter_sum
+    async def _decode_stripe(self, encoded: EncodedStripe, stripe_id: StripeId) -> Stripe:
+        byte_count = self._layout.sum_bytes // stripe_id.count
+        return await run_arithmetic(byte_count, self._layout.decode_stripe, encoded, stripe_id)

@@ -108,7 +108,9 @@ class Store:
                 raise _get_first_error(errors) from None
 
     async def _get_cluster_layout(self, request: GetClusterLayout) -> ClusterLayout:
-        return ClusterLayout(self._references.view.nodes, self._references.view.catalog)
+        references = self._references
+        swept_keys = frozenset(key for key in request.model_keys if not references.is_known_live(key))
+        return ClusterLayout(references.view.nodes, references.view.catalog, swept_keys)
 
     async def _maintain_objects(self) -> None:
         await self._directory.open()

@@ -1,52 +1,60 @@
 """The calls that a reducer answers.
 
 A request names its voters in full, so it needs no earlier request, and any reducer can answer it. A call raises
-AttemptClosedError if a model is swept, ObjectUnavailableError if no copy of one can be read, and OverloadedError if a
-reducer has too many sums in progress. Another route would fail too, so these end the whole request.
+UnreadableModelsError if no copy of some models can be read, and OverloadedError if too many sums are in progress.
 """
 
 from expunge.catalog import Catalog
 from expunge.config import NodeConfig
-from expunge.control.sum_tree import Assignments, VoterSet
-from expunge.formats import Message, ObjectReference
+from expunge.formats import Message, Voter
 from expunge.protocol import Request
 from expunge.transport.rpc import BulkRequest
 
+VoterSet = frozenset[Voter]
 
-class EncodedSum(Message, frozen=True):
-    checksum: int
-    # 0 if `accumulators` is not compressed.
+
+class StripeId(Message, frozen=True):
+    """Part `index` of `count` equal parts of each accumulator, in the sum of `voters`."""
+
+    voters: VoterSet
+    index: int
+    count: int
+
+
+class EncodedStripe(Message, frozen=True):
+    # Of every stripe of the sum, by index.
+    checksums: list[int]
+    # 0 if `values` is not compressed.
     uncompressed_size: int
-    accumulators: memoryview
+    values: memoryview
 
 
-class GetSum(BulkRequest[EncodedSum], frozen=True):
-    """Return the sum of `voters`. Concurrent requests for the same voters share one reduction in the whole cluster."""
+class GetSum(BulkRequest[list[EncodedStripe]], frozen=True):
+    """Return all stripes of the sum of `voters`. Concurrent requests share one reduction in the whole cluster."""
 
     voters: VoterSet
 
 
-class ReduceModels(BulkRequest[EncodedSum], frozen=True):
-    """Return the sum of all voters in `assignments`, without calling the nodes in `excluded_names`."""
+class ReduceStripe(BulkRequest[EncodedStripe], frozen=True):
+    """Return a stripe, added up from the partial sums of the voters' owners."""
 
-    assignments: Assignments
-    excluded_names: frozenset[str]
-
-
-class ReadModel(BulkRequest[memoryview], frozen=True):
-    """Return a model. A fence needs one at once, and would wait behind a wave's writes at the store."""
-
-    reference: ObjectReference
+    stripe_id: StripeId
 
 
-class ProbeReducer(Request[None], frozen=True):
-    """A heartbeat. It does not share a connection with the sums, so a busy reducer answers it promptly."""
+class SumModels(BulkRequest[EncodedStripe], frozen=True):
+    """Return a stripe of a partial sum, which the reducer computes from the models without calling other reducers."""
+
+    stripe_id: StripeId
 
 
 class ClusterLayout(Message, frozen=True):
     nodes: list[NodeConfig]
     catalog: Catalog | None
+    swept_keys: frozenset[str]
 
 
 class GetClusterLayout(Request[ClusterLayout], frozen=True):
     """A reducer sends this to its node's store, which answers from its sweep view. The leader is not involved."""
+
+    # The store returns those that are garbage as `swept_keys`.
+    model_keys: frozenset[str]

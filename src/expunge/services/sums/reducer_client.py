@@ -1,0 +1,210 @@
+"""Distributes work over the reducers so that it needs no particular one.
+
+Any reducer computes the same result (I8), so processes that disagree about the members, or about which have failed,
+only repeat work. A call is repeated on another reducer if it fails, misses a ping, or takes far longer than the calls
+beside it. Calls that are all slow are not repeated, because that answers an overload with more work
+(journal/striped-sums.md).
+"""
+
+import asyncio
+import logging
+from asyncio import FIRST_COMPLETED
+from collections import Counter, defaultdict
+from collections.abc import Callable, Coroutine, Hashable, Iterable, Mapping, Sequence
+from enum import IntEnum
+from typing import Any, Generic, TypeVar
+
+from expunge.config import NodeConfig
+from expunge.control.replicas import REPLICA_COUNT, compute_quorum_size, rank_nodes
+from expunge.errors import ExpungeError, UnavailableError, UnreadableModelsError
+from expunge.protocol import Reply, Request
+from expunge.services.sums.protocol import VoterSet
+from expunge.transport.peer_table import get_address
+from expunge.transport.rpc import RpcPool
+
+logger = logging.getLogger(__name__)
+
+Item = TypeVar("Item", bound=Hashable)
+Result = TypeVar("Result")
+# Its list has one result, or none after an error.
+_Call = asyncio.Task[list[Result]]
+
+# A call is late after this multiple of the median duration in its round, plus this time for each of its levels.
+STRAGGLER_RATIO = 2
+STRAGGLER_SECONDS = 0.3
+# While most calls of a round are unanswered, they are late after this time for each level, plus that of summing one
+# node's models at this rate.
+LEVEL_TIMEOUT_SECONDS = 1.5
+MIN_SUMMED_BYTES_PER_SECOND = 50e6
+PING_INTERVAL_SECONDS = 0.2
+CALL_TIMEOUT_SECONDS = 60
+
+
+class CallLevel(IntEnum):
+    """A call gets more time than those that it causes, so the direct caller of a slow reducer replaces it first."""
+
+    SUM_MODELS = 1
+    REDUCE_STRIPE = 2
+    GET_SUM = 3
+
+
+class ReducerClient:
+    def __init__(self, pool: RpcPool, nodes: Sequence[NodeConfig]) -> None:
+        self.pool = pool
+        # By name. The highest number comes first, because the lowest ones usually run the quorum's processes too.
+        self.nodes: dict[str, NodeConfig] = {}
+        self._rankings: dict[str, list[str]] = {}
+        self.set_nodes(nodes)
+
+    def set_nodes(self, nodes: Sequence[NodeConfig]) -> None:
+        if nodes and set(nodes) != set(self.nodes.values()):
+            nodes = sorted(nodes, key=lambda node: (len(node.name), node.name), reverse=True)
+            self.nodes, self._rankings = {node.name: node for node in nodes}, {}
+
+    def rank_reducers(self, group: str, first_name: str | None = None) -> list[str]:
+        """Return all node names: `first_name`, if that is a member, and then the owners of the placement `group`."""
+        if group not in self._rankings:
+            self._rankings[group] = rank_nodes(group, self.nodes)
+        ranking = self._rankings[group]
+        return sorted(ranking, key=lambda name: name != first_name) if first_name else ranking
+
+    async def call_reducer(self, node: NodeConfig, request: Request[Reply]) -> Reply:
+        return await self.pool.call(*get_address(node, "reducer"), request, CALL_TIMEOUT_SECONDS)
+
+    async def distribute_items(
+        self,
+        rankings: Mapping[Item, Sequence[str]],
+        process_items: Callable[[NodeConfig, frozenset[Item]], Coroutine[Any, Any, Result]],
+        level: CallLevel,
+        voters: VoterSet,
+    ) -> list[Result]:
+        """Return results of `process_items` that cover each key of `rankings` exactly once.
+
+        An item goes to the first node of its ranking that is not avoided, and to REPLICA_COUNT nodes at most. Raises
+        UnreadableModelsError if a majority of those could not read a model, and otherwise UnavailableError.
+        """
+        node_bytes = sum(voter.reference.size for voter in voters) / len(self.nodes)
+        timeout_seconds = level * (LEVEL_TIMEOUT_SECONDS + node_bytes / MIN_SUMMED_BYTES_PER_SECOND)
+        distribution = _Distribution(self, process_items, level * STRAGGLER_SECONDS, timeout_seconds)
+        return await distribution.run_round(rankings, min(REPLICA_COUNT, len(self.nodes)))
+
+
+class _Distribution(Generic[Item, Result]):
+    """Each round calls a node once. The next round takes the items of its failed and late calls."""
+
+    def __init__(
+        self,
+        client: ReducerClient,
+        process_items: Callable[[NodeConfig, frozenset[Item]], Coroutine[Any, Any, Result]],
+        straggler_seconds: float,
+        timeout_seconds: float,
+    ) -> None:
+        self._pool = client.pool
+        self._nodes = client.nodes
+        self._process_items = process_items
+        self._straggler_seconds = straggler_seconds
+        self._timeout_seconds = timeout_seconds
+        # The number of calls that could not read a model, by its key.
+        self._unreadable_counts: Counter[str] = Counter()
+        self._last_error = "no answer"
+
+    async def run_round(self, rankings: Mapping[Item, Sequence[str]], round_count: int) -> list[Result]:
+        """`round_count` rounds remain, including this one."""
+        assignments = self._assign_items(rankings)
+        calls = {name: asyncio.create_task(self._call_node(name, items)) for name, items in assignments.items()}
+        try:
+            await self._wait_for_calls(calls, is_last_round=round_count == 1)
+            results = [result for call in calls.values() if call.done() for result in call.result()]
+            if not (open_calls := {name: call for name, call in calls.items() if not _has_succeeded(call)}):
+                return results
+            if round_count == 1 or max(self._unreadable_counts.values(), default=0) >= REPLICA_COUNT:
+                raise self._create_error()
+            next_rankings = {
+                item: [other_name for other_name in rankings[item] if other_name != name]
+                for name in open_calls
+                for item in assignments[name]
+            }
+            return results + await self._replace_calls(open_calls, next_rankings, round_count - 1)
+        finally:
+            _cancel_tasks(calls.values())
+
+    def _assign_items(self, rankings: Mapping[Item, Sequence[str]]) -> dict[str, frozenset[Item]]:
+        states = {name: self._pool.peers.get_state(node, "reducer") for name, node in self._nodes.items()}
+        assignments = defaultdict(list)
+        for item, names in rankings.items():
+            assignments[min(names, key=states.__getitem__) if states[names[0]] else names[0]].append(item)
+        return {name: frozenset(items) for name, items in assignments.items()}
+
+    async def _call_node(self, name: str, items: frozenset[Item]) -> list[Result]:
+        try:
+            return [await self._process_items(self._nodes[name], items)]
+        except UnreadableModelsError as error:
+            self._unreadable_counts.update(error.list_keys())
+        except ExpungeError as error:
+            self._last_error = f"{name}: {error}"
+        return []
+
+    async def _wait_for_calls(self, calls: Mapping[str, _Call[Result]], is_last_round: bool) -> None:
+        """Return when every call has ended, has missed a ping, or is late.
+
+        Nothing replaces a call of the last round, so that is never late unless the round has already failed.
+        """
+        loop = asyncio.get_running_loop()
+        start_time = loop.time()
+        deadline = start_time + self._timeout_seconds
+        watches = {asyncio.create_task(self._watch_call(self._nodes[name], call)) for name, call in calls.items()}
+        try:
+            while watches:
+                success_count = sum(map(_has_succeeded, calls.values()))
+                if 2 * success_count >= len(calls):
+                    straggler_seconds = STRAGGLER_RATIO * (loop.time() - start_time) + self._straggler_seconds
+                    deadline = min(deadline, start_time + straggler_seconds)
+                has_failure = success_count + len(watches) < len(calls)
+                timeout_seconds = deadline - loop.time() if has_failure or not is_last_round else None
+                ended, watches = await asyncio.wait(watches, timeout=timeout_seconds, return_when=FIRST_COMPLETED)
+                if not ended:
+                    return
+        finally:
+            _cancel_tasks(watches)
+
+    async def _watch_call(self, node: NodeConfig, call: _Call[Result]) -> None:
+        """Return when `call` has ended, or `node` has missed a ping."""
+        while not (await asyncio.wait([call], timeout=PING_INTERVAL_SECONDS))[0]:
+            ping = asyncio.create_task(self._pool.send_ping(get_address(node, "reducer")))
+            await asyncio.wait([call, ping], return_when=FIRST_COMPLETED)
+            if ping.done() and not ping.result():
+                return
+
+    async def _replace_calls(
+        self, calls: Mapping[str, _Call[Result]], rankings: Mapping[Item, Sequence[str]], round_count: int
+    ) -> list[Result]:
+        """Return the results of the next round, or those of `calls` if they are only late, and succeed first."""
+        next_round = asyncio.create_task(self.run_round(rankings, round_count))
+        late_calls = asyncio.create_task(asyncio.wait(calls.values()))
+        try:
+            await asyncio.wait([next_round, late_calls], return_when=FIRST_COMPLETED)
+            if not next_round.done() and all(map(_has_succeeded, calls.values())):
+                return [result for call in calls.values() for result in call.result()]
+            results = await next_round
+        finally:
+            _cancel_tasks([next_round, late_calls])
+        for name in calls:
+            if not self._pool.peers.is_avoided(self._nodes[name], "reducer"):
+                logger.info("avoiding the reducer of %s, because others finished its work first", name)
+            self._pool.peers.report_degraded(self._nodes[name], "reducer")
+        return results
+
+    def _create_error(self) -> ExpungeError:
+        required_count = compute_quorum_size(len(self._nodes))
+        if keys := [key for key, count in self._unreadable_counts.items() if count >= required_count]:
+            return UnreadableModelsError.from_keys(keys)
+        return UnavailableError(f"no reducer returned the sum; {self._last_error}")
+
+
+def _has_succeeded(call: _Call[Result]) -> bool:
+    return call.done() and bool(call.result())
+
+
+def _cancel_tasks(tasks: Iterable[asyncio.Task[Any]]) -> None:
+    for task in tasks:
+        task.cancel()
