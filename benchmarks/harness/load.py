@@ -16,6 +16,8 @@ from urllib.parse import urlsplit
 import msgspec
 import numpy as np
 
+from expunge.models.memory_files import create_memory_descriptor
+
 SOURCE_FILE = Path(__file__).with_name("load_generator.c")
 REQUESTS_PER_THREAD_SECOND = 20_000
 # `status` is 0 without a reply, and `sent_at` is 0 for a request that timed out before a connection was free.
@@ -105,7 +107,7 @@ class LoadGenerator:
 
     def __enter__(self) -> Self:
         # Records go to memory, because a write to a disk that the cluster saturates would stall the generator.
-        self._output = os.fdopen(os.memfd_create("records"), "rb")
+        self._output = os.fdopen(create_memory_descriptor("records"), "rb")
         self._process = subprocess.Popen(
             list(map(str, self._arguments)), stdin=subprocess.PIPE, stdout=self._output, env=self._environment
         )

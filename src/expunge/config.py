@@ -106,7 +106,8 @@ class ServingConfig(Section, frozen=True):
 
 
 class TrainingConfig(Section, frozen=True):
-    slots_per_node: Annotated[int, Meta(ge=1, le=256)] = 2
+    # None follows the usable CPUs. See `cluster/resource_limits.py`.
+    slots_per_node: Annotated[int, Meta(ge=1, le=256)] | None = None
     min_slice_seconds: NonNegativeSeconds = 0
     # Each shard is audited in the background at this interval. 0 disables background audits.
     audit_interval_seconds: NonNegativeSeconds = 86400
@@ -302,6 +303,10 @@ class ProcessSettings(Struct, frozen=True, kw_only=True):
     skips_archive_check: bool = False
     # The roles that this node runs.
     node_roles: tuple[Role, ...] = ()
+    # The trainer processes of this node, if it has that role.
+    trainer_count: int = 0
+    # This node's share of the memory that the machine's processes may use. 0 is unknown.
+    memory_bytes: int = 0
     # The record when the supervisor created this process. `open_quorum_view` follows later changes.
     quorum: Quorum | None = None
 

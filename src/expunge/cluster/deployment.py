@@ -16,6 +16,7 @@ from expunge.cluster.archive_location import get_default_archive_directory
 from expunge.cluster.credentials import generate_secrets, read_secrets, write_secrets
 from expunge.cluster.files import read_versioned_json, write_private_file
 from expunge.cluster.founding import fill_omitted_keys, list_omitted_keys
+from expunge.cluster.resource_limits import compute_default_slot_count, count_usable_memory_bytes
 from expunge.cluster.validation import check_cluster_config
 from expunge.config import (
     DEFAULT_BASE_PORT,
@@ -86,6 +87,14 @@ class Deployment:
         """The prefix of the `s3` object store. The first access records this deployment as its owner."""
         return self.create_bucket_binder().bind_prefix(self.is_restoring) if self.config.cluster.s3 else None
 
+    @functools.cached_property
+    def trainer_count(self) -> int:
+        """The trainer processes of each node."""
+        return self.config.training.slots_per_node or compute_default_slot_count(self._count_local_nodes())
+
+    def _count_local_nodes(self) -> int:
+        return 1 if self.node_name else len(self.config.cluster.nodes)
+
     def create_bucket_binder(self) -> "BucketBinder":
         from expunge.cluster.bucket_binding import BucketBinder  # Other deployments need not import obstore.
 
@@ -125,6 +134,7 @@ class Deployment:
     def list_processes(self, quorum: Quorum | None = None) -> list[ProcessSettings]:
         quorum = quorum or self.read_quorum()
         sqlite_path, stored = self.get_sqlite_path(), read_stored_cluster(self.data_directory)
+        memory_bytes = count_usable_memory_bytes() // self._count_local_nodes()
         default_archive = None if self.node_name else str(get_default_archive_directory(self.data_directory))
         return [
             ProcessSettings(
@@ -140,6 +150,8 @@ class Deployment:
                 is_restoring=self.is_restoring,
                 start_id=self.start_id,
                 node_roles=self.roles,
+                trainer_count=self.trainer_count,
+                memory_bytes=memory_bytes,
                 quorum=quorum,
                 bucket_prefix=self.bucket_prefix,
                 is_local_cluster=self.node_name is None,
@@ -166,7 +178,7 @@ class Deployment:
             "ledger": int(is_quorum_node),
             "controller": int(is_quorum_node),
             "etcd": int(is_quorum_node and cluster.has_managed_etcd()),
-            "trainer": self.config.training.slots_per_node,
+            "trainer": self.trainer_count,
             "predictor": self.config.serving.processes_per_node,
         }[role]
 

@@ -17,6 +17,7 @@ from expunge.client.endpoints import parse_urls
 from expunge.client.gateways import Gateways
 from expunge.client.session import HttpRequest, HttpSession, decode_reply
 from expunge.cluster.processes import THREAD_COUNT_VARIABLES
+from expunge.cluster.resource_limits import count_usable_cpus
 from expunge.errors import InvalidInputError
 from expunge.format_versions import PROTOCOL_VERSION
 from expunge.services.worker.protocol import ENROLLMENT_PATH, Enrollment, EnrollmentRequest
@@ -40,7 +41,7 @@ def run_worker(
     Parameters
     ----------
     slots
-        The number of trainer slots. The default is one for each CPU, or none with --predictors.
+        The number of trainer slots. The default is one for each usable CPU, or none with --predictors.
     predictors
         The number of predictor processes. They share one port.
     host
@@ -51,7 +52,7 @@ def run_worker(
         Print the result as JSON.
     """
     if slots is None:
-        slots = 0 if predictors else _count_cpus()
+        slots = 0 if predictors else count_usable_cpus()
     if not (min(slots, predictors) >= 0 and 1 <= slots + predictors <= MAX_PROCESS_COUNT):
         raise InvalidInputError(
             f"--slots {slots} and --predictors {predictors} must not be negative, and total 1 to {MAX_PROCESS_COUNT}"
@@ -66,7 +67,8 @@ def run_worker(
     enrollment = asyncio.run(_fetch_enrollment(address, request, connection.timeout_seconds))
     if enrollment.protocol_version != PROTOCOL_VERSION:
         raise InvalidInputError(
-            f"the cluster has protocol version {enrollment.protocol_version}, and this build has {PROTOCOL_VERSION}"
+            f"the cluster has protocol version {enrollment.protocol_version}, and this build has {PROTOCOL_VERSION}:"
+            " install the cluster's release on this worker"
         )
     # The numerical libraries read these variables when they are imported.
     os.environ.update(dict.fromkeys(THREAD_COUNT_VARIABLES, "1"))
@@ -83,10 +85,6 @@ def run_worker(
         WorkerSupervisor(enrollment, settings).run_until_stopped(
             slots, predictors, connection.timeout_seconds, lambda: print_result(result, text, json)
         )
-
-
-def _count_cpus() -> int:
-    return len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
 
 
 def _find_local_address(address: ClusterAddress) -> str:

@@ -189,7 +189,7 @@ class Store:
             lost_keys=self._repairer.list_lost_keys(),
             free_bytes=self._directory.get_free_bytes(),
             model_error=self._settings.model_error,
-            trainer_count=config.training.slots_per_node if "trainer" in roles else 0,
+            trainer_count=self._settings.trainer_count if "trainer" in roles else 0,
             predictor_count=config.serving.processes_per_node if "predictor" in roles else 0,
             directory="" if self._settings.is_local_cluster else self._settings.node_directory,
             deleted_directories=self._list_deleted_directories(),
