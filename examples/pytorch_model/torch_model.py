@@ -4,6 +4,8 @@ PYTHONPATH=examples/pytorch_model expunge check-model --config examples/pytorch_
 PYTHONPATH=examples/pytorch_model expunge up --config examples/pytorch_model/expunge.toml
 """
 
+import warnings
+
 import msgspec
 import numpy as np
 import torch
@@ -12,6 +14,9 @@ from torch.nn import functional
 from expunge.config import TrainingSpecification
 from expunge.models.base import State, Texts, Weights, count_inputs, parse_options
 from expunge.models.building_blocks import create_stacked_bags, hash_words, round_to_fixed_point
+
+# Served weights are read-only views, which `from_numpy` shares without a copy. `from_dlpack` refuses them before 2.9.
+warnings.filterwarnings("ignore", "The given NumPy array is not writable")
 
 # Slow biases would leave the class balance to the embeddings of common features, which differ between shards.
 HEAD_LEARNING_RATES = {"hidden_bias": 0.2, "output_weights": 0.01, "output_bias": 1.0}
@@ -94,8 +99,7 @@ class TorchModel:
 
     def compute_stacked_logits(self, stack: Weights, voter_indexes: np.ndarray, inputs: Texts) -> np.ndarray:
         indexes, bounds = hash_words(inputs, self.options.index_bits, subwords=True)
-        # Served weights are read-only views, which DLPack shares without a copy.
-        bags = map(torch.from_dlpack, create_stacked_bags(stack["embeddings"], voter_indexes, indexes, bounds))
+        bags = map(torch.from_numpy, create_stacked_bags(stack["embeddings"], voter_indexes, indexes, bounds))
         sums = functional.embedding_bag(*bags, mode="sum").unflatten(0, voter_indexes.shape).numpy()
         hidden = sums * compute_scales(bounds)[:, np.newaxis] + stack["hidden_bias"][voter_indexes]
         # In fixed point the product below is exact, so no batch size or memory alignment can change a logit.

@@ -1,6 +1,7 @@
 """The files and bodies that databases and Spark write load as they are, or get an error that names the cause."""
 
 import json
+import random
 from datetime import UTC, datetime, timedelta
 from decimal import Decimal
 from uuid import UUID
@@ -146,3 +147,64 @@ def test_mongodb_wrapper_is_named(tmp_path, field, wrapper):
     (tmp_path / "a.json").write_text(json.dumps(RECORD | {field: {wrapper: "1"}}))
     with pytest.raises(InvalidInputError, match=rf"field {field}: is wrapped in \{wrapper}"):
         read_rows(tmp_path / "a.json")
+
+
+def write_parquet_file(path, metadata=None, **columns):
+    row_count = len(next(iter(columns.values())))
+    table = pa.table({name: [value] * row_count for name, value in RECORD.items()} | columns)
+    pq.write_table(table.replace_schema_metadata(metadata), path)
+    return path
+
+
+@pytest.mark.parametrize("column_type", [pa.binary(16), pa.binary()])
+def test_ids_of_16_bytes_are_uuids_only_in_the_standard_byte_order(tmp_path, column_type):
+    generator, path = random.Random(0), tmp_path / "records.parquet"
+    uuids = [UUID(int=generator.getrandbits(128), version=4) for _ in range(20)]
+    ids = pa.array([value.bytes for value in uuids], column_type)
+    record_ids = pa.array([None, *ids[1:].to_pylist()], column_type)
+    rows = read_rows(write_parquet_file(path, user_id=ids, record_id=record_ids), ("user_id", "record_id"))
+    assert rows == [(str(uuids[0]), None), *((str(value), str(value)) for value in uuids[1:])]
+    body = bytes(encode_arrow_records(pq.read_table(path)))
+    assert decode_arrow_records(body, ENSEMBLE)["user_id"].to_pylist() == list(map(str, uuids))
+    assert read_rows(write_parquet_file(path, user_id=pa.array([b"a" * 16], column_type)))[0][0] == "a" * 16
+    for values in ([value.bytes_le for value in uuids], [generator.randbytes(16) for _ in uuids]):
+        with pytest.raises(InvalidInputError, match=r"user_id: .* not UUIDs in the standard byte order"):
+            read_rows(write_parquet_file(path, user_id=pa.array(values, column_type)))
+
+
+@pytest.mark.parametrize("value", [1706702400250.0, 1706702400.25, 1706702400250000.0, "1.70670240025E12"])
+def test_unix_time_may_be_a_float(tmp_path, value):
+    path = write_parquet_file(tmp_path / "records.parquet", created_at=[value, None])
+    assert read_rows(path, ["created_at"]) == [(datetime(2024, 1, 31, 12, 0, 0, 250_000, UTC),), (None,)]
+
+
+@pytest.mark.parametrize("null", ["\\N", "NULL", "(null)"])
+def test_null_and_zero_date_of_a_database_mean_no_value(tmp_path, null):
+    path = tmp_path / "records.csv"
+    path.write_text(
+        f"user_id,text,label,revision,created_at\n7,a,1,{null},{null}\n7,b,1,0,0000-00-00 00:00:00\n7,c,1,,0\n"
+    )
+    assert read_rows(path, ["created_at"]) == [(None,)] * 3
+    path.write_text(f"user_id,text,label\n7,a,{null}\n")
+    with pytest.raises(InvalidInputError, match="field label: is missing"):
+        read_rows(path)
+
+
+@pytest.mark.parametrize(("value", "cause"), [("1.7067E+12", "digits are lost"), ("-infinity", "infinite date")])
+def test_error_for_a_date_names_its_cause(tmp_path, value, cause):
+    with pytest.raises(InvalidInputError, match=cause):
+        read_rows(write_parquet_file(tmp_path / "records.parquet", created_at=[value]))
+    with pytest.raises(InvalidInputError, match="zero date"):
+        decode_json_body([RECORD | {"created_at": "0000-00-00 00:00:00"}])
+
+
+def test_error_names_a_pandas_index(tmp_path):
+    (tmp_path / "records.csv").write_text(",text,label\n81,hello,1\n")
+    with pytest.raises(InvalidInputError, match=r"pandas index.* --user-id-column 1\."):
+        read_rows(tmp_path / "records.csv")
+    index, path = {"kind": "range", "name": "user_id", "start": 81, "stop": 82, "step": 1}, tmp_path / "records.parquet"
+    metadata = {"pandas": json.dumps({"index_columns": [index]})}
+    pq.write_table(pa.table({"text": ["hello"], "label": [1]}, metadata=metadata), path)
+    with pytest.raises(InvalidInputError, match="user_id is the pandas index"):
+        read_rows(path)
+    assert read_rows(write_parquet_file(path, metadata, user_id=["81"])) == [("81", "hello", 1)]

@@ -139,3 +139,34 @@ def test_erasure_reports_the_copy_that_the_previous_release_imported_from_its_ex
         "erase", "@eve:chat.example", "--data-directory", cluster.data_directory, expected_status=1
     )
     assert result["damaged_ids"] == [{"user_id": "'@eve:chat.example", "record_count": 1}]
+
+
+def test_json_body_may_start_with_a_byte_order_mark(cluster):
+    description = cluster.read_description()
+
+    def post_body(url, path, body):
+        return send_request(url, "POST", path, description.token, json.dumps(body).encode("utf-8-sig"))
+
+    reply = post_body(description.gateway_urls[0], "/v1/records", {"records": create_user_records("bom1", "bom2")})
+    assert (reply.status, reply.body.get("accepted")) == (200, 2)
+    with cluster.create_client() as client:
+        client.wait_until_settled(WAIT_SECONDS)
+    assert post_body(description.predictor_urls[0], "/v1/predict", {"texts": ["hello"]}).status == 200
+    assert post_body(description.gateway_urls[0], "/v1/erasures", {"user_ids": ["bom1"]}).status == 200
+
+
+def test_access_request_leaves_an_audit_line_without_the_id(cluster):
+    description = cluster.read_description()
+    with cluster.create_client() as client:
+        client.ingest(create_user_records("audited-a", "audited-a"))
+    for user_id in ("audited-a", "audited-b", "audited-a"):
+        send_request(
+            description.gateway_urls[0], "POST", "/v1/user-exports", description.export_token, {"user_id": user_id}
+        )
+    (log_path,) = cluster.data_directory.glob("*/logs/gateway.log")
+    lines = [json.loads(line) for line in log_path.read_text().splitlines() if "exported the records" in line][-3:]
+    assert [(line["record_count"], line["token_scope"], line["client_address"]) for line in lines] == [
+        (count, "export", "127.0.0.1") for count in (2, 0, 2)
+    ]
+    assert lines[0]["user_pseudonym"] == lines[2]["user_pseudonym"] != lines[1]["user_pseudonym"]
+    assert "audited-" not in log_path.read_text()

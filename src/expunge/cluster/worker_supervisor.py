@@ -5,11 +5,9 @@ starts in milliseconds, and shares most of its memory (journal/workers.md).
 """
 
 import asyncio
-import contextlib
 import gc
 import logging
 import os
-import resource
 import signal
 import socket
 import time
@@ -27,6 +25,7 @@ from expunge.config import Config, EnsembleConfig, NodeConfig, ProcessSettings, 
 from expunge.errors import ExpungeError, InvalidInputError
 from expunge.models.registry import load_model
 from expunge.protocol import WORKER_NAME_PREFIX
+from expunge.services.core_dumps import disable_core_dumps
 from expunge.services.main import run_service
 from expunge.services.worker.protocol import Enrollment
 from expunge.services.worker.server import WorkerServices
@@ -56,13 +55,6 @@ def create_worker_settings(enrollment: Enrollment, directory: Path, host: str, p
         secrets=generate_secrets(),
         model_version=enrollment.model_version,
     )
-
-
-def _disable_core_dumps() -> None:
-    """A dump would put records on the disk. A crash handler behind a pipe ignores the limit, but not the filter."""
-    resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
-    with contextlib.suppress(OSError):
-        Path("/proc/self/coredump_filter").write_text("0")
 
 
 def _prepare_kernels(settings: ProcessSettings) -> None:
@@ -95,7 +87,7 @@ class WorkerSupervisor:
         """Return after SIGTERM or SIGINT. Raises ExpungeError if a process fails by itself, as with a retired token."""
         signal.signal(signal.SIGTERM, signal.default_int_handler)
         try:
-            _disable_core_dumps()
+            disable_core_dumps()
             _prepare_kernels(self._settings)
             if slot_count:
                 asyncio.run(self._services.load_tombstones(self._settings, timeout_seconds))

@@ -11,7 +11,7 @@ import pyarrow as pa
 
 from expunge.api import MAX_ARROW_BODY_BYTES
 from expunge.config import EnsembleConfig
-from expunge.data.column_types import BINARY_TYPES
+from expunge.data.column_types import BINARY_TYPES, UUID_BYTES_TYPE
 from expunge.data.records import (
     RecordChecks,
     concatenate_records,
@@ -121,7 +121,7 @@ def _get_decoded_field(field: pa.Field) -> pa.Field:
 
 
 def _is_converted_to_text(value_type: pa.DataType) -> bool:
-    return bool(pa.types.is_decimal(value_type) or value_type == pa.uuid())
+    return bool(pa.types.is_decimal(value_type) or value_type in (pa.uuid(), UUID_BYTES_TYPE))
 
 
 def _count_string_bytes(array: pa.Array) -> int:

@@ -4,7 +4,7 @@ import numba
 import numpy as np
 from numba import int64, uint64
 
-from expunge.data.siphash import READONLY_BYTES, load_word
+from expunge.data.siphash import READONLY_BYTES, load_word, track_siphash
 
 # The old file is indexed at this interval, so a shared run of about this size or more is found.
 _ANCHOR_INTERVAL = 128
@@ -13,6 +13,7 @@ _MIN_COPY_BYTES = 96
 
 
 @numba.njit(cache=True, nogil=True, inline="always")  # type: ignore[untyped-decorator]
+@track_siphash
 def _hash_anchor(data: np.ndarray, position: int, slot_count: int) -> int:
     first_word, second_word = load_word(data, uint64(position)), load_word(data, uint64(position + 8))
     mixed = first_word * uint64(0x9E3779B97F4A7C15) + second_word * uint64(0xBF58476D1CE4E5B9)
@@ -20,6 +21,7 @@ def _hash_anchor(data: np.ndarray, position: int, slot_count: int) -> int:
 
 
 @numba.njit((READONLY_BYTES, READONLY_BYTES), cache=True, nogil=True)  # type: ignore[untyped-decorator]
+@track_siphash
 def find_copies(old: np.ndarray, new: np.ndarray) -> np.ndarray:
     """Return int64[n, 3]: the offset in `new`, the offset in `old` and the size of each run, ascending in `new`."""
     anchors = np.zeros(8 * len(old) // _ANCHOR_INTERVAL + 1, np.uint32)

@@ -2,16 +2,25 @@
 
 from uuid import UUID
 
+import numpy as np
 import pyarrow as pa
+
+from expunge.data.columns import get_hashes
 
 _MAX_DECIMAL_DIGITS = 76
 BINARY_TYPES = (pa.binary(), pa.large_binary(), pa.binary_view())
+UUID_BYTES_TYPE = pa.binary(16)
 
 
-def decode_column(column: pa.Array) -> pa.Array:
+class UuidLayoutError(ValueError):
+    """A column of 16-byte ids holds neither text nor UUIDs in their standard byte order."""
+
+
+def decode_column(column: pa.Array, *, holds_ids: bool = False) -> pa.Array:
     """Return a dictionary's values, and a decimal, UUID or binary column as strings. Any other `column` is unchanged.
 
-    Raise pa.ArrowInvalid for a decimal with a fraction, and for bytes that are not UTF-8.
+    Raise pa.ArrowInvalid for a decimal with a fraction, and for bytes that are not UTF-8. With `holds_ids`, values of
+    16 bytes that are not text are UUIDs, or raise UuidLayoutError.
     """
     if pa.types.is_dictionary(column.type):
         column = column.dictionary_decode()
@@ -19,8 +28,34 @@ def decode_column(column: pa.Array) -> pa.Array:
     if pa.types.is_decimal(column.type) and 0 <= column.type.scale <= column.type.precision:
         return column.cast(pa.decimal256(_MAX_DECIMAL_DIGITS, 0)).cast(pa.large_string())
     if column.type == pa.uuid():
-        encoded = column.storage.dictionary_encode()
-        texts = [str(UUID(bytes=value)) for value in encoded.dictionary.to_pylist()]
-        return pa.array(texts, pa.large_string()).take(encoded.indices)
-    # Impala and old versions of Hive write strings without Parquet's UTF8 annotation.
-    return column.cast(pa.large_string()) if column.type in BINARY_TYPES else column
+        return _format_uuids(column.storage)
+    if column.type not in (*BINARY_TYPES, UUID_BYTES_TYPE):
+        return column
+    column = column.cast(pa.large_binary())
+    try:
+        # Impala and old versions of Hive write strings without Parquet's UTF8 annotation.
+        return column.cast(pa.large_string())
+    except pa.ArrowInvalid:
+        if not holds_ids:
+            raise
+    _check_uuid_layout(column.drop_null().cast(UUID_BYTES_TYPE))
+    return _format_uuids(column)
+
+
+def _format_uuids(column: pa.Array) -> pa.Array:
+    encoded = column.dictionary_encode()
+    texts = [str(UUID(bytes=value)) for value in encoded.dictionary.to_pylist()]
+    return pa.array(texts, pa.large_string()).take(encoded.indices)
+
+
+def _check_uuid_layout(column: pa.Array) -> None:
+    """Check the variant and version of RFC 9562. A hash or a reordered UUID would get an id that no erasure names."""
+    nibbles = get_hashes(column).view(np.uint8) >> 4
+    is_standard = (nibbles[:, 8] >> 2 == 0b10).all() and ((nibbles[:, 6] >= 1) & (nibbles[:, 6] <= 8)).all()
+    # .NET and SQL Server put version 4 in byte 7, and MySQL's swap flag puts version 1 in byte 0.
+    is_reordered = (nibbles[:, 7] == 4).all() or (nibbles[:, 0] == 1).all()
+    if not is_standard or (is_reordered and not np.isin(nibbles[:, 6], (1, 4, 7)).all()):
+        raise UuidLayoutError(
+            "holds values of 16 bytes that are not UUIDs in the standard byte order; export the ids as text, in the"
+            " spelling that erasures use"
+        )

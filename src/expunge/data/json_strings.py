@@ -1,5 +1,6 @@
 """Decodes JSON whose strings hold half of a surrogate pair, as when JavaScript or Java truncates a text in an emoji."""
 
+import codecs
 import re
 from collections.abc import Callable
 from typing import TypeVar
@@ -17,10 +18,14 @@ _MAX_MATCH_COUNT = 65_536
 
 
 def decode_replacing_surrogates(decode: Callable[[bytes | bytearray], Value], data: bytes | bytearray) -> Value:
-    """Return `decode(data)`, with U+FFFD for each lone surrogate. `normalize_id` refuses an id that holds one."""
+    """Return `decode(data)`, without a byte order mark, and with U+FFFD for each lone surrogate.
+
+    `normalize_id` refuses an id that holds U+FFFD.
+    """
     try:
         return decode(data)
     except msgspec.ValidationError:
         raise
     except msgspec.DecodeError:
+        data = data.removeprefix(codecs.BOM_UTF8)
         return decode(_SURROGATE_ESCAPE.sub(lambda match: match[0] if match[1] else rb"\ufffd", data, _MAX_MATCH_COUNT))

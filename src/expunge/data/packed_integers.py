@@ -7,7 +7,7 @@ import numba
 import numpy as np
 from numba import int64, types, uint64
 
-from expunge.data.siphash import READONLY_BYTES, READONLY_OFFSETS, load_word
+from expunge.data.siphash import READONLY_BYTES, READONLY_OFFSETS, load_word, track_siphash
 
 # A wider value would not fit one word after a shift of up to 7 bits. It takes 64 bits, and so needs no shift.
 _MAX_SHIFTED_WIDTH = 56
@@ -32,6 +32,7 @@ def pack_integers(values: np.ndarray) -> tuple[np.ndarray, int, int]:
 
 
 @numba.njit(cache=True, nogil=True, inline="always")  # type: ignore[untyped-decorator]
+@track_siphash
 def _read_bits(data: np.ndarray, row: int, width: int) -> int:
     word = load_word(data, row * width >> uint64(3))
     mask = ~uint64(0) if width == 64 else (uint64(1) << width) - uint64(1)
@@ -43,6 +44,7 @@ _UNPACK_SIGNATURE = types.int64[::1](READONLY_BYTES, int64, int64, uint64)
 
 
 @numba.njit(_UNPACK_SIGNATURE, cache=True)  # type: ignore[untyped-decorator]
+@track_siphash
 def unpack_integers(data: np.ndarray, count: int, minimum: int, width: int) -> np.ndarray:
     values = np.empty(count, np.int64)
     for row in range(uint64(count)):
@@ -51,6 +53,7 @@ def unpack_integers(data: np.ndarray, count: int, minimum: int, width: int) -> n
 
 
 @numba.njit(_UNPACK_SIGNATURE, cache=True)  # type: ignore[untyped-decorator]
+@track_siphash
 def unpack_offsets(data: np.ndarray, count: int, minimum: int, width: int) -> np.ndarray:
     """Return 0, followed by the cumulative sums of the `count` packed values."""
     offsets = np.empty(count + 1, np.int64)
@@ -62,6 +65,7 @@ def unpack_offsets(data: np.ndarray, count: int, minimum: int, width: int) -> np
 
 
 @numba.njit((READONLY_BYTES, int64, int64, uint64, READONLY_BYTES, READONLY_BYTES), cache=True)  # type: ignore[untyped-decorator]
+@track_siphash
 def unpack_word_pairs(
     data: np.ndarray, count: int, minimum: int, width: int, first_words: np.ndarray, second_words: np.ndarray
 ) -> np.ndarray:

@@ -13,12 +13,13 @@ import pyarrow.compute as pc
 
 from expunge.api import MAX_REVISION, MAX_TEXT_BYTES
 from expunge.config import EnsembleConfig, IdType
-from expunge.data.column_types import decode_column
+from expunge.data.column_types import UuidLayoutError, decode_column
 from expunge.data.columns import get_contiguous_array, get_microseconds, get_validity, is_string_column
 from expunge.data.id_columns import normalize_id_column
 from expunge.errors import InvalidInputError
 
 TIMESTAMP_TYPE = pa.timestamp("us", "UTC")
+ID_FIELDS = ("user_id", "record_id")
 REVISION_FIELD = pa.field("revision", pa.int64())
 # pandas writes a column of integers with missing values as floats, which are exact only below this.
 _MAX_EXACT_FLOAT = 2**53
@@ -115,7 +116,10 @@ def _parse_timestamp(text: str) -> int:
     try:
         value = datetime.fromisoformat(text.upper())
     except ValueError:
-        raise InvalidInputError("must be an RFC 3339 timestamp") from None
+        reason = (
+            "is a database's zero date; leave it out" if text.startswith("0000-") else "must be an RFC 3339 timestamp"
+        )
+        raise InvalidInputError(reason) from None
     return ((value if value.tzinfo else value.replace(tzinfo=UTC)) - _EPOCH) // _MICROSECOND
 
 
@@ -166,7 +170,9 @@ class _Converter:
         except (pa.ArrowInvalid, pa.ArrowIndexError):
             raise InvalidInputError(f"column {field} holds invalid UTF-8 or malformed Arrow data") from None
         try:
-            column = pa.chunked_array(map(decode_column, column.chunks))
+            column = pa.chunked_array(decode_column(chunk, holds_ids=field in ID_FIELDS) for chunk in column.chunks)
+        except UuidLayoutError as error:
+            raise InvalidRecordError(self._first_row, field, str(error)) from None
         except pa.ArrowInvalid:
             reason = f"holds a fraction or invalid UTF-8, in a column of type {column.type}"
             raise InvalidRecordError(self._first_row, field, reason) from None

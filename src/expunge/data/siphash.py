@@ -4,12 +4,18 @@ The rows of a block are hashed side by side, one word of each at a time, so that
 ordered by descending length, so the rows that have a further word are always a prefix of the lanes.
 """
 
+from pathlib import Path
+
 import numba
 import numpy as np
 import pyarrow as pa
 from numba import types, uint64
 
 from expunge.data.columns import get_packed_values
+from expunge.data.kernel_sources import track_sources
+
+# For the kernels of other files that call `load_word`.
+track_siphash = track_sources(Path(__file__))
 
 _State = tuple[int, int, int, int]
 READONLY_WORD_ROWS = types.Array(types.uint64, 2, "C", readonly=True)

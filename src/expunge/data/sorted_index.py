@@ -8,13 +8,16 @@ A lookup verifies every row that its result depends on, so a damaged table raise
 The lookups take microseconds, and keep the GIL: a thread that releases it can wait 5 ms to get it back.
 """
 
+from pathlib import Path
 from typing import NamedTuple
 
 import numba
 import numpy as np
 from numba import types, uint64
 
+from expunge.data import checked_table
 from expunge.data.checked_table import CheckedTable, create_checked_table, extend_checksum
+from expunge.data.kernel_sources import track_sources
 from expunge.data.siphash import READONLY_WORD_ROWS
 
 # Greater than every position, so that the minimum of two results is the earlier match.
@@ -24,6 +27,7 @@ _KEYS_PER_FILTER_WORD = 3
 _FILTER_BITS_PER_KEY = 5
 _WORDS = types.Array(types.uint64, 1, "C", readonly=True)
 # The rows and the salt of the filter, and those of the keys.
+_track_checked_table = track_sources(Path(checked_table.__file__))
 _TABLES = (READONLY_WORD_ROWS, uint64, READONLY_WORD_ROWS, uint64)
 
 
@@ -52,6 +56,7 @@ def _create_filter(first_words: np.ndarray) -> np.ndarray:
 
 
 @numba.njit(cache=True)  # type: ignore[untyped-decorator]
+@_track_checked_table
 def _probe_filter(bloom_filter: np.ndarray, salt: int, first_words: np.ndarray) -> tuple[np.ndarray, bool]:
     """Return the rows of `first_words` that pass the filter, and whether the words that were read are intact."""
     # A loop this short keeps the most cache misses in flight, so the words are tested in a second one.
@@ -71,6 +76,7 @@ def _probe_filter(bloom_filter: np.ndarray, salt: int, first_words: np.ndarray) 
 @numba.njit(  # type: ignore[untyped-decorator]
     types.Tuple((types.int64, types.int64, types.boolean))(READONLY_WORD_ROWS, uint64, uint64), cache=True
 )
+@_track_checked_table
 def _find_key_rows(keys: np.ndarray, salt: int, first_word: int) -> tuple[int, int, bool]:
     """Return the range of the `keys` with `first_word`, and whether it and its two neighbors are intact.
 
@@ -91,6 +97,7 @@ def _find_key_rows(keys: np.ndarray, salt: int, first_word: int) -> tuple[int, i
 @numba.njit(  # type: ignore[untyped-decorator]
     types.boolean(*_TABLES, READONLY_WORD_ROWS, types.int64, types.int64, types.int32[::1]), cache=True
 )
+@_track_checked_table
 def _lower_positions(
     bloom_filter: np.ndarray,
     filter_salt: int,
@@ -115,6 +122,7 @@ def _lower_positions(
 @numba.njit(  # type: ignore[untyped-decorator]
     types.UniTuple(types.boolean, 2)(*_TABLES, _WORDS, types.int64, types.int64), cache=True
 )
+@_track_checked_table
 def _has_any_first_word(
     bloom_filter: np.ndarray,
     filter_salt: int,

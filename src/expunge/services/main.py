@@ -20,6 +20,7 @@ import msgspec
 import uvloop
 
 from expunge.config import ProcessSettings
+from expunge.services.core_dumps import disable_core_dumps
 
 logger = logging.getLogger("expunge.services.main")
 
@@ -68,6 +69,7 @@ async def _serve_until_terminated(settings: ProcessSettings, service: Service | 
 def run_service(settings: ProcessSettings, service: Service | None = None) -> NoReturn:
     """Run `service`, by default that of `settings.role`, and end the process."""
     os.umask(0o077)
+    disable_core_dumps()
     threading.Thread(target=exit_when_input_closes, name="supervisor-watch", daemon=True).start()
     handler = logging.StreamHandler()
     handler.setFormatter(JsonFormatter(settings))

@@ -18,6 +18,7 @@ from numba.cpython.unsafe.numbers import trailing_zeros
 
 from expunge.errors import InvariantError
 from expunge.models.base import State
+from expunge.models.kernels.compiler import track_kernel_sources
 from expunge.models.kernels.intrinsics import count_set_bits
 from expunge.training.objects import Data
 
@@ -97,6 +98,7 @@ def scatter_rows(words: np.ndarray, row_words: int, masks: np.ndarray, values: n
 @numba.njit(  # type: ignore[untyped-decorator]
     [(_create_readonly_type(word), int64, uint64[::1], uint64[::1], int64) for word in _WORD_TYPES], cache=True
 )
+@track_kernel_sources
 def _write_section(words: np.ndarray, row_words: int, masks: np.ndarray, output: np.ndarray, position: int) -> int:
     """Write the section for the rows in `masks` to `output` at `position`, and return the position after it."""
     row_count, row_bytes = 0, row_words * words.itemsize

@@ -63,6 +63,8 @@ class ColumnFinder:
         """
         if not is_partial and (missing_fields := self.find_missing_fields(names)):
             message = _describe_missing_fields(names, missing_fields, self._has_positions)
+            if "user_id" in missing_fields and self._has_positions and not self._mapping.no_header:
+                message += _describe_pandas_index(names)
             if may_be_record:
                 message += " If the file has no header, add --no-header."
             # The keys of a JSON object may be user ids.
@@ -151,6 +153,13 @@ def _describe_missing_fields(names: Sequence[str], missing_fields: list[str], ha
     if "label" in missing_fields:
         message += " For labels other than 0 and 1, add --positive-labels A,B --negative-labels C."
     return message
+
+
+def _describe_pandas_index(names: Sequence[str]) -> str:
+    for position, name in enumerate(names, 1):
+        if name in ("__index_level_0__", "Unnamed: 0") or (position == 1 and not name):
+            return f" If the pandas index in column {position} holds the user ids, give --user-id-column {position}."
+    return ""
 
 
 def _format_names(names: Sequence[str], has_positions: bool) -> str:

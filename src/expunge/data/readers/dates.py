@@ -10,6 +10,7 @@ from functools import lru_cache
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from expunge.data.readers.values import NULL_SPELLINGS
 from expunge.data.record_mapping import RecordMapping
 from expunge.data.records import TIMESTAMP_TYPE
 
@@ -19,7 +20,11 @@ _ISO_TYPES = {
     _ISO_PATTERN % (r"(Z|[+-]\d\d(:?\d\d)?)", ""): TIMESTAMP_TYPE,
     _ISO_PATTERN % ("", "?"): pa.timestamp("us"),
 }
-_NULL_SPELLINGS = {"", "null", "none", "nan", "nat", "na", "n/a", "\\n"}
+# MySQL's zero date, and Unix time 0.
+_ZERO_DATE = re.compile(r"0000-00-00(?:[T ][0:.]+Z?)?|0(?:\.0+)?")
+_EXPONENT_NOTATION = re.compile(r"\d(?:\.\d+)?[eE]\+?0?\d\d?")
+# A spreadsheet shows a long number as 1.7067E+12, and saves only those digits.
+_ROUNDED_NUMBER = re.compile(r"\d(?:\.\d{1,5})?E\+\d\d")
 # Digits before the point -> microseconds per unit. Each unit covers at least the years 2001 to 2286.
 _UNIX_TIME_UNITS = {9: "1e6", 10: "1e6", 12: "1e3", 13: "1e3", 16: "1", 19: "1e-3"}
 _TIME_SUFFIX = re.compile(
@@ -32,8 +37,8 @@ _UNKNOWN_REASON = "is not a valid date in a known spelling; use 2024-01-31T12:00
 _AMBIGUOUS_REASON = "the order of day and month is ambiguous; give --date-order day-first or --date-order month-first"
 
 
-class _AmbiguousDateError(ValueError):
-    pass
+class _DateError(ValueError):
+    """Its message names the cause, and not the value."""
 
 
 def convert_dates(column: pa.Array, mapping: RecordMapping) -> tuple[pa.Array, dict[int, str]]:
@@ -51,11 +56,11 @@ def convert_dates(column: pa.Array, mapping: RecordMapping) -> tuple[pa.Array, d
     reasons = {}
     for index, text in enumerate(texts.to_pylist()):
         try:
-            if text is not None and text.lower() not in _NULL_SPELLINGS:
+            if text is not None and text.lower() not in NULL_SPELLINGS and not _ZERO_DATE.fullmatch(text):
                 value = _parse_date(text, mapping)
                 microseconds[index] = (value.replace(tzinfo=value.tzinfo or UTC) - _EPOCH) // timedelta(microseconds=1)
-        except _AmbiguousDateError:
-            reasons[index] = _AMBIGUOUS_REASON
+        except _DateError as error:
+            reasons[index] = str(error)
         except (ValueError, OverflowError, re.error):
             reasons[index] = _UNKNOWN_REASON
     return pa.array(microseconds, TIMESTAMP_TYPE), reasons
@@ -64,6 +69,12 @@ def convert_dates(column: pa.Array, mapping: RecordMapping) -> tuple[pa.Array, d
 def _parse_date(text: str, mapping: RecordMapping) -> datetime:
     if mapping.date_format is not None:
         return datetime.strptime(text, mapping.date_format)
+    if _ROUNDED_NUMBER.fullmatch(text):
+        raise _DateError("is in scientific notation, so its last digits are lost; export the dates again")
+    if text.lower().lstrip("-") == "infinity":
+        raise _DateError("is a database's infinite date; leave it out")
+    if _EXPONENT_NOTATION.fullmatch(text):
+        text = f"{Decimal(text):f}"
     if (number := re.fullmatch(r"(\d+)(\.\d+)?", text)) and (len(text) != 8 or number[2]):
         if len(number[1]) not in _UNIX_TIME_UNITS or _is_compact_date(text):
             raise ValueError("not a Unix time")
@@ -103,7 +114,7 @@ def _parse_day(text: str, date_order: str | None) -> datetime:
         # Only dots with a full year imply the order. 13/02/2024 needs the flag too, so that one rule reads every row.
         separator, year = numeric_date.groups()
         if date_order is None and (separator != "." or len(year) == 2):
-            raise _AmbiguousDateError
+            raise _DateError(_AMBIGUOUS_REASON)
         date_formats = (("%m %d " if date_order == "month-first" else "%d %m ") + ("%Y" if len(year) == 4 else "%y"),)
     words = re.sub(r"[/.,\- ]+", " ", re.sub(r"(?<=\d)(ST|ND|RD|TH)\b", "", text))
     for date_format in date_formats:

@@ -11,7 +11,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from expunge.config import EnsembleConfig
-from expunge.data.column_types import decode_column
+from expunge.data.column_types import UuidLayoutError, decode_column
 from expunge.data.columns import is_string_column
 from expunge.data.id_columns import NULL_WORD_REASON, find_null_words
 from expunge.data.parallel import map_in_threads
@@ -25,9 +25,10 @@ from expunge.data.readers.formats import get_file_format
 from expunge.data.readers.json_lines import split_json_lines_file
 from expunge.data.readers.parquet import split_parquet_file
 from expunge.data.readers.request_tables import TOTAL_LABEL
-from expunge.data.readers.values import LabelConverter, convert_features
+from expunge.data.readers.values import NULL_SPELLINGS, LabelConverter, convert_features, replace_with_null
 from expunge.data.record_mapping import RecordMapping
 from expunge.data.records import (
+    ID_FIELDS,
     REVISION_FIELD,
     InvalidRecordError,
     RecordChecks,
@@ -188,7 +189,7 @@ def _convert_columns(
         try:
             # A decimal label, date or feature may have a fraction. Validation converts a decimal id.
             if not pa.types.is_decimal(array.type):
-                array = decode_column(array)
+                array = decode_column(array, holds_ids=field in ID_FIELDS)
             if field == "label":
                 array, reasons = labels.convert_labels(array)
             elif field == "created_at":
@@ -196,7 +197,11 @@ def _convert_columns(
             elif field == "features":
                 array = convert_features(columns)
             elif field == "record_id" and is_string_column(array):
-                array = _replace_empty_strings(array.cast(pa.large_string()))
+                array = replace_with_null(array, [""])
+            elif field == "revision" and is_string_column(array):
+                array = replace_with_null(pc.ascii_lower(array.cast(pa.large_string())), NULL_SPELLINGS)
+        except UuidLayoutError as error:
+            raise InvalidInputError(f"field {field}: {error}") from None
         except (pa.ArrowNotImplementedError, pa.ArrowInvalid):
             # Arrow's message may quote a value.
             raise InvalidInputError(
@@ -206,8 +211,3 @@ def _convert_columns(
         for index, reason in reasons.items():
             errors.setdefault(index, (field, reason))
     return pa.table(arrays)
-
-
-def _replace_empty_strings(column: pa.Array) -> pa.Array:
-    is_empty = pc.equal(pc.binary_length(column), 0)
-    return pc.if_else(is_empty, None, column) if is_empty.true_count else column

@@ -27,6 +27,7 @@ from expunge.data.readers.blocks import BLOCK_BYTES, BlockParser, ParsedBlock, R
 from expunge.data.readers.columns import ColumnFinder, list_ignored_columns
 from expunge.data.readers.text_files import ENCODING_ADVICE, MAX_ROW_BYTES, open_text_file
 from expunge.data.record_mapping import RecordMapping
+from expunge.data.records import ID_FIELDS
 from expunge.errors import InvalidInputError
 
 _DECODER = msgspec.json.Decoder(dict[str, Any])
@@ -48,7 +49,6 @@ _FIELD_TYPES: dict[str, tuple[tuple[type, ...], str]] = {
     "features": ((int, float, list), "must hold numbers"),
 }
 _MARKER_TYPES = (int, float, bool, list, dict), ""
-_ID_FIELDS = ("user_id", "record_id")
 # The type wrappers of MongoDB, DynamoDB and Avro. Any other key may be user data, which an error must not show.
 _WRAPPER_KEY = re.compile(r"\$[a-zA-Z]{3,16}|S|N|BOOL|string|long|int")
 _ARROW_TYPES = {str: pa.large_string(), type(None): pa.large_string(), int: pa.int64(), bool: pa.bool_()}
@@ -120,7 +120,7 @@ def _parse_uniform_rows(finder: ColumnFinder, data: bytes, first_line_number: in
     columns, values = {}, list(first_row.values())
     column_indexes = finder.find_columns(schema.names, is_partial=first_line_number > 1)
     for field, indexes in column_indexes.items():
-        if field in _ID_FIELDS and _has_rounded_integers(table.column(indexes[0])):
+        if field in ID_FIELDS and _has_rounded_integers(table.column(indexes[0])):
             return None
         if any(
             type(values[index]) not in (str, type(None), *_FIELD_TYPES.get(field, _MARKER_TYPES)[0])
@@ -143,7 +143,7 @@ def _parse_rows(finder: ColumnFinder, data: bytes, first_line_number: int, verba
     rows, line_numbers, malformed_rows = [], [], []
     for line_number, line in enumerate(data.split(b"\n"), first_line_number):
         try:
-            rows.append(decode_replacing_surrogates(_DECODER.decode, line.removeprefix(codecs.BOM_UTF8)))
+            rows.append(decode_replacing_surrogates(_DECODER.decode, line))
             line_numbers.append(line_number)
         except UnicodeDecodeError:
             raise InvalidInputError(f"line {line_number}: {ENCODING_ADVICE}") from None
@@ -159,7 +159,7 @@ def _parse_rows(finder: ColumnFinder, data: bytes, first_line_number: int, verba
     errors: RowErrors = {}
     column_indexes = finder.find_columns(names, is_partial=first_line_number > 1 or not rows)
     for field, indexes in column_indexes.items():
-        if field in _ID_FIELDS and not verbatim_ids:
+        if field in ID_FIELDS and not verbatim_ids:
             for row_index in find_rounded_integers([row.get(names[indexes[0]]) for row in rows]):
                 errors.setdefault(row_index, (field, ROUNDED_INTEGER_REASON))
         columns[field] = [_create_column(field, [row.get(names[index]) for row in rows], errors) for index in indexes]

@@ -13,6 +13,7 @@ from expunge.data.columns import get_contiguous_array
 from expunge.data.readers.blocks import BLOCK_BYTES, BlockParser, ParsedBlock
 from expunge.data.readers.columns import ColumnFinder, list_ignored_columns
 from expunge.data.readers.datasets import TABLE_REASON
+from expunge.data.records import ID_FIELDS
 from expunge.errors import InvalidInputError
 
 _MAX_BLOCK_BYTES = 2 * BLOCK_BYTES
@@ -37,6 +38,7 @@ def split_parquet_file(path: Path, finder: ColumnFinder) -> Iterator[BlockParser
         if _TABLE_FOOTER_KEYS.intersection(file.metadata.metadata or ()) or path.name.startswith("ducklake-"):
             raise InvalidInputError(f"the file is {TABLE_REASON}")
         names = file.schema_arrow.names
+        _check_range_index(file.schema_arrow, finder)
         column_indexes = finder.find_columns(names)
         columns = {field: [names[index] for index in indexes] for field, indexes in column_indexes.items()}
         layout = _Layout(columns, list_ignored_columns(names, column_indexes))
@@ -51,6 +53,21 @@ def split_parquet_file(path: Path, finder: ColumnFinder) -> Iterator[BlockParser
             for batch in file.iter_batches(block_rows, [group_index], layout.list_names()):
                 yield partial(_create_block, pa.table(batch), layout, position)
                 position += len(batch)
+
+
+def _check_range_index(schema: pa.Schema, finder: ColumnFinder) -> None:
+    """pandas stores an index of evenly spaced integers as a range in its metadata, and not as a column."""
+    try:
+        indexes = [index for index in schema.pandas_metadata["index_columns"] if isinstance(index, dict)]
+    except (TypeError, KeyError, ValueError):
+        return  # pandas did not write this file.
+    for index in indexes:
+        index_fields = finder.find_columns([str(index.get("name"))], is_partial=True).keys() & ID_FIELDS
+        if fields := index_fields - finder.find_columns(schema.names, is_partial=True).keys():
+            raise InvalidInputError(
+                f"{fields.pop()} is the pandas index, which this file does not store as a column; write it with"
+                " to_parquet(index=True), or call reset_index() first"
+            )
 
 
 def _read_row_group(

@@ -1,6 +1,7 @@
 """Converts labels and feature vectors from their spellings in a file to the types of a record."""
 
 import re
+from collections.abc import Sequence
 
 import numpy as np
 import pyarrow as pa
@@ -12,6 +13,8 @@ from expunge.errors import InvalidInputError
 
 _DEFAULT_POSITIVE_LABELS = "1,true,t,yes,y"
 _DEFAULT_NEGATIVE_LABELS = "0,false,f,no,n"
+# How databases, data frames and their clients write a missing date, label or revision, in lower case.
+NULL_SPELLINGS = ("", "null", "(null)", "[null]", "<null>", "none", "nan", "nat", "na", "<na>", "n/a", "#n/a", "\\n")
 _NUMBER_PATTERN = r"^[+-]?(\d+\.?\d*|\.\d+)([eE][+-]?\d+)?$"
 
 
@@ -44,9 +47,15 @@ class LabelConverter:
         spellings = [_normalize_label("" if value is None else str(value)) for value in encoded.dictionary.to_pylist()]
         labels = pa.array([self._labels.get(spelling) for spelling in spellings], pa.int8()).take(encoded.indices)
         return labels, {
-            index: self._reason if spellings[encoded.indices[index].as_py()] else "is missing"
+            index: "is missing" if spellings[encoded.indices[index].as_py()] in NULL_SPELLINGS else self._reason
             for index in pc.indices_nonzero(labels.is_null()).to_pylist()
         }
+
+
+def replace_with_null(column: pa.Array, spellings: Sequence[str]) -> pa.Array:
+    column = column.cast(pa.large_string())
+    is_null = pc.is_in(column, pa.array(spellings, column.type))
+    return pc.if_else(is_null, None, column) if is_null.true_count else column
 
 
 def _normalize_label(spelling: str) -> str:

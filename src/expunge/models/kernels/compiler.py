@@ -2,15 +2,15 @@
 
 from collections.abc import Callable
 from pathlib import Path
-from typing import Any, TypeVar, cast
+from typing import Any, cast
 
 import numba
 import numpy as np
-from blake3 import blake3
 
-Function = TypeVar("Function", bound=Callable[..., Any])
+from expunge.data.kernel_sources import Function, track_sources
 
-_SOURCE_DIGEST = blake3(b"".join(map(Path.read_bytes, sorted(Path(__file__).parent.glob("*.py"))))).hexdigest(6)
+_DIRECTORY = Path(__file__).parent
+track_kernel_sources = track_sources(*_DIRECTORY.glob("*.py"), _DIRECTORY.with_name("character_table.py"))
 
 
 def declare_input(dtype: type, dimension_count: int = 1) -> Any:
@@ -29,11 +29,8 @@ def compile_kernel(*signatures: tuple[Any, ...], allocates: bool = False) -> Cal
     """
 
     def compile_function(function: Function) -> Function:
-        # Numba invalidates a cache entry only when the function's own file changes, although the entry includes
-        # callees from other files. The cache file is named after `__qualname__`, which now covers the whole package.
-        function.__qualname__ += f"_{_SOURCE_DIGEST}"
         options = {"cache": True, "nogil": True, "error_model": "numpy", "no_cfunc_wrapper": True, "_nrt": allocates}
-        return cast(Function, numba.njit(list(signatures), **options)(function))
+        return cast(Function, numba.njit(list(signatures), **options)(track_kernel_sources(function)))
 
     return compile_function
 

@@ -1,6 +1,7 @@
 """The gateway's HTTP layer: the route table's entries, tokens, size limits, timeouts and error bodies."""
 
 import asyncio
+import codecs
 import logging
 import traceback
 from collections.abc import Awaitable, Callable, Iterable
@@ -70,7 +71,7 @@ def describe_exception(error: Exception) -> dict[str, str]:
 def decode_body(body: bytes, body_type: type[Body]) -> Body:
     check_value_count(body, MAX_BODY_VALUE_COUNT)
     try:
-        return msgspec.json.decode(body, type=body_type)
+        return msgspec.json.decode(body.removeprefix(codecs.BOM_UTF8), type=body_type)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise InvalidInputError(f"invalid request body: {error}") from None
 

@@ -1,12 +1,14 @@
 """The gateway's routes for receipts, previews, results, reports and access requests. User ids travel in bodies only."""
 
 import asyncio
+import logging
 import math
 import time
 from datetime import datetime
 from typing import Annotated
 
 import msgspec
+from blake3 import blake3
 from msgspec import Meta, Struct
 from starlette.requests import Request
 from starlette.responses import Response
@@ -30,6 +32,7 @@ from expunge.privacy.bodies import (
 )
 from expunge.privacy.reports import create_report
 from expunge.privacy.signing import describe_public_keys
+from expunge.services.authorization import Authorizer
 from expunge.services.gateway.context import GatewayContext
 from expunge.services.gateway.damaged_ids import find_damaged_ids
 from expunge.services.gateway.erasure_requests import normalize_json_ids, normalize_targets
@@ -38,6 +41,8 @@ from expunge.services.gateway.receipt_issuer import ReceiptIssuer
 from expunge.services.gateway.shards import ShardService
 from expunge.services.gateway.user_matches import HashedUsers, UserReader, hash_users, select_results
 from expunge.services.openapi import Contract
+
+logger = logging.getLogger(__name__)
 
 MAX_USER_REQUEST_BYTES = 64 * 1024
 
@@ -127,6 +132,15 @@ class PrivacyRoutes:
         context, schema = self._context, get_record_schema(self._context.ensemble)
         users = hash_users([user_id], context, await context.fetch_ensemble())
         tables = await self._exports.read_records(users, [*schema.names, "revision"])
+        token_scope = Authorizer(context.settings.secrets).get_scope(request.headers["authorization"].encode())
+        audit_fields = {
+            # The user's hash is keyed. Hashing it again keeps the log from being joined with the ledger.
+            "user_pseudonym": blake3(users.hashes.tobytes(), derive_key_context="expunge access log").hexdigest(8),
+            "record_count": sum(map(len, tables)),
+            "token_scope": token_scope,
+            "client_address": request.client.host if request.client else None,
+        }
+        logger.info("exported the records of a user", extra=audit_fields)
 
         def encode_records() -> memoryview:
             records = (select_record_columns(table, context.ensemble) for table in tables)

@@ -86,7 +86,7 @@ def decode_texts(body: Body) -> DecodedBody:
 def decode_features(feature_count: int, body: Body) -> DecodedBody:
     check_value_count(body, MAX_PREDICT_INPUTS * feature_count)
     try:
-        request = decode_feature_body(body)
+        request = decode_replacing_surrogates(decode_feature_body, body)
     except (msgspec.DecodeError, UnicodeError) as error:
         expected = f"this ensemble takes `features`, vectors of {feature_count} numbers"
         raise InvalidInputError(f"{create_body_error(error)}; {expected}") from None
