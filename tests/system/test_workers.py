@@ -108,7 +108,7 @@ def test_worker_alone_retrains_and_serves_exactly_and_stores_nothing(cluster, cl
         assert [reply.status for reply in replies] == [200, 403, 401, 401]
         assert replies[0].body["scores"] == compute_expected_scores(records, TEXTS)
         assert announcement["name"] in run_expunge("status", "--data-directory", cluster.data_directory).stdout
-        assert [path.name for path in tmp_path.rglob("*") if path.is_file()] == ["predictor-metrics-v1"]
+        assert [path.name for path in tmp_path.rglob("*") if path.is_file()] == []
 
         worker.terminate()
         assert worker.wait(WAIT_SECONDS) == 0

@@ -1,6 +1,7 @@
 """How a process learns the current quorum: its supervisor keeps the newest record that it has seen in a file."""
 
 import math
+import threading
 import time
 from pathlib import Path
 
@@ -54,11 +55,15 @@ def read_quorum_file(path: Path) -> QuorumFile | None:
 class QuorumView:
     """The newest of `quorum`, the record in the file at `path`, and the records passed to `adopt_quorum`."""
 
-    def __init__(self, quorum: Quorum, path: Path | None = None) -> None:
+    def __init__(self, quorum: Quorum, path: Path | None = None, reads_in_background: bool = False) -> None:
+        """With `reads_in_background`, no method waits for the disk, and a change shows only in a later call."""
         self._quorum = quorum
         self._path = path
-        self._trusted_start_id: str | None = None
+        self._reads_in_background = reads_in_background
         self._read_time = -math.inf
+        self._content: QuorumFile | None = None
+        if path is not None and reads_in_background:
+            self._load_content(path)
 
     def get_quorum(self) -> Quorum:
         self._read_file()
@@ -70,16 +75,23 @@ class QuorumView:
 
     def is_disk_declared_current(self, start_id: str) -> bool:
         self._read_file()
-        return start_id == self._trusted_start_id
+        return self._content is not None and start_id == self._content.trusted_start_id
 
     def _read_file(self) -> None:
-        if self._path is None or time.monotonic() < self._read_time + _READ_INTERVAL_SECONDS:
-            return
+        if self._path is not None and time.monotonic() >= self._read_time + _READ_INTERVAL_SECONDS:
+            if self._reads_in_background:
+                self._read_time = math.inf
+                threading.Thread(target=self._load_content, args=(self._path,), daemon=True).start()
+            else:
+                self._load_content(self._path)
+        if self._content is not None:
+            self.adopt_quorum(self._content.quorum)
+
+    def _load_content(self, path: Path) -> None:
+        self._content = read_quorum_file(path) or self._content
         self._read_time = time.monotonic()
-        if content := read_quorum_file(self._path):
-            self.adopt_quorum(content.quorum)
-            self._trusted_start_id = content.trusted_start_id
 
 
 def open_quorum_view(settings: ProcessSettings) -> QuorumView:
-    return QuorumView(settings.get_initial_quorum(), Path(settings.node_directory).parent / QUORUM_FILE_NAME)
+    path = Path(settings.node_directory).parent / QUORUM_FILE_NAME
+    return QuorumView(settings.get_initial_quorum(), path, reads_in_background=settings.role == "predictor")

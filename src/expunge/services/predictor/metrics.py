@@ -5,8 +5,10 @@ its own row of a table in shared memory, and a scrape reports every row under th
 hot path is one addition for each batch of requests.
 """
 
+import hashlib
 import mmap
 import os
+import sys
 from bisect import bisect_left
 from collections import deque
 from collections.abc import Iterator
@@ -19,7 +21,7 @@ from prometheus_client.registry import Collector
 
 from expunge.services.clock import read_clock
 
-TABLE_FILE_NAME = "predictor-metrics-v1"
+TABLE_FILE_NAME = "expunge-predictor-metrics"
 PREFIX = "expunge_predictor_"
 COUNTERS = {
     "predictions": "Inputs that were scored.",
@@ -41,18 +43,26 @@ ROW_BYTES = 8 * ROW_LENGTH
 RATE_SAMPLE_COUNT = 5
 
 
+def _map_table(node_directory: Path, process_count: int) -> mmap.mmap:
+    """The table is not on a disk, where a write to its page can wait for the writeback of that page."""
+    if process_count == 1:
+        return mmap.mmap(-1, ROW_BYTES)
+    directory = Path("/dev/shm") if sys.platform == "linux" else node_directory
+    directory.mkdir(parents=True, exist_ok=True)
+    path = directory / f"{TABLE_FILE_NAME}-{os.geteuid()}-{hashlib.sha256(bytes(node_directory)).hexdigest()[:16]}"
+    with open(os.open(path, os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW, 0o600), "r+b") as file:
+        file.truncate(process_count * ROW_BYTES)
+        return mmap.mmap(file.fileno(), 0)
+
+
 class PredictorMetrics(Collector):
     """Writes the row of `process_index`, and reads all rows."""
 
     def __init__(self, node_directory: Path, process_index: int, process_count: int) -> None:
-        node_directory.mkdir(parents=True, exist_ok=True)
-        with open(os.open(node_directory / TABLE_FILE_NAME, os.O_RDWR | os.O_CREAT, 0o600), "r+b") as file:
-            file.truncate(process_count * ROW_BYTES)
-            # This also allocates the blocks: a write to a hole through the mapping raises SIGBUS on a full disk.
-            os.pwrite(file.fileno(), bytes(ROW_BYTES), process_index * ROW_BYTES)
-            table = memoryview(mmap.mmap(file.fileno(), 0)).cast("d")
+        table = memoryview(_map_table(node_directory, process_count)).cast("d")
         self._rows = [table[index * ROW_LENGTH : (index + 1) * ROW_LENGTH] for index in range(process_count)]
         self._row = self._rows[process_index]
+        self._row.cast("B")[:] = bytes(ROW_BYTES)
         self._rate_samples = deque([(read_clock(), 0.0)], maxlen=RATE_SAMPLE_COUNT)
         self._registry = CollectorRegistry()
         self._registry.register(self)
