@@ -1,14 +1,16 @@
 """Measure one predictor beside an abusive client, beside `expunge evaluate`, and at three times its capacity.
 
-The built-in model meets a client that loops the largest valid request, and 64 connections that pipeline 1,000 requests.
-Users are then erased while it is saturated, and while 2,000 clients send one-record ingests to one gateway.
-A slow plug-in meets `evaluate` at half of its capacity, and then three times its capacity while users are erased.
-The exit status is 1 if one version gave one message two scores.
+`abusive`: `logistic` meets a client that loops the largest valid request, and 64 connections that pipeline 1,000
+requests. Users are then erased while 2,000 clients send one-record ingests to one gateway.
+Each model serves half of its capacity, alone, beside erasures and beside `evaluate`. It is then offered three times its
+capacity on 4,096 connections while users are erased, with one message in a request and with 64.
+`pytorch` needs PyTorch. The exit status is 1 if one version gave one message two scores.
 """
 
 import contextlib
 import dataclasses
 import itertools
+import math
 import os
 import socket
 import sys
@@ -44,16 +46,23 @@ from expunge.cli.scoring import score_records
 from expunge.data.synthetic import SyntheticData
 from expunge.errors import ExpungeError
 
-PLUGIN_NAME = "benchmarks.harness.slow_model:TrigramModel"
+# The fields of the profile, by scenario.
+SCENARIOS = {
+    "abusive": {"model": "logistic"},
+    "built-in": {"model": "subword"},
+    "plug-in": {"model": "benchmarks.harness.slow_model:TrigramModel"},
+    "pytorch": {"model": "examples.pytorch_model.torch_model:TorchModel", "voters_per_prediction": 16},
+}
 DATA_SCALE = 0.0001
 MESSAGE_COUNT = 4096
 OTHER_CLIENTS_RATE = 1000
 PIPELINED_CONNECTION_COUNT = 64
 PIPELINED_REQUEST_COUNT = 1000
-# A closed loop of this many connections saturates the model without filling its queue.
-CAPACITY_CONNECTION_COUNT = 64
-CAPACITY_OFFERED_RATE = 20_000
-SATURATING_RATE = 150_000
+# A closed loop of this many messages saturates the model without filling its queue.
+CAPACITY_MESSAGE_COUNT = 256
+SATURATING_RATE = 200_000
+OVERLOAD_CONNECTION_COUNT = 4096
+INGEST_RATE = 20_000
 INGEST_CONNECTION_COUNT = 2000
 ERASURE_INTERVAL_SECONDS = 0.25
 
@@ -75,8 +84,10 @@ class Target:
         end_time = time.monotonic() + self.seconds
         return itertools.takewhile(lambda _: time.monotonic() < end_time, itertools.count())
 
-    def measure_load(self, rate: float, run_beside: Callable[[], Any], connection_count: int = 1024) -> dict[str, Any]:
-        """Send single messages at `rate` while `run_beside` runs."""
+    def measure_load(
+        self, rate: float, run_beside: Callable[[], Any], connection_count: int = 1024, message_count: int = 1
+    ) -> dict[str, Any]:
+        """Send `rate` requests a second, of `message_count` messages each, while `run_beside` runs."""
         options = LoadOptions(
             rate=rate,
             max_seconds=self.seconds,
@@ -84,16 +95,21 @@ class Target:
             connection_count=connection_count,
             timeout_seconds=self.seconds,
         )
-        with LoadGenerator([self.url], self.token, create_predict_bodies(self.texts), options) as load:
+        bodies = create_predict_bodies(self.texts, message_count)
+        with LoadGenerator([self.url], self.token, bodies, options) as load:
             beside = run_beside()
             records = load.wait()
         answered = records[records["status"] == 200]
         self.answers.update(answered[["version", "message_index", "score"]].tolist())
-        # Answers that arrive after the load has ended do not count toward the rate.
-        timely_count = np.count_nonzero(answered["replied_at"] <= records["scheduled_at"][-1])
+        # Replies that arrive after the load has ended do not count toward a rate.
+        statuses = records["status"][records["replied_at"] <= records["scheduled_at"][-1]]
         summary = summarize_requests(records) | {
-            "answered_per_second": round(timely_count / self.seconds),
-            "refused_with_429_count": int(np.count_nonzero(records["status"] == 429)),
+            "answered_per_second": round(np.count_nonzero(statuses == 200) / self.seconds),
+            "refused_with_429_per_second": round(np.count_nonzero(statuses == 429) / self.seconds),
+            "refused_with_503_count": int(np.count_nonzero(records["status"] == 503)),
+            "answer_from_send_p99_ms": summarize_seconds((answered["replied_at"] - answered["sent_at"]) / 1e9).get(
+                "p99_ms"
+            ),
         }
         return {"predictions": summary, "beside": beside}
 
@@ -154,7 +170,7 @@ class Target:
     def erase_beside_ingests(self) -> dict[str, Any]:
         body = msgspec.json.encode({"records": [{"user_id": "ingesting-user", "text": self.texts[0], "label": 0}]})
         options = LoadOptions(
-            rate=CAPACITY_OFFERED_RATE,
+            rate=INGEST_RATE,
             max_seconds=self.seconds,
             path="/v1/records",
             seed=self.seed,
@@ -184,38 +200,46 @@ def measure_abusive_clients(target: Target) -> dict[str, Any]:
         "quiet": target.measure_load(OTHER_CLIENTS_RATE, dict),
         "largest_request": target.measure_load(OTHER_CLIENTS_RATE, target.loop_largest_request),
         "pipelining": target.measure_load(OTHER_CLIENTS_RATE, target.pipeline_requests),
-        "saturated_with_erasures": target.measure_load(SATURATING_RATE, target.erase_users),
         "erasures_beside_small_ingests": target.erase_beside_ingests(),
     }
 
 
-def measure_slow_plugin(target: Target) -> dict[str, Any]:
-    saturated = target.measure_load(CAPACITY_OFFERED_RATE, dict, CAPACITY_CONNECTION_COUNT)
+def measure_triple_capacity(target: Target, message_count: int) -> dict[str, Any]:
+    connection_count = max(CAPACITY_MESSAGE_COUNT // message_count, 8)
+    saturated = target.measure_load(SATURATING_RATE / math.sqrt(message_count), dict, connection_count, message_count)
     capacity = saturated["predictions"]["answered_per_second"]
+    result = target.measure_load(3 * capacity, target.erase_users, OVERLOAD_CONNECTION_COUNT, message_count)
+    share = round(result["predictions"]["answered_per_second"] / capacity, 3)
+    return {"capacity_per_second": capacity, "answered_share_of_capacity": share} | result
+
+
+def measure_model(target: Target) -> dict[str, Any]:
+    triple_capacity = measure_triple_capacity(target, 1)
+    rate = triple_capacity["capacity_per_second"] / 2
     return {
-        "capacity_per_second": capacity,
-        "half_capacity_with_erasures": target.measure_load(capacity / 2, target.erase_users),
-        "half_capacity_with_evaluate": target.measure_load(capacity / 2, target.evaluate_records),
-        "triple_capacity_with_erasures": target.measure_load(3 * capacity, target.erase_users),
+        "triple_capacity": triple_capacity,
+        "half_capacity": target.measure_load(rate, dict),
+        "half_capacity_with_evaluate": target.measure_load(rate, target.evaluate_records),
+        "half_capacity_with_erasures": target.measure_load(rate, target.erase_users),
+        "triple_capacity_of_64_messages": measure_triple_capacity(target, 64),
     }
 
 
-MEASUREMENTS = {"built-in": ("logistic", measure_abusive_clients), "plug-in": (PLUGIN_NAME, measure_slow_plugin)}
-
-
 def main() -> int:
-    parser = create_parser(__doc__, ("seed", "shards", "nodes", "metadata"))
+    parser = create_parser(__doc__, ("seed", "shards", "nodes", "metadata", "cluster_cpus"))
     parser.add_argument("--seconds", type=float, default=10, help="duration of each load")
-    parser.add_argument("--models", nargs="+", choices=MEASUREMENTS, default=list(MEASUREMENTS))
+    parser.add_argument("--scenarios", nargs="+", choices=SCENARIOS, default=["abusive", "built-in", "plug-in"])
     arguments = parser.parse_args()
     if read_attached_endpoints():
         parser.error("this benchmark starts its own clusters; unset EXPUNGE_GATEWAY_URLS")
     # The cluster's processes import the plug-in.
-    os.environ["PYTHONPATH"] = sys.path[0]
+    os.environ["PYTHONPATH"] = os.pathsep.join(sys.path)
     result: dict[str, Any] = {"conflicting_score_count": 0}
-    for model, measure_target in (MEASUREMENTS[name] for name in arguments.models):
-        with start_target(dataclasses.replace(create_profile(arguments), model=model), arguments.seconds) as target:
-            result |= measure_target(target)
+    for name in arguments.scenarios:
+        with start_target(
+            dataclasses.replace(create_profile(arguments), **SCENARIOS[name]), arguments.seconds
+        ) as target:
+            result[name] = measure_abusive_clients(target) if name == "abusive" else measure_model(target)
             result["conflicting_score_count"] += target.count_conflicting_scores()
     print_result(result, arguments.json)
     return 1 if result["conflicting_score_count"] else 0

@@ -29,7 +29,7 @@
 
 enum { REPLY_BYTES = 64 * 1024, HEAD_BYTES = 1024, OUTPUT_RECORDS = 1024, MAX_EVENTS = 256 };
 enum { MIN_SLEEP_NS = 50000, SCAN_INTERVAL_NS = 5000000, BACKOFF_NS = 50000000, CONNECT_NS = 200000000 };
-enum { HANDSHAKE_NS = 2000000, TLS_RECORD_BYTES = 16 * 1024 };
+enum { ACCEPT_NS = 250000, HANDSHAKE_NS = 2000000, TLS_RECORD_BYTES = 16 * 1024 };
 
 // The layout matches RECORD_DTYPE in load.py. Times are CLOCK_MONOTONIC nanoseconds. Status 0 means no reply.
 typedef struct __attribute__((packed)) {
@@ -449,7 +449,9 @@ int main(int argument_count, char **arguments) {
     for (int index = 0; index < thread_count; index++)
         initialize_worker(&workers[index], index, atol(arguments[6]), connections_per_target, arguments + 12);
 
-    int64_t started_at = read_clock() + CONNECT_NS + (tls_context ? (int64_t)HANDSHAKE_NS * workers[0].connection_count : 0);
+    // The load starts once each server has had the time to accept its connections, and each thread for its handshakes.
+    int64_t started_at = read_clock() + CONNECT_NS + (int64_t)ACCEPT_NS * connections_per_target * thread_count;
+    if (tls_context) started_at += (int64_t)HANDSHAKE_NS * workers[0].connection_count;
     stop_at = started_at + atof(arguments[3]) * 1e9;
     pthread_t input_thread;
     require(pthread_create(&input_thread, NULL, stop_on_end_of_input, NULL) == 0, "pthread_create");

@@ -7,11 +7,13 @@ import socket
 import subprocess
 from contextlib import contextmanager
 
+import psutil
 import pytest
 
 from expunge import Client
-from expunge.errors import RequestTooLargeError
+from expunge.errors import NoCleanModelError, RequestTooLargeError
 from tests.support.commands import get_json_output
+from tests.support.ensembles import SECOND_CONFIG
 from tests.support.fake_serving import find_free_port
 from tests.support.machines import DEPLOY_DIRECTORY, NODE_NAMES, MachineCluster
 from tests.support.waiting import WAIT_SECONDS, wait_until
@@ -98,6 +100,33 @@ def test_ingest_adapts_to_the_default_body_limit(cluster, tmp_path):
         assert client.ingest(create_large_records()).accepted == RECORD_COUNT
         with pytest.raises(RequestTooLargeError, match="client_max_body_size"):
             client.ingest_arrow(bytes(64 * 1024**2))
+
+
+def test_shadow_requests_to_a_building_ensemble_do_not_fail_other_requests(cluster, tmp_path):
+    port, token = find_free_port(), cluster.secrets.token
+    url = f"https://127.0.0.1:{port}/v1/predict"
+    with run_nginx(tmp_path, port, create_server_config(cluster, port)), cluster.create_client() as client:
+        client.ingest(create_large_records())
+        client.wait_until_settled(WAIT_SECONDS)
+        # Without trainers, the ensemble is never built.
+        children = [
+            child for process in cluster.supervisors.values() for child in psutil.Process(process.pid).children()
+        ]
+        trainers = [child for child in children if "/trainer" in child.cmdline()[-1]]
+        try:
+            for trainer in trainers:
+                trainer.suspend()
+            client.create_ensemble("next", SECOND_CONFIG)
+            for _ in range(2 * len(NODE_NAMES)):
+                shadow_reply = cluster.send_request(url, token, {"texts": ["word1"], "ensemble": "next"})
+                assert cluster.send_request(url, token, {"texts": ["word1"]}).status == 200
+                assert (shadow_reply.status, "no_clean_model" in shadow_reply.body) == (409, True), shadow_reply.body
+            with pytest.raises(NoCleanModelError):
+                client.predict(["word1"], ensemble="next")
+        finally:
+            for trainer in trainers:
+                trainer.resume()
+        client.delete_ensemble("next")
 
 
 def test_shipped_configuration_serves_through_the_loss_of_a_node(cluster, tmp_path):

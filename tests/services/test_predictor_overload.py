@@ -1,10 +1,13 @@
-"""A predictor stays fair, bounds each event-loop iteration, and refuses excess load. No assertion measures time."""
+"""A predictor stays fair, bounds each event-loop iteration, and refuses excess load. No test measures wall time."""
 
 import asyncio
+import itertools
 import json
+import math
 import random
 import threading
 import time
+from collections import Counter
 from unittest.mock import Mock
 
 import pytest
@@ -12,9 +15,10 @@ import pytest
 from expunge.config import EnsembleConfig, ModelConfig
 from expunge.errors import InvalidInputError
 from expunge.models.base import count_inputs, unpack_texts
+from expunge.models.fused_ensemble import SummedEnsemble
 from expunge.models.validation import create_probe_input
 from expunge.models.voter_ensemble import VoterEnsemble
-from expunge.services.predictor import predict_route, scoring
+from expunge.services.predictor import predict_route, scoring, scoring_queue
 from expunge.services.predictor.connections import STEP_REQUEST_COUNT, HttpLimits, HttpServer
 from tests.support.fake_serving import create_config, encode_request, read_response, start_predictor
 from tests.support.model_plugins import ByteModel
@@ -83,6 +87,124 @@ async def test_batches_of_a_model_with_quick_calls_stay_on_the_event_loop(tmp_pa
     threads, input_counts = zip(*batches[scoring.PROBE_COUNT :], strict=True)
     assert set(threads) == {threading.current_thread()}
     assert max(input_counts) <= 100
+
+
+class LoopingClient(asyncio.Transport):
+    """The transport of a connection whose client sends its next request as soon as it has a reply."""
+
+    REQUEST = encode_request({"texts": ["hello"]}, Expunge_Min_Version=0)
+
+    def __init__(self, running, status_counts):
+        super().__init__()
+        self._status_counts, self._is_closed = status_counts, False
+        self._connection = running.predictor._http.create_connection()
+        self._connection.connection_made(self)
+        self._connection.data_received(self.REQUEST)
+
+    def write(self, response):
+        self._status_counts[int(response[9:12])] += 1
+        asyncio.get_running_loop().call_soon(lambda: self._is_closed or self._connection.data_received(self.REQUEST))
+
+    def is_closing(self):
+        return self._is_closed
+
+    def abort(self):
+        self._is_closed = True
+
+    def get_write_buffer_size(self):
+        return 0
+
+
+def start_looping_clients(running):
+    """Return the clients, and the number of their replies by status."""
+    status_counts = Counter()
+    return [LoopingClient(running, status_counts) for _ in range(4096)], status_counts
+
+
+async def test_refusals_leave_most_of_the_cpu_time_to_the_model(tmp_path, monkeypatch):
+    input_counts, compute_scores = [], VoterEnsemble.compute_scores
+
+    def compute_for_100_microseconds_an_input(ensemble, inputs):
+        end_time = time.thread_time() + 0.0001 * count_inputs(inputs)
+        scores = compute_scores(ensemble, inputs)
+        while time.thread_time() < end_time:
+            pass
+        input_counts.append(count_inputs(inputs))
+        return scores
+
+    monkeypatch.setattr(VoterEnsemble, "compute_scores", compute_for_100_microseconds_an_input)
+    monkeypatch.setattr(scoring, "time", Mock(perf_counter=lambda: sum(input_counts) * 0.0001))
+    async with start_predictor(tmp_path, create_config(model=PLUGIN), http_limits=HttpLimits(5000)) as running:
+        assert (await running.predict_texts(min_version=0)).status == 200
+        clients, status_counts = start_looping_clients(running)
+        await wait_until_async(lambda: status_counts[429])
+        status_counts.clear()
+        start_time = time.thread_time()
+        await wait_until_async(lambda: time.thread_time() > start_time + 1)
+        model_share = status_counts[200] * 0.0001 / (time.thread_time() - start_time)
+        for client in clients:
+            client.abort()
+    assert status_counts.keys() == {200, 429}
+    assert model_share > 0.4, status_counts
+
+
+async def test_saturated_built_in_model_answers_few_requests_in_each_iteration(tmp_path):
+    """Applying a version and renewing the lease take many iterations."""
+    async with start_predictor(tmp_path, http_limits=HttpLimits(5000)) as running:
+        assert (await running.predict_texts(min_version=0)).status == 200
+        clients, status_counts = start_looping_clients(running)
+        answer_counts = []
+        while status_counts[200] < 20_000:
+            answer_counts.append(status_counts[200])
+            await asyncio.sleep(0)
+        for client in clients:
+            client.abort()
+    assert max(after - before for before, after in itertools.pairwise(answer_counts)) <= 256
+    assert status_counts.keys() <= {200, 429}
+
+
+async def test_long_requests_that_have_not_started_hold_no_version(tmp_path, monkeypatch):
+    has_started, may_finish, compute_scores = threading.Event(), threading.Event(), VoterEnsemble.compute_scores
+    input_counts = []
+
+    def compute_when_allowed(ensemble, inputs):
+        if count_inputs(inputs) > 1:
+            has_started.set()
+            may_finish.wait()
+        input_counts.append(count_inputs(inputs))
+        return compute_scores(ensemble, inputs)
+
+    monkeypatch.setattr(VoterEnsemble, "compute_scores", compute_when_allowed)
+    monkeypatch.setattr(scoring, "time", Mock(perf_counter=lambda: sum(input_counts) * 0.001))
+    async with start_predictor(tmp_path, create_config(model=PLUGIN)) as running, running.connect() as (reader, writer):
+        writer.write(encode_request({"texts": ["hello"] * 64}, Expunge_Min_Version=0) * 6)
+        try:
+            await wait_until_async(has_started.is_set)
+            version = running.plane.commit_version({0: None})
+            await wait_until_async(lambda: running.predictor.get_version() == version)
+        finally:
+            may_finish.set()
+        assert [(await read_response(reader)).parse_json()["version"] for _ in range(6)] == [1, 1, 2, 2, 2, 2]
+
+
+async def test_request_of_evaluate_is_scored_in_small_chunks_beside_short_requests(tmp_path, monkeypatch):
+    """The scorer's clock advances 1.5 µs for each input, as for a built-in model."""
+    input_counts, compute_scores = [], SummedEnsemble.compute_scores
+
+    def record_batch(ensemble, inputs):
+        input_counts.append(count_inputs(inputs))
+        return compute_scores(ensemble, inputs)
+
+    monkeypatch.setattr(SummedEnsemble, "compute_scores", record_batch)
+    monkeypatch.setattr(
+        scoring, "time", Mock(perf_counter=lambda: sum(input_counts) * 15e-7 + len(input_counts) * 5e-5)
+    )
+    monkeypatch.setattr(scoring_queue, "SHORT_TRAFFIC_SECONDS", math.inf)
+    async with start_predictor(tmp_path) as running:
+        for _ in range(20):
+            for texts in (["hello"], ["hello"] * 1024):
+                assert (await running.predict_texts(texts, min_version=0)).status == 200
+    assert max(input_counts) <= 300
 
 
 async def test_pipelined_requests_are_parsed_round_robin_over_many_iterations():

@@ -12,11 +12,13 @@ from typing import Any, NamedTuple
 
 from expunge.config import Config
 from expunge.control.lease import Lease
-from expunge.errors import ExpungeError, NoCleanModelError, NotFoundError, OverloadedError, UnavailableError
+from expunge.errors import ExpungeError, NotFoundError, OverloadedError, UnavailableError
 from expunge.services.clock import read_lease_clock
 from expunge.services.predictor.connections import HttpConnection
 from expunge.services.predictor.metrics import PredictorMetrics
+from expunge.services.predictor.refusals import RefusalPacer
 from expunge.services.predictor.request_groups import Encoder, RequestGroup
+from expunge.services.predictor.responses import UnpromotedEnsembleError
 from expunge.services.predictor.scoring_queue import NO_LEASE_ERROR, ScoringQueue
 from expunge.services.predictor.synchronizer import Synchronizer
 from expunge.services.predictor.version_checker import VersionChecker
@@ -52,7 +54,7 @@ class PredictionBatcher:
         self._sync_timer: asyncio.TimerHandle | None = None
         self._sync_requested_at = 0.0
         self._limits = limits
-        self._create_queue = functools.partial(ScoringQueue, config, lease, loader, metrics, tasks)
+        self._create_queue = functools.partial(ScoringQueue, config, lease, loader, metrics, RefusalPacer(tasks), tasks)
         self._queue = self._create_queue(ensemble_name=None)
         # Shadow traffic has its own queues, so that a slow model does not fill that of the promoted ensemble.
         self._named_queues: dict[str, ScoringQueue] = {}
@@ -131,10 +133,16 @@ class PredictionBatcher:
             return
         if group.admitted_version is None:
             group.admitted_version = self._lease.applied_version
+        is_promoted = definition.id == catalog.promoted_id
         if not definition.is_ready:
-            group.refuse_requests(NoCleanModelError(f"ensemble {name} is still being built"))
+            group.refuse_requests(UnpromotedEnsembleError(f"ensemble {name} is still being built"))
         elif loaded is None or loaded.served.version < group.admitted_version:
-            self._defer_group(group, now)
+            if is_promoted or now - group.arrived_at < self._limits.timeout_seconds:
+                self._defer_group(group, now)
+            else:
+                group.refuse_requests(UnpromotedEnsembleError(f"this predictor has not loaded ensemble {name}"))
+        elif not is_promoted and not loaded.served.voting_shards:
+            group.refuse_requests(UnpromotedEnsembleError(f"no shard of ensemble {name} votes"))
         else:
             if name not in self._named_queues:
                 names, queues = [item.name for item in catalog.ensembles], self._named_queues

@@ -42,13 +42,17 @@ class RequestGroup:
     # The version that was applied when the lease admitted the group. A named ensemble must reach it.
     admitted_version: int | None = None
 
-    def split_requests(self) -> Iterator["RequestGroup"]:
-        """Yield a group for each request."""
+    def split_requests(self, max_count: int) -> Iterator["RequestGroup"]:
+        """Yield groups of at most `max_count` requests."""
+        if len(self.requests) <= max_count:
+            yield self
+            return
         end = 0
-        for request in self.requests:
-            _, _, input_count, body_bytes, _ = request
-            start, end = end, end + input_count
-            yield RequestGroup(self.min_version, self.arrived_at, body_bytes, [request], self.inputs[start:end])
+        for first_index in range(0, len(self.requests), max_count):
+            requests = self.requests[first_index : first_index + max_count]
+            _, _, input_counts, body_sizes, _ = zip(*requests, strict=True)
+            start, end = end, end + sum(input_counts)
+            yield RequestGroup(self.min_version, self.arrived_at, sum(body_sizes), requests, self.inputs[start:end])
 
     def refuse_requests(self, error: ExpungeError) -> None:
         for connection, index, _, _, _ in self.requests:

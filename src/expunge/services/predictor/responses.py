@@ -6,7 +6,7 @@ from http import HTTPStatus
 import msgspec
 
 from expunge.api import ErrorBody
-from expunge.errors import ExpungeError
+from expunge.errors import ExpungeError, NoCleanModelError
 
 JSON_CONTENT_TYPE = b"application/json"
 STATUS_HEADERS = {401: b"WWW-Authenticate: Bearer\r\n", 429: b"Retry-After: 1\r\n", 503: b"Retry-After: 1\r\n"}
@@ -21,6 +21,12 @@ class MethodNotAllowedError(ExpungeError):
     def __init__(self, allowed_method: str) -> None:
         super().__init__(f"this route takes only {allowed_method}")
         self.allowed_method = allowed_method
+
+
+class UnpromotedEnsembleError(NoCleanModelError):
+    """An ensemble that is not promoted cannot answer. On a 503, a proxy would stop using this predictor."""
+
+    http_status = 409
 
 
 class RequestTimeoutError(ExpungeError):

@@ -5,7 +5,6 @@ import contextlib
 import logging
 import math
 import time
-from concurrent.futures import Executor
 from typing import Any
 
 from expunge.errors import ExpungeError
@@ -86,16 +85,9 @@ class Scorer:
     def can_run_inline(self, input_count: int, body_bytes: float, max_seconds: float = MAX_INLINE_SECONDS) -> bool:
         return self.call_seconds + self.estimate_seconds(input_count - 1, body_bytes) <= max_seconds
 
-    async def run_batch(
-        self, ensemble: ServedEnsemble, inputs: list[Any], body_bytes: float, executor: Executor
-    ) -> list[float] | ExpungeError:
-        """Like `compute_scores`, on `executor` if the batch is slow."""
+    def can_run_queued_batch_inline(self, input_count: int, body_bytes: float) -> bool:
         max_seconds = MAX_QUICK_BATCH_SECONDS if self.has_quick_calls() else MAX_INLINE_SECONDS
-        if self.can_run_inline(len(inputs), body_bytes, max_seconds):
-            return self.compute_scores(ensemble, inputs, body_bytes)
-        return await asyncio.get_running_loop().run_in_executor(
-            executor, self.compute_scores, ensemble, inputs, body_bytes
-        )
+        return self.can_run_inline(input_count, body_bytes, max_seconds)
 
     def compute_scores(
         self, ensemble: ServedEnsemble, inputs: list[Any], body_bytes: float

@@ -1,12 +1,14 @@
 """Shares the model's time between admitted requests, and refuses the excess with 429.
 
 The requests of one event-loop iteration normally form one quick batch, which runs at once. Otherwise each enters one of
-two queues. Short requests are batched in order of arrival. Long ones are scored in chunks, round-robin, and a chunk
-yields to a batch of short requests. journal/overload.md has the measurements.
+two queues. Short requests are batched in order of arrival. Long ones are scored in chunks, two requests at a time,
+and leave most of the time to short requests while those arrive. journal/overload.md has the measurements.
 """
 
 import asyncio
+import functools
 import math
+import time
 from collections import deque
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
@@ -14,10 +16,11 @@ from typing import Any
 
 from expunge.config import Config
 from expunge.control.lease import Lease
-from expunge.errors import ExpungeError, NoCleanModelError, NotFoundError, OverloadedError, UnavailableError
+from expunge.errors import ExpungeError, NoCleanModelError, NotFoundError, UnavailableError
 from expunge.models.ensemble import ServedEnsemble
 from expunge.services.clock import read_lease_clock
 from expunge.services.predictor.metrics import PredictorMetrics
+from expunge.services.predictor.refusals import TYPICAL_REQUEST_SECONDS, RefusalPacer
 from expunge.services.predictor.request_groups import RequestGroup, ServedVersion
 from expunge.services.predictor.scoring import MAX_INLINE_SECONDS, Scorer
 from expunge.services.predictor.versions import LoadedEnsemble, VersionLoader
@@ -28,23 +31,27 @@ BATCH_CALL_COUNT = 16
 MIN_THREAD_BATCH_SECONDS = 0.03
 # Applying and confirming a version takes several iterations, each of which would otherwise wait for an inline batch.
 ITERATIONS_BETWEEN_BATCHES = 4
-# This bounds the responses that one iteration writes.
-MAX_BATCH_REQUEST_COUNT = 1024
-# The same for a chunk of a long request, while short requests are arriving. Otherwise a chunk is a full batch.
+# This bounds the responses that one iteration writes, and so the requests that their clients send next.
+MAX_BATCH_REQUEST_COUNT = 128
+# A request is long if its inputs cost more than this many calls, and this time. It then gains little from a batch.
+LONG_CALL_COUNT = 8
+MIN_LONG_SECONDS = 0.0005
+# The same for the size of a chunk, while short requests are arriving. Otherwise a chunk is a full batch.
 CHUNK_CALL_COUNT = 2
-MIN_CHUNK_SECONDS = 0.0005
+MIN_CHUNK_SECONDS = 0.0002
 SHORT_TRAFFIC_SECONDS = 1
-MAX_CHUNK_DELAY_SECONDS = 0.03
+# A chunk that has delayed a short request is followed by a pause of this many times its duration.
+CHUNK_PAUSE_RATIO = 3
+MAX_CHUNK_PAUSE_SECONDS = 0.03
 # The short queue absorbs a burst of this much work. Once it has not been empty for as long, the load exceeds the
 # capacity, and a longer queue than STANDING_SECONDS or STANDING_BATCH_COUNT batches would only add latency.
 BURST_SECONDS = 0.5
 STANDING_SECONDS = 0.15
 STANDING_BATCH_COUNT = 4
-# Beyond MIN_LONG_REQUEST_COUNT, a long request is refused if its share of the time would not finish it within this.
-MAX_LONG_REQUEST_SECONDS = 2
-MIN_LONG_REQUEST_COUNT = 2
+# Only the long requests that have started hold a version, for which an acknowledgment waits. The second lets
+# others pass a very long one.
+MAX_STARTED_LONG_COUNT = 2
 MAX_LONG_BODY_BYTES = 256 * 1024**2
-OVERLOAD_ERROR = OverloadedError("this predictor is at its capacity; retry at another one, or later")
 NO_LEASE_ERROR = UnavailableError("this predictor holds no lease")
 
 
@@ -56,6 +63,7 @@ class LongRequest:
     loaded: LoadedEnsemble
     pinned_version: int
     bytes_per_input: float
+    estimated_seconds: float
     scores: list[float] = field(default_factory=list)
 
 
@@ -66,6 +74,7 @@ class ScoringQueue:
         lease: Lease,
         loader: VersionLoader,
         metrics: PredictorMetrics,
+        refusals: RefusalPacer,
         tasks: asyncio.TaskGroup,
         ensemble_name: str | None,
     ) -> None:
@@ -75,6 +84,7 @@ class ScoringQueue:
         self._lease = lease
         self._loader = loader
         self._metrics = metrics
+        self._refusals = refusals
         self._tasks = tasks
         self._scorer = Scorer(config.ensemble.feature_count)
         # One thread for each queue. The default executor is left to the loading of versions.
@@ -85,9 +95,12 @@ class ScoringQueue:
         self._short_queue_seconds = 0.0
         # None while no task serves the short queue.
         self._short_busy_since: float | None = None
-        self._short_batch_finished = asyncio.Event()
         self._last_short_time = -math.inf
-        self._long_requests: deque[LongRequest] = deque()
+        # The long requests that have not started, each with its estimated seconds, and those that have.
+        self._long_requests: deque[tuple[RequestGroup, float]] = deque()
+        self._started_requests: deque[LongRequest] = deque()
+        # These two cover both.
+        self._long_queue_seconds = 0.0
         self._long_body_bytes = 0
 
     def submit_groups(self, groups: list[RequestGroup], now: float) -> None:
@@ -107,18 +120,25 @@ class ScoringQueue:
         inputs, body_bytes = _concatenate_inputs(groups)
         if (
             not self._short_requests
-            and scorer.can_run_inline(len(inputs), body_bytes)
+            and scorer.can_run_inline(len(inputs), body_bytes, min(MAX_INLINE_SECONDS, self._get_long_seconds()))
             and (len(inputs) <= MAX_BATCH_REQUEST_COUNT or _count_requests(groups) <= MAX_BATCH_REQUEST_COUNT)
         ):
             self._last_short_time = now
             self._send_scores(groups, served, scorer.compute_scores(ensemble, inputs, body_bytes))
             return
-        for request in (request for group in groups for request in group.split_requests()):
-            seconds = scorer.estimate_seconds(len(request.inputs), request.body_bytes)
-            if len(request.inputs) == 1 or seconds <= max(MAX_INLINE_SECONDS, self._get_chunk_seconds()):
-                self._queue_short_request(request, seconds, now)
-            else:
-                self._queue_long_request(request, seconds, loaded)
+        for part in (part for group in groups for part in group.split_requests(MAX_BATCH_REQUEST_COUNT)):
+            self._queue_requests(part, now)
+
+    def _queue_requests(self, group: RequestGroup, now: float) -> None:
+        """A group that is short as a whole stays whole, because splitting it costs more than a built-in model."""
+        seconds = self._scorer.estimate_seconds(len(group.inputs), group.body_bytes)
+        if len(group.inputs) == 1 or seconds <= self._get_long_seconds():
+            self._queue_short_requests(group, seconds + len(group.requests) * TYPICAL_REQUEST_SECONDS, now)
+        elif len(group.requests) == 1:
+            self._queue_long_request(group, seconds)
+        else:
+            for part in group.split_requests(len(group.requests) // 2):
+                self._queue_requests(part, now)
 
     def _select_version(self, groups: list[RequestGroup], now: float) -> LoadedEnsemble | None:
         """Return the ensemble that answers now, or refuse `groups`."""
@@ -145,21 +165,35 @@ class ScoringQueue:
         min_seconds = MAX_INLINE_SECONDS if self._scorer.has_quick_calls() else MIN_THREAD_BATCH_SECONDS
         return max(min_seconds, BATCH_CALL_COUNT * self._scorer.call_seconds)
 
+    def _get_long_seconds(self) -> float:
+        return max(MIN_LONG_SECONDS, LONG_CALL_COUNT * self._scorer.call_seconds)
+
     def _get_chunk_seconds(self) -> float:
         return max(MIN_CHUNK_SECONDS, CHUNK_CALL_COUNT * self._scorer.call_seconds)
 
+    async def _run_batch(
+        self, ensemble: ServedEnsemble, inputs: list[Any], body_bytes: float
+    ) -> list[float] | ExpungeError:
+        compute_scores = functools.partial(self._scorer.compute_scores, ensemble, inputs, body_bytes)
+        if not self._scorer.can_run_queued_batch_inline(len(inputs), body_bytes):
+            return await asyncio.get_running_loop().run_in_executor(self._executor, compute_scores)
+        start_cpu_seconds = time.thread_time()
+        scores = compute_scores()
+        self._refusals.model_seconds += time.thread_time() - start_cpu_seconds
+        return scores
+
     # Short requests
 
-    def _queue_short_request(self, request: RequestGroup, seconds: float, now: float) -> None:
+    def _queue_short_requests(self, group: RequestGroup, seconds: float, now: float) -> None:
         self._last_short_time = now
         if self._short_busy_since is None:
             self._short_busy_since = now
             self._tasks.create_task(self._serve_short_requests())
         max_seconds = BURST_SECONDS if now < self._short_busy_since + BURST_SECONDS else STANDING_SECONDS
         if self._short_queue_seconds >= max(max_seconds, STANDING_BATCH_COUNT * self._get_batch_seconds()):
-            request.refuse_requests(OVERLOAD_ERROR)
+            self._refusals.refuse_requests(group)
         else:
-            self._short_requests.append((request, seconds))
+            self._short_requests.append((group, seconds))
             self._short_queue_seconds += seconds
 
     async def _serve_short_requests(self) -> None:
@@ -168,19 +202,17 @@ class ScoringQueue:
             if loaded := self._select_version(groups, read_lease_clock()):
                 inputs, body_bytes = _concatenate_inputs(groups)
                 pinned_version = self._loader.pin_version()
-                scores = await self._scorer.run_batch(loaded.ensemble, inputs, body_bytes, self._executor)
+                scores = await self._run_batch(loaded.ensemble, inputs, body_bytes)
                 self._send_scores(groups, loaded.served, scores)
                 self._loader.unpin_version(pinned_version)
-            self._short_batch_finished.set()
             for _ in range(ITERATIONS_BETWEEN_BATCHES):
                 await asyncio.sleep(0)
         self._short_busy_since = None
-        self._short_batch_finished.set()
 
     def _take_short_batch(self) -> list[RequestGroup]:
         groups: list[RequestGroup] = []
         remaining_seconds = self._get_batch_seconds()
-        while self._short_requests and remaining_seconds > 0 and len(groups) < MAX_BATCH_REQUEST_COUNT:
+        while self._short_requests and remaining_seconds > 0:
             group, seconds = self._short_requests.popleft()
             groups.append(group)
             remaining_seconds -= seconds
@@ -191,39 +223,51 @@ class ScoringQueue:
 
     # Long requests
 
-    def _queue_long_request(self, request: RequestGroup, seconds: float, loaded: LoadedEnsemble) -> None:
-        request_count = len(self._long_requests) + 1
-        is_late = request_count > MIN_LONG_REQUEST_COUNT and request_count * seconds > MAX_LONG_REQUEST_SECONDS
-        if is_late or self._long_body_bytes > MAX_LONG_BODY_BYTES:
-            request.refuse_requests(OVERLOAD_ERROR)
+    def _queue_long_request(self, group: RequestGroup, seconds: float) -> None:
+        is_full = self._long_queue_seconds > BURST_SECONDS and len(self._started_requests) == MAX_STARTED_LONG_COUNT
+        if is_full or self._long_body_bytes > MAX_LONG_BODY_BYTES:
+            self._refusals.refuse_requests(group)
             return
-        if not self._long_requests:
+        was_idle = not self._started_requests
+        self._long_requests.append((group, seconds))
+        self._count_long_request(group, seconds, 1)
+        self._start_long_requests()
+        if was_idle and self._started_requests:
             self._tasks.create_task(self._serve_long_requests())
-        bytes_per_input = request.body_bytes / len(request.inputs)
-        self._long_requests.append(LongRequest(request, loaded, self._loader.pin_version(), bytes_per_input))
-        self._long_body_bytes += request.body_bytes
+
+    def _count_long_request(self, group: RequestGroup, seconds: float, sign: int) -> None:
+        self._long_queue_seconds += sign * seconds
+        self._long_body_bytes += sign * group.body_bytes
 
     async def _serve_long_requests(self) -> None:
-        while self._long_requests:
-            await asyncio.sleep(0)
-            await self._wait_for_short_requests()
-            request = self._long_requests[0]
+        start_time = end_time = read_lease_clock()
+        while self._started_requests:
+            # The requests that arrived during the last chunk are submitted in the second iteration.
+            for _ in range(2):
+                await asyncio.sleep(0)
+            if self._last_short_time > start_time or self._short_requests:
+                await asyncio.sleep(min(CHUNK_PAUSE_RATIO * (end_time - start_time), MAX_CHUNK_PAUSE_SECONDS))
+            request = self._started_requests[0]
+            start_time = read_lease_clock()
             error = await self._score_chunk(request)
+            end_time = read_lease_clock()
             if error is None and request.group.inputs:
-                self._long_requests.rotate(-1)
+                self._started_requests.rotate(-1)
                 continue
-            self._long_requests.popleft()
-            self._long_body_bytes -= request.group.body_bytes
+            self._started_requests.popleft()
+            self._count_long_request(request.group, request.estimated_seconds, -1)
             self._send_scores([request.group], request.loaded.served, error or request.scores)
             self._loader.unpin_version(request.pinned_version)
+            self._start_long_requests()
 
-    async def _wait_for_short_requests(self) -> None:
-        """Let a burst of short requests drain. Beside a standing queue, chunks alternate with its batches."""
-        deadline = math.inf
-        while self._short_busy_since is not None and read_lease_clock() < deadline:
-            deadline = min(deadline, self._short_busy_since + MAX_CHUNK_DELAY_SECONDS)
-            self._short_batch_finished.clear()
-            await self._short_batch_finished.wait()
+    def _start_long_requests(self) -> None:
+        while self._long_requests and len(self._started_requests) < MAX_STARTED_LONG_COUNT:
+            group, seconds = self._long_requests.popleft()
+            if loaded := self._select_version([group], read_lease_clock()):
+                pinned_version, bytes_per_input = self._loader.pin_version(), group.body_bytes / len(group.inputs)
+                self._started_requests.append(LongRequest(group, loaded, pinned_version, bytes_per_input, seconds))
+            else:
+                self._count_long_request(group, seconds, -1)
 
     async def _score_chunk(self, request: LongRequest) -> ExpungeError | None:
         """Remove the last inputs of `request`, and prepend their scores."""
@@ -236,7 +280,7 @@ class ScoringQueue:
         inputs = remaining_inputs[-math.ceil(seconds / self._scorer.estimate_seconds(1, request.bytes_per_input)) :]
         del remaining_inputs[-len(inputs) :]
         body_bytes = len(inputs) * request.bytes_per_input
-        scores = await self._scorer.run_batch(request.loaded.ensemble, inputs, body_bytes, self._executor)
+        scores = await self._run_batch(request.loaded.ensemble, inputs, body_bytes)
         if isinstance(scores, ExpungeError):
             return scores
         request.scores[:0] = scores
@@ -264,6 +308,7 @@ class ScoringQueue:
                 except ExpungeError as error:
                     connection.send_error(index, error)
                     answered_count -= 1
+            self._refusals.answer_count += answered_count
             self._metrics.count_answers(answered_count, end - group_start, read_lease_clock() - group.arrived_at)
 
 
