@@ -92,6 +92,11 @@ def _add_crash_point(path: str, point: CrashPoint, function: Callable[..., Any])
     return functools.wraps(function)(await_function if inspect.iscoroutinefunction(function) else call_function)
 
 
+def _shorten_write_delay(initialize: Callable[..., None]) -> Callable[..., None]:
+    """With the default delay, few checkpoints of a run would reach the disks, where the harness searches for them."""
+    return lambda write_behind, directory, references, _: initialize(write_behind, directory, references, 0.2)
+
+
 class _WrappingFinder(importlib.abc.MetaPathFinder):
     def __init__(self) -> None:
         self._wrappers: dict[str, list[tuple[str, Callable[..., Any]]]] = defaultdict(list)
@@ -122,6 +127,7 @@ def install_hooks() -> None:
     for name, point in CRASH_POINTS.items():
         path = os.path.join(os.environ[CRASH_DIRECTORY_VARIABLE], name)
         finder.add_wrapper(point.target, functools.partial(_add_crash_point, path, point))
+    finder.add_wrapper("services.store.write_behind:WriteBehind.__init__", _shorten_write_delay)
     if bug_name := os.environ.get(PLANTED_BUG_VARIABLE):
         finder.add_wrapper(PLANTED_BUGS[bug_name].target, PLANTED_BUGS[bug_name].wrap_function)
     sys.meta_path.insert(0, finder)

@@ -4,10 +4,10 @@ import os
 
 import pytest
 
-from expunge.storage.durability import DISK_STEP_BYTES, delete_file_in_steps, replace_file
+from expunge.storage.durability import MAX_STEP_BYTES, delete_file_in_steps, replace_file
 
 
-@pytest.mark.parametrize("size", [0, DISK_STEP_BYTES, 2 * DISK_STEP_BYTES + 1])
+@pytest.mark.parametrize("size", [0, MAX_STEP_BYTES, 2 * MAX_STEP_BYTES + 1])
 def test_file_is_written_whole_and_deleted(tmp_path, size):
     path, data = tmp_path / "object", os.urandom(size)
     replace_file(str(path), data, should_sync=True)
@@ -17,7 +17,7 @@ def test_file_is_written_whole_and_deleted(tmp_path, size):
 
 
 def test_deletion_keeps_the_content_of_another_hard_link(tmp_path):
-    path, link, data = tmp_path / "object", tmp_path / "link", os.urandom(2 * DISK_STEP_BYTES)
+    path, link, data = tmp_path / "object", tmp_path / "link", os.urandom(2 * MAX_STEP_BYTES)
     path.write_bytes(data)
     link.hardlink_to(path)
     delete_file_in_steps(str(path))

@@ -24,8 +24,8 @@ def test_group_is_written_privately_and_deleted(groups: FileGroups, tmp_path: Pa
     files = {"empty": b"", "é": b"data" * 100_000, "kept": b"x"}
     groups.write_files(str(tmp_path), {str(tmp_path / name): data for name, data in files.items()})
     assert (read_files(tmp_path), (tmp_path / "kept").stat().st_mode & 0o777) == (files, 0o600)
-    groups.delete_files(str(tmp_path), [str(tmp_path / name) for name in ("empty", "absent", "é")])
-    groups.delete_files(str(tmp_path / "absent"), [str(tmp_path / "absent/file")])
+    groups.delete_files(str(tmp_path), {str(tmp_path / name): 0 for name in ("empty", "absent", "é")})
+    groups.delete_files(str(tmp_path / "absent"), {str(tmp_path / "absent/file"): 0})
     assert read_files(tmp_path) == {"kept": b"x"}
 
 
@@ -35,7 +35,7 @@ def test_failure_stops_the_group_and_leaves_no_temporary_file(groups: FileGroups
         groups.write_files(str(tmp_path), {str(tmp_path / name): b"x" for name in ("first", "directory", "last")})
     assert sorted(path.name for path in tmp_path.iterdir()) == ["directory", "first"]
     with pytest.raises((IsADirectoryError, PermissionError)):
-        groups.delete_files(str(tmp_path), [str(tmp_path / "directory")])
+        groups.delete_files(str(tmp_path), {str(tmp_path / "directory"): 0})
 
 
 @pytest.mark.skipif(sys.platform != "linux", reason="needs /dev/full")

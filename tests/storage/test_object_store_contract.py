@@ -11,7 +11,8 @@ from msgspec.structs import replace
 
 from expunge.errors import InvalidInputError, ObjectUnavailableError, UnavailableError
 from expunge.formats import ObjectReference
-from expunge.storage.object_protocol import UploadObject, WriteObject
+from expunge.storage.io_classes import IoClass
+from expunge.storage.object_protocol import UploadObject, create_write_request
 from expunge.storage.objects import compute_digest
 from tests.support.store_cluster import StoreCluster, put_shard, run_store_cluster
 from tests.support.waiting import WAIT_SECONDS
@@ -65,7 +66,8 @@ async def test_wrong_reference_fails_and_harms_no_copy(cluster: StoreCluster) ->
 
 async def test_bytes_that_changed_in_transit_are_not_confirmed(cluster: StoreCluster) -> None:
     node, reference = cluster.nodes[0], ObjectReference("batches/1-batch", 7, compute_digest(b"records"))
-    request = (UploadObject if cluster.s3 else WriteObject)(reference, memoryview(b"rec0rds"))
+    data = memoryview(b"rec0rds")
+    request = UploadObject(reference, data) if cluster.s3 else create_write_request([(reference, data)], IoClass.INGEST)
     with pytest.raises(UnavailableError, match="do not match its digest"):
         await cluster.pool.call(node.host, node.get_port("store"), request, WAIT_SECONDS)
 

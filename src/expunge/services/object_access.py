@@ -2,16 +2,17 @@
 
 import asyncio
 import contextlib
+import sys
 import threading
 from collections.abc import Callable, Coroutine, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any, TypeVar, cast
 
-from expunge.errors import ExpungeError
+from expunge.errors import ExpungeError, OverloadedError
 from expunge.formats import ByteRange, ObjectReference
 from expunge.services.trainer.segment_patches import SegmentPatcher
-from expunge.storage.durability import DISK_STEP_BYTES
-from expunge.storage.local_objects import LocalObjects
+from expunge.storage.io_classes import IoClass
+from expunge.storage.local_objects import LocalObjects, SharedBuffer
 from expunge.storage.object_protocol import ObjectRange, get_whole_range
 from expunge.storage.objects import ObjectStore
 from expunge.storage.replicated import ReplicatedObjectStore
@@ -19,8 +20,8 @@ from expunge.training.objects import Data, ObjectAccess, PackWriter, create_comp
 
 Result = TypeVar("Result")
 _MAX_CONCURRENT_RANGES = 64
-# Linux gives an aligned write a few large folios of the page cache, and any other write many small ones.
-_PACK_ALIGNMENT_BYTES = 512 * 1024
+# A smaller pack costs less to send than to share.
+_MIN_SHARED_BYTES = 256 * 1024
 
 
 def _wait_without_lock(operation: Future[Result], lock: threading.Lock) -> Result:
@@ -36,8 +37,11 @@ def _wait_without_lock(operation: Future[Result], lock: threading.Lock) -> Resul
 class BlockingObjectAccess(ObjectAccess):
     """Never wait for one of its futures on the thread that runs `loop`."""
 
-    def __init__(self, object_store: ObjectStore, loop: asyncio.AbstractEventLoop) -> None:
+    def __init__(
+        self, object_store: ObjectStore, loop: asyncio.AbstractEventLoop, io_class: IoClass = IoClass.INGEST
+    ) -> None:
         self._object_store = object_store
+        self._io_class = io_class
         self._loop = loop
         self._lock = threading.Lock()
         self._operations: set[Future[Any]] = set()
@@ -60,7 +64,7 @@ class BlockingObjectAccess(ObjectAccess):
 
         store = self._object_store
         return self.start_operation(
-            store.put_group(objects) if isinstance(store, ReplicatedObjectStore) else put_in_stages()
+            store.put_group(objects, self._io_class) if isinstance(store, ReplicatedObjectStore) else put_in_stages()
         )
 
     def start_operation(self, coroutine: Coroutine[Any, Any, Result]) -> Future[Result]:
@@ -127,52 +131,23 @@ class _DeferredCall(Future[Result]):
         return super().result(timeout)
 
 
-class _ReservedPackWriter:
-    """Appends to the file that `reservation` creates. Until then it buffers, so that training does not wait."""
-
-    def __init__(self, local_objects: LocalObjects, key: str, reservation: Future[None], should_sync: bool) -> None:
-        self._local_objects = local_objects
-        self._key = key
-        self._reservation = reservation
-        self._buffer = bytearray()
-        self._should_sync = should_sync
-        self._size = self._synced_size = 0
-        self._result: Future[ObjectReference] = Future()
+class _SharedPackWriter:
+    def __init__(self, buffer: SharedBuffer, start_put: Callable[[SharedBuffer], Future[ObjectReference]]) -> None:
+        self._buffer = buffer
+        self._start_put = start_put
 
     def append(self, data: Data) -> None:
-        self._size += len(data)
-        aligned_size = len(data) - self._size % _PACK_ALIGNMENT_BYTES
-        if aligned_size > 0 and self._reservation.done():
-            self._write_after_buffer(memoryview(data)[:aligned_size], self._size - self._synced_size >= DISK_STEP_BYTES)
-            data = memoryview(data)[aligned_size:]
-        self._buffer += data
+        self._buffer.append(data)
 
     def finish(self) -> Future[ObjectReference]:
-        self._write_after_buffer(b"", is_step_complete=True)
-        if not self._result.done():
-            self._result.set_result(ObjectReference(self._key, self._size, b"", self._local_objects.node_name))
-        return self._result
-
-    def _write_after_buffer(self, data: Data, is_step_complete: bool) -> None:
-        if should_sync := self._should_sync and is_step_complete:
-            self._synced_size = self._size
-        buffer, self._buffer = self._buffer, bytearray()
-        if self._result.done():
-            return
-        try:
-            self._reservation.result()
-            self._local_objects.append_reserved(self._key, memoryview(buffer), data, should_sync=should_sync)
-        except ExpungeError as error:
-            self._result.set_exception(error)
+        return self._start_put(self._buffer)
 
 
 class LocalObjectAccess(BlockingObjectAccess):
-    """Reads this node's copies on `executor`, and appends packs to reserved files. The object store serves the rest.
+    """Reads this node's copies on `executor`, and shares packs with the store. The object store serves the rest.
 
-    With `is_inline`, the calling thread does so. That takes less CPU time, and so less time when no core is idle.
+    With `is_inline`, the calling thread reads. That takes less CPU time, and so less time when no core is idle.
     With `patcher`, a new segment is replicated as a patch of those that were read.
-    With `should_sync_packs`, packs leave no dirty pages. Those of a whole build would exceed the kernel's background
-    threshold, and their writeback would delay every fsync for seconds (journal/build-priority.md).
     """
 
     def __init__(
@@ -183,14 +158,13 @@ class LocalObjectAccess(BlockingObjectAccess):
         executor: ThreadPoolExecutor,
         is_inline: bool,
         patcher: SegmentPatcher | None = None,
-        should_sync_packs: bool = False,
+        io_class: IoClass = IoClass.INGEST,
     ) -> None:
-        super().__init__(object_store, loop)
+        super().__init__(object_store, loop, io_class)
         self._local_objects = local_objects
         self._executor = executor
         self._is_inline = is_inline
         self._patcher = patcher
-        self._should_sync_packs = should_sync_packs
 
     def start_get(self, reference: ObjectReference) -> Future[Data]:
         if not self._local_objects.prefetch_file(reference.key):
@@ -217,11 +191,25 @@ class LocalObjectAccess(BlockingObjectAccess):
         if self._patcher is None or not isinstance(self._object_store, ReplicatedObjectStore):
             return super().start_put_group(objects)
         patches = [self._patcher.create_patch(reference, data) for reference, data in objects]
-        return self.start_operation(self._object_store.put_group(objects, patches))
+        return self.start_operation(self._object_store.put_group(objects, self._io_class, patches))
 
-    def open_pack(self, key: str) -> PackWriter:
-        reservation = self.start_operation(self._local_objects.reserve_keys([key]))
-        return _ReservedPackWriter(self._local_objects, key, reservation, self._should_sync_packs)
+    def open_pack(self, key: str, is_droppable: bool = False) -> PackWriter:
+        if sys.platform != "linux":
+            return super().open_pack(key)
+
+        async def put_pack(buffer: SharedBuffer) -> ObjectReference:
+            reference = None
+            if buffer.mapping.tell() >= _MIN_SHARED_BYTES:
+                with contextlib.nullcontext() if is_droppable else contextlib.suppress(OverloadedError):
+                    reference = await self._local_objects.put_buffer(key, buffer)
+            # Without free memory, this waits for the disk.
+            reference = reference or await self._object_store.put(key, buffer.get_bytes(), is_durable=False)
+            self._local_objects.release_buffer(buffer)
+            return reference
+
+        return _SharedPackWriter(
+            self._local_objects.take_buffer(), lambda buffer: self.start_operation(put_pack(buffer))
+        )
 
     def _read_object(self, reference: ObjectReference) -> Data:
         data: Data | None = self._local_objects.read_range(get_whole_range(reference))

@@ -6,8 +6,9 @@ import errno
 import fcntl
 import os
 import sys
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from pathlib import Path
+from typing import NamedTuple
 
 from expunge.errors import DiskFullError, UnavailableError
 
@@ -16,8 +17,26 @@ _FS_IOC_GETFLAGS = 0x80086601
 _FS_IOC_SETFLAGS = 0x40086602
 _FS_TOPDIR_FL = 0x20000
 # Every fsync on a disk, of etcd and the ledger too, waits for the flushes and discards in progress. Large files are
-# therefore flushed and freed in steps of this size (journal/disk-contention.md).
-DISK_STEP_BYTES = 4 * 1024**2
+# therefore flushed and freed in steps of at most this size (journal/disk-contention.md).
+MAX_STEP_BYTES = 4 * 1024**2
+# Volumes also limit operations. An fsync takes about three, and a standard volume allows 43 KiB for each.
+SYNC_COST_BYTES = 128 * 1024
+# Freeing a file's blocks costs about this fraction of writing them.
+_DELETION_COST_DIVISOR = 16
+
+
+class Pacing(NamedTuple):
+    """Splits bulk I/O into steps. `pace_step` gets the cost of a step in bytes, and blocks until that may run."""
+
+    step_bytes: int = MAX_STEP_BYTES
+    pace_step: Callable[[int], contextlib.AbstractContextManager[object]] = contextlib.nullcontext
+
+
+UNPACED = Pacing()
+
+
+def get_deletion_cost(freed_bytes: int) -> int:
+    return freed_bytes // _DELETION_COST_DIVISOR
 
 
 def write_all(descriptor: int, data: bytes | memoryview) -> None:
@@ -46,14 +65,18 @@ def sync_path(path: str | Path) -> None:
         os.close(descriptor)
 
 
-def write_durably(descriptor: int, data: bytes | memoryview) -> None:
+def write_durably(descriptor: int, data: bytes | memoryview, pacing: Pacing = UNPACED) -> None:
     view = memoryview(data)
-    for offset in range(0, max(len(view), 1), DISK_STEP_BYTES):
-        write_all(descriptor, view[offset : offset + DISK_STEP_BYTES])
-        sync_descriptor(descriptor)
+    # Equal steps avoid an fsync for a small remainder.
+    step_count = max(1, round(len(view) / pacing.step_bytes))
+    for index in range(step_count):
+        part = view[len(view) * index // step_count : len(view) * (index + 1) // step_count]
+        with pacing.pace_step(len(part) + SYNC_COST_BYTES):
+            write_all(descriptor, part)
+            sync_descriptor(descriptor)
 
 
-def delete_file_in_steps(path: str) -> None:
+def delete_file_in_steps(path: str, pacing: Pacing = UNPACED) -> None:
     """Unlink `path`, then free its blocks by truncation. No process may have the file mapped."""
     descriptor = os.open(path, os.O_RDWR)
     try:
@@ -61,8 +84,9 @@ def delete_file_in_steps(path: str) -> None:
         status = os.fstat(descriptor)
         if status.st_nlink == 0:  # Another hard link keeps its content.
             with contextlib.suppress(OSError):  # Closing the file frees the remaining blocks.
-                for size in range(status.st_size - DISK_STEP_BYTES, 0, -DISK_STEP_BYTES):
-                    os.ftruncate(descriptor, size)
+                for size in range(status.st_size - MAX_STEP_BYTES, 0, -MAX_STEP_BYTES):
+                    with pacing.pace_step(get_deletion_cost(MAX_STEP_BYTES)):
+                        os.ftruncate(descriptor, size)
     finally:
         os.close(descriptor)
 
@@ -95,28 +119,28 @@ def replace_file(path: str, data: bytes | memoryview, *, should_sync: bool) -> N
     replace_files({path: data}, should_sync=should_sync)
 
 
-def replace_files(files: Mapping[str, bytes | memoryview], *, should_sync: bool) -> None:
+def replace_files(files: Mapping[str, bytes | memoryview], *, should_sync: bool, pacing: Pacing = UNPACED) -> None:
     """Write `files`, which are in one directory, atomically and in order. The caller excludes other writers of them."""
     for path, data in files.items():
-        _write_and_rename(path, data, should_sync)
+        _write_and_rename(path, data, should_sync, pacing)
     if should_sync:
         sync_path(os.path.dirname(path) or os.curdir)
 
 
-def _write_and_rename(path: str, data: bytes | memoryview, should_sync: bool) -> None:
+def _write_and_rename(path: str, data: bytes | memoryview, should_sync: bool, pacing: Pacing) -> None:
     temporary_path = get_temporary_path(path)
     try:
         # The built-in `open` makes three more system calls, and the thread waits for the GIL after each.
         descriptor = os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600)
         try:
             if should_sync:
-                write_durably(descriptor, data)
+                write_durably(descriptor, data, pacing)
             else:
                 write_all(descriptor, data)
         finally:
             os.close(descriptor)
         os.replace(temporary_path, path)
-    except OSError:
+    except BaseException:
         Path(temporary_path).unlink(missing_ok=True)
         raise
 

@@ -5,9 +5,17 @@ import importlib
 import os
 import sys
 import threading
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Mapping
 
-from expunge.storage.durability import DISK_STEP_BYTES, replace_files, sync_path
+from expunge.storage.durability import (
+    MAX_STEP_BYTES,
+    SYNC_COST_BYTES,
+    UNPACED,
+    Pacing,
+    get_deletion_cost,
+    replace_files,
+    sync_path,
+)
 
 
 class FileGroups:
@@ -29,20 +37,25 @@ class FileGroups:
             self._loader.start()
         return self._loader
 
-    def write_files(self, directory: str, files: Mapping[str, bytes | memoryview]) -> None:
+    def write_files(self, directory: str, files: Mapping[str, bytes | memoryview], pacing: Pacing = UNPACED) -> None:
         """Write `files`, which are in `directory`, atomically, durably and in order."""
-        if self._apply_changes and max(map(len, files.values())) <= DISK_STEP_BYTES:
-            self._apply_changes(directory, files)
+        size = sum(map(len, files.values()))
+        if self._apply_changes and size <= pacing.step_bytes:
+            with pacing.pace_step(size + SYNC_COST_BYTES * len(files)):
+                self._apply_changes(directory, files)
         else:
-            replace_files(files, should_sync=True)
+            replace_files(files, should_sync=True, pacing=pacing)
 
-    def delete_files(self, directory: str, paths: Sequence[str]) -> None:
-        """Durably delete those of `paths` in `directory` that exist."""
+    def delete_files(self, directory: str, sizes: Mapping[str, int], pacing: Pacing = UNPACED) -> None:
+        """Durably delete those files of `directory` that exist. `sizes` has the approximate size of each path."""
+        freed_bytes = sum(sizes.values())
         with contextlib.suppress(FileNotFoundError):
-            if self._apply_changes:
-                self._apply_changes(directory, dict.fromkeys(paths))
+            if self._apply_changes and freed_bytes <= MAX_STEP_BYTES:
+                with pacing.pace_step(get_deletion_cost(freed_bytes) + SYNC_COST_BYTES):
+                    self._apply_changes(directory, dict.fromkeys(sizes))
                 return
-            for path in paths:
-                with contextlib.suppress(FileNotFoundError):
+            for path, size in sizes.items():
+                with contextlib.suppress(FileNotFoundError), pacing.pace_step(get_deletion_cost(size)):
                     os.unlink(path)
-            sync_path(directory)
+            with pacing.pace_step(SYNC_COST_BYTES):
+                sync_path(directory)

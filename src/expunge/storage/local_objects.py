@@ -1,22 +1,52 @@
-"""Reads and writes of this node's object files, which pass through neither a socket nor an event loop.
+"""Access to this node's objects that passes through no socket: reads of its files, and memory shared with its store.
 
-P8: only the store creates a file. A writer fills an empty file that the store has reserved and indexed, so a sweep
-finds it. After the sweep has deleted the file, a late writer cannot open it, or writes to an inode that has no name.
+P8: only the store keeps an object. It copies a shared buffer while its owner waits, and the owner then clears it.
 """
 
+import mmap
 import os
+import secrets
 import sys
+from collections import deque
+
+import numpy as np
 
 from expunge.config import NodeConfig
-from expunge.errors import AttemptClosedError
-from expunge.storage.durability import create_disk_error, sync_descriptor, write_all
+from expunge.errors import OverloadedError
+from expunge.formats import ObjectReference
+from expunge.models.memory_files import create_memory_descriptor
 from expunge.storage.object_files import CorruptCopyError, get_object_path, get_objects_directory, read_file_range
-from expunge.storage.object_protocol import ObjectRange, ReserveObjects
+from expunge.storage.object_protocol import CopySharedBuffer, ObjectRange
 from expunge.storage.partial_copies import read_partial_copy
 from expunge.transport.rpc import RpcPool
 
-# A timeout loses all checkpoints of a job, which makes later erasures replay more slices.
-_RESERVATION_TIMEOUT_SECONDS = 10
+# A timeout loses checkpoints, which makes later erasures replay more slices.
+_COPY_TIMEOUT_SECONDS = 10
+# The system allocates only the pages that are written.
+_INITIAL_BUFFER_BYTES = 16 * 1024**2
+_MAX_FREE_BUFFERS = 4
+
+
+class SharedBuffer:
+    """A growing memory file. Another process finds it by the pid and `descriptor`, and recognizes it by `name`."""
+
+    def __init__(self) -> None:
+        self.name = f"expunge-buffer-{secrets.token_hex(8)}"
+        self.file = os.fdopen(create_memory_descriptor(self.name), "rb")
+        os.ftruncate(self.file.fileno(), _INITIAL_BUFFER_BYTES)
+        self.mapping = mmap.mmap(self.file.fileno(), 0)
+
+    def append(self, data: bytes | memoryview) -> None:
+        if (size := self.mapping.tell() + len(data)) > len(self.mapping):
+            self.mapping.resize(size)
+        self.mapping.write(data)
+
+    def get_bytes(self) -> bytes:
+        return self.mapping[: self.mapping.tell()]
+
+    def clear(self) -> None:
+        np.frombuffer(self.mapping, np.uint8, self.mapping.tell()).fill(0)
+        self.mapping.seek(0)
 
 
 class LocalObjects:
@@ -26,6 +56,7 @@ class LocalObjects:
         self._pool = pool
         self._node = node
         self._directory = get_objects_directory(node_directory)
+        self._free_buffers: deque[SharedBuffer] = deque(maxlen=_MAX_FREE_BUFFERS)
 
     def prefetch_file(self, key: str) -> bool:
         """Start to read the file of `key` into the page cache. Return False if it cannot be opened."""
@@ -41,33 +72,33 @@ class LocalObjects:
         return True
 
     def read_range(self, object_range: ObjectRange) -> bytes | None:
-        """Return the verified bytes, or None if this node has no valid copy."""
+        """Return the verified bytes, or None if this node has no valid file."""
         try:
             return read_file_range(self._directory, object_range) or read_partial_copy(self._directory, object_range)
         except CorruptCopyError:
             return None
 
-    async def reserve_keys(self, keys: list[str]) -> None:
-        node = self._node
-        await self._pool.call(node.host, node.get_port("store"), ReserveObjects(keys), _RESERVATION_TIMEOUT_SECONDS)
-
-    @property
-    def node_name(self) -> str:
-        return self._node.name
-
-    def append_reserved(self, key: str, *parts: bytes | memoryview, should_sync: bool = False) -> None:
-        """Append to a recomputable object, once `reserve_keys` has returned for `key`."""
+    def take_buffer(self) -> SharedBuffer:
+        """Return an empty buffer. One that is never passed to `release_buffer` is freed as garbage."""
         try:
-            # No descriptor stays open between calls, because it would keep the blocks of a swept file allocated.
-            descriptor = os.open(get_object_path(self._directory, key), os.O_WRONLY | os.O_APPEND)
-            try:
-                if (written_size := os.writev(descriptor, parts)) < sum(map(len, parts)):
-                    write_all(descriptor, b"".join(parts)[written_size:])
-                if should_sync:
-                    sync_descriptor(descriptor)
-            finally:
-                os.close(descriptor)
-        except FileNotFoundError:
-            raise AttemptClosedError(f"the reserved file of {key} was swept") from None
-        except OSError as error:
-            raise create_disk_error(error) from error
+            return self._free_buffers.pop()
+        except IndexError:
+            return SharedBuffer()
+
+    def release_buffer(self, buffer: SharedBuffer) -> None:
+        """The store must have answered for `buffer`. It could otherwise copy the next object under the old key."""
+        if len(buffer.mapping) == _INITIAL_BUFFER_BYTES:
+            buffer.clear()
+            self._free_buffers.append(buffer)
+
+    async def put_buffer(self, key: str, buffer: SharedBuffer) -> ObjectReference:
+        """Store a recomputable object in the store's memory, or raise OverloadedError if that is full.
+
+        The object is read only by ranges, so it has no digest.
+        """
+        node = self._node
+        reference = ObjectReference(key, buffer.mapping.tell(), b"", node.name)
+        request = CopySharedBuffer(reference, os.getpid(), buffer.file.fileno(), buffer.name)
+        if not await self._pool.call(node.host, node.get_port("store"), request, _COPY_TIMEOUT_SECONDS):
+            raise OverloadedError(f"the store has no free memory for {reference.size} bytes")
+        return reference

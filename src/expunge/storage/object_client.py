@@ -10,10 +10,11 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar
 
 from expunge.config import NodeConfig
-from expunge.control.replicas import get_placement_group, rank_nodes
+from expunge.control.replicas import REPLICA_COUNT, get_placement_group, rank_nodes
 from expunge.errors import AttemptClosedError, NotFoundError, ObjectUnavailableError, UnavailableError
-from expunge.formats import ObjectReference
+from expunge.formats import ObjectReference, is_model_key
 from expunge.protocol import Request
+from expunge.storage.io_classes import IoClass
 from expunge.storage.object_files import (
     CorruptCopyError,
     get_object_path,
@@ -22,7 +23,13 @@ from expunge.storage.object_files import (
     read_cached_range,
     read_file_range,
 )
-from expunge.storage.object_protocol import CacheObject, ObjectRange, ReportCorruptCopy, WriteObject, get_whole_range
+from expunge.storage.object_protocol import (
+    CacheObject,
+    ObjectRange,
+    ReportCorruptCopy,
+    create_write_request,
+    get_whole_range,
+)
 from expunge.storage.objects import Buffer, compute_digest
 from expunge.transport.peer_table import PeerState
 from expunge.transport.quorum import QuorumError, gather_quorum
@@ -33,6 +40,8 @@ Result = TypeVar("Result")
 _THREAD_COUNT = 8
 # Hashing less than this takes less time than a transfer to a thread.
 _INLINE_HASH_BYTES = 1536 * 1024
+# Reading and verifying this much from the page cache takes less time than a transfer to a thread.
+_INLINE_READ_BYTES = 128 * 1024
 _TIMEOUT_SECONDS = 15
 # An object with one copy is recomputable, so its reader does not wait long.
 _SINGLE_COPY_TIMEOUT_SECONDS = 1
@@ -69,11 +78,10 @@ class ObjectClient(ABC):
         reference = ObjectReference(
             key, len(view), await self._compute_digest(view), "" if is_durable else self._node.name
         )
-        request = WriteObject(reference, view)
         if is_durable:
-            await self._write_durable(request)
+            await self._write_durable(reference, view)
         else:
-            await self._call(self._node, request, reference.size)
+            await self._call(self._node, create_write_request([(reference, view)], IoClass.BACKGROUND), reference.size)
         return reference
 
     async def put_on_node(self, node_name: str, key: str, data: Buffer) -> None:
@@ -81,7 +89,7 @@ class ObjectClient(ABC):
         if node is None or self._has_failed(node):
             raise UnavailableError(f"{key}: {node_name=} is no member, or has just failed")
         reference = ObjectReference(key, len(view), await self._compute_digest(view), node_name)
-        await self._call(node, WriteObject(reference, view), reference.size)
+        await self._call(node, create_write_request([(reference, view)], IoClass.INGEST), reference.size)
 
     async def get(self, reference: ObjectReference) -> memoryview | bytes:
         return await self._read(get_whole_range(reference), reference.node)
@@ -128,7 +136,7 @@ class ObjectClient(ABC):
         self._executor.shutdown(wait=False, cancel_futures=True)
 
     @abstractmethod
-    async def _write_durable(self, request: WriteObject) -> None:
+    async def _write_durable(self, reference: ObjectReference, data: memoryview) -> None:
         """Return once the object survives the loss of one machine."""
 
     @abstractmethod
@@ -136,7 +144,8 @@ class ObjectClient(ABC):
         """Return verified bytes of a durable object of which this node has no valid copy."""
 
     async def _read(self, object_range: ObjectRange, only_node_name: str) -> memoryview | bytes:
-        if (cached_data := read_cached_range(self._directory, object_range)) is not None:
+        is_small = object_range.size <= _INLINE_READ_BYTES
+        if is_small and (cached_data := read_cached_range(self._directory, object_range)) is not None:
             return cached_data
         try:
             if self._has_file(object_range.key):
@@ -156,11 +165,15 @@ class ObjectClient(ABC):
 
     async def _read_from_peers(self, object_range: ObjectRange, only_node_name: str) -> memoryview:
         key, size = object_range.key, object_range.size
-        nodes = [node for node in self._rank_nodes(key) if node.name != self._node.name]
+        nodes = self._rank_nodes(key)
         timeout_seconds = _TIMEOUT_SECONDS
         if only_node_name:
             nodes = [node for node in nodes if node.name == only_node_name and not self._has_failed(node)]
             timeout_seconds = _SINGLE_COPY_TIMEOUT_SECONDS
+        elif is_model_key(key):  # This node's store may have it in memory.
+            nodes = self._prefer_own_node(nodes)
+        else:
+            nodes = [node for node in nodes if node.name != self._node.name]
         nodes = self._pool.peers.sort_nodes(nodes, "store")
         hedge_seconds = _READ_HEDGE_SECONDS + size / EXPECTED_BYTES_PER_SECOND
 
@@ -200,6 +213,11 @@ class ObjectClient(ABC):
 
     def _rank_nodes(self, key: str) -> list[NodeConfig]:
         return [self._nodes[name] for name in rank_nodes(get_placement_group(key), self._nodes)]
+
+    def _prefer_own_node(self, ranked_nodes: list[NodeConfig]) -> list[NodeConfig]:
+        """Return `ranked_nodes` with this node first, if it is one of the owners."""
+        owners = sorted(ranked_nodes[:REPLICA_COUNT], key=lambda node: node.name != self._node.name)
+        return owners + ranked_nodes[REPLICA_COUNT:]
 
     async def _compute_digest(self, data: memoryview) -> bytes:
         if len(data) < _INLINE_HASH_BYTES:

@@ -10,8 +10,6 @@ from expunge.storage.object_protocol import ObjectRange
 from expunge.storage.objects import compute_digest
 
 KEY_PATTERN = re.compile(r"[a-z][a-z0-9-]{0,62}/[0-9]{1,20}-[\w.=+-]{0,180}", re.ASCII)
-# Reading and verifying this much takes less time than a transfer to a thread.
-_MAX_CACHED_READ_BYTES = 128 * 1024
 
 
 class CorruptCopyError(Exception):
@@ -46,8 +44,8 @@ def read_file_range(objects_directory: str, object_range: ObjectRange) -> bytes 
 
 
 def read_cached_range(objects_directory: str, object_range: ObjectRange) -> memoryview | None:
-    """Return a small verified range if the page cache has it, or else None. An event loop may call this."""
-    if not hasattr(os, "RWF_NOWAIT") or object_range.size > _MAX_CACHED_READ_BYTES:
+    """Return the verified range if the page cache has it, or else None."""
+    if not hasattr(os, "RWF_NOWAIT"):
         return None
     data = memoryview(bytearray(object_range.size))
     try:

@@ -6,24 +6,11 @@ from expunge.catalog import Catalog
 from expunge.config import TrainingSpecification
 from expunge.formats import Message, ObjectReference
 from expunge.protocol import Request
+from expunge.storage.io_classes import IoClass
 from expunge.transport.rpc import BulkRequest
 
 # Objects of one group, with their bytes.
 ObjectGroup: TypeAlias = list[tuple[ObjectReference, bytes | memoryview]]
-
-
-class WriteObject(BulkRequest[None], frozen=True):
-    """Store a copy, and fsync it unless `reference.node` is set. Raises AttemptClosedError or DiskFullError."""
-
-    reference: ObjectReference
-    data: memoryview
-
-
-class WriteObjects(BulkRequest[None], frozen=True):
-    """Store durable copies of objects of one group, in order. `data` joins them."""
-
-    references: list[ObjectReference]
-    data: memoryview
 
 
 class ObjectPatch(Message, frozen=True):
@@ -35,11 +22,23 @@ class ObjectPatch(Message, frozen=True):
     literals: bytes
 
 
-class WritePatchedObjects(BulkRequest[None], frozen=True):
-    """As WriteObjects. Raises NotFoundError, and writes nothing, if this store lacks a valid copy of a base."""
+class WriteObjects(BulkRequest[None], frozen=True):
+    """Store copies of objects of one group, in order. Raises AttemptClosedError or DiskFullError.
+
+    The copies are durable, except for a write of the class MODEL and for an object whose `reference.node` is set.
+    """
 
     references: list[ObjectReference]
+    io_class: IoClass
+    # Empty, or one for each object. Raises NotFoundError, and writes nothing, if the store lacks a valid base.
     patches: list[ObjectPatch]
+    # The joined objects, if there are no patches.
+    data: memoryview
+
+
+def create_write_request(objects: ObjectGroup, io_class: IoClass) -> WriteObjects:
+    data = objects[0][1] if len(objects) == 1 else b"".join([data for _, data in objects])
+    return WriteObjects([reference for reference, _ in objects], io_class, [], memoryview(data))
 
 
 class UploadObject(BulkRequest[None], frozen=True):
@@ -49,13 +48,17 @@ class UploadObject(BulkRequest[None], frozen=True):
     data: memoryview
 
 
-class ReserveObjects(Request[None], frozen=True):
-    """Create an empty file for each of `keys`, for a process of this node to fill with a recomputable object.
+class CopySharedBuffer(Request[bool], frozen=True):
+    """Copy a recomputable object from a memory file of a process of this node. Return False if memory is short.
 
-    The keys belong to one group. Raises AttemptClosedError or DiskFullError.
+    Raises AttemptClosedError.
     """
 
-    keys: list[str]
+    reference: ObjectReference
+    pid: int
+    descriptor: int
+    # The random name of the memory file, since `descriptor` may have been closed and reused.
+    name: str
 
 
 class ObjectRange(BulkRequest[memoryview], frozen=True):

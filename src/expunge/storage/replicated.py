@@ -7,25 +7,22 @@ node in rank takes its copy; the stores later move copies to their owners.
 import asyncio
 import contextlib
 import functools
-from collections.abc import Callable, Coroutine, Sequence
+from collections.abc import Sequence
 from typing import Any
 
 from expunge.config import NodeConfig
 from expunge.control.replicas import REPLICA_COUNT, compute_quorum_size
 from expunge.errors import AttemptClosedError, DiskFullError, NotFoundError, UnavailableError
+from expunge.formats import ObjectReference
+from expunge.storage.io_classes import IoClass
 from expunge.storage.object_client import EXPECTED_BYTES_PER_SECOND, ObjectClient
-from expunge.storage.object_protocol import (
-    ObjectGroup,
-    ObjectPatch,
-    ObjectRange,
-    WriteObject,
-    WriteObjects,
-    WritePatchedObjects,
-)
+from expunge.storage.object_protocol import ObjectGroup, ObjectPatch, ObjectRange, WriteObjects, create_write_request
 from expunge.transport.quorum import QuorumError, gather_quorum
 from expunge.transport.rpc import RpcPool
 
 _WRITE_HEDGE_SECONDS = 0.5
+# The I/O scheduler makes these classes wait, and a further copy would only add to the load on the disks.
+_PACED_HEDGE_SECONDS = dict.fromkeys([IoClass.REPAIR, IoClass.PURGE, IoClass.BACKGROUND], 5.0)
 # Third copies continue after `put` returns. Beyond this total they are left to repair.
 _MAX_BACKGROUND_BYTES = 256 * 1024**2
 
@@ -42,31 +39,25 @@ class ReplicatedObjectStore(ObjectClient):
         await asyncio.gather(*tasks, return_exceptions=True)
         await super().close()
 
-    async def put_group(self, objects: ObjectGroup, patches: Sequence[ObjectPatch] = ()) -> None:
-        """Store durable objects of one shard in order, with one call to each owner.
+    async def put_group(
+        self, objects: ObjectGroup, io_class: IoClass = IoClass.INGEST, patches: Sequence[ObjectPatch] = ()
+    ) -> None:
+        """Store durable objects of one group in order, with one call to each owner.
 
         `patches` is empty, or has one for each object. An owner that cannot apply them gets the objects themselves.
         """
         references = [reference for reference, _ in objects]
         size = sum(reference.size for reference in references)
-        join_objects = functools.cache(lambda: memoryview(b"".join([data for _, data in objects])))
+        get_request = functools.cache(lambda: create_write_request(objects, io_class))
 
         async def write_copy(node: NodeConfig) -> None:
             if any(patch.base_keys for patch in patches):
                 with contextlib.suppress(NotFoundError):
-                    await self._call(node, WritePatchedObjects(references, list(patches)), size)
+                    await self._call(node, WriteObjects(references, io_class, list(patches), memoryview(b"")), size)
                     return
-            await self._call(node, WriteObjects(references, join_objects()), size)
+            await self._call(node, get_request(), size)
 
-        await self._replicate(write_copy, references[0].key, size)
-
-    async def _write_durable(self, request: WriteObject) -> None:
-        key, size = request.reference.key, request.reference.size
-        await self._replicate(lambda node: self._call(node, request, size), key, size)
-
-    async def _replicate(
-        self, write_copy: Callable[[NodeConfig], Coroutine[Any, Any, None]], key: str, size: int
-    ) -> None:
+        key = references[0].key
         nodes = sorted(self._rank_nodes(key), key=self._has_failed)
         required_count = compute_quorum_size(len(nodes))
         healthy_count = sum(not self._has_failed(node) for node in nodes)
@@ -83,7 +74,8 @@ class ReplicatedObjectStore(ObjectClient):
                 nodes,
                 required_count=required_count,
                 initial_count=max(required_count, min(healthy_count, REPLICA_COUNT)),
-                hedge_seconds=_WRITE_HEDGE_SECONDS + size / EXPECTED_BYTES_PER_SECOND,
+                hedge_seconds=_PACED_HEDGE_SECONDS.get(io_class, _WRITE_HEDGE_SECONDS)
+                + size / EXPECTED_BYTES_PER_SECOND,
                 detach_task=detach_write,
             )
         except QuorumError as quorum_error:
@@ -91,6 +83,9 @@ class ReplicatedObjectStore(ObjectClient):
                 if any(isinstance(error, error_type) for error in quorum_error.errors):
                     raise error_type(f"{key}: {quorum_error}") from None
             raise UnavailableError(f"{key}: {quorum_error}") from None
+
+    async def _write_durable(self, reference: ObjectReference, data: memoryview) -> None:
+        await self.put_group([(reference, data)])
 
     async def _read_durable(self, object_range: ObjectRange) -> memoryview:
         return await self._read_from_peers(object_range, only_node_name="")

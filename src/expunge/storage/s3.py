@@ -8,9 +8,10 @@ from collections.abc import Sequence
 
 from expunge.config import NodeConfig
 from expunge.errors import AttemptClosedError, NotFoundError, ObjectUnavailableError, UnavailableError
+from expunge.formats import ObjectReference
 from expunge.storage.bucket import Bucket, compute_transfer_timeout
 from expunge.storage.object_client import ObjectClient, ObjectLostError
-from expunge.storage.object_protocol import ObjectRange, UploadObject, WriteObject
+from expunge.storage.object_protocol import ObjectRange, UploadObject
 from expunge.transport.quorum import QuorumError, gather_quorum
 from expunge.transport.rpc import RpcPool
 
@@ -27,14 +28,13 @@ class S3ObjectStore(ObjectClient):
         super().__init__(pool, node, node_directory, nodes)
         self._bucket = bucket
 
-    async def _write_durable(self, request: WriteObject) -> None:
-        reference = request.reference
+    async def _write_durable(self, reference: ObjectReference, data: memoryview) -> None:
         nodes = sorted(self._rank_nodes(reference.key), key=lambda node: node != self._node)
         nodes = self._pool.peers.sort_nodes(nodes, "store")
         timeout_seconds = compute_transfer_timeout(reference.size)
         try:
             await gather_quorum(
-                lambda node: self._call(node, UploadObject(reference, request.data), reference.size, timeout_seconds),
+                lambda node: self._call(node, UploadObject(reference, data), reference.size, timeout_seconds),
                 nodes[:_MAX_UPLOADER_COUNT],
                 required_count=1,
                 initial_count=1,

@@ -25,7 +25,7 @@ from expunge.data.tombstone_runs import RunHeader, TombstoneRun
 from expunge.errors import UnavailableError
 from expunge.format_versions import TOMBSTONE_RUN_FORMAT
 from expunge.formats import LedgerHead, Message
-from expunge.storage.durability import DISK_STEP_BYTES, write_all, write_durably
+from expunge.storage.durability import MAX_STEP_BYTES, write_all, write_durably
 from expunge.storage.objects import compute_digest
 
 logger = logging.getLogger(__name__)
@@ -165,7 +165,7 @@ def _write_run(path: Path, run: TombstoneRun) -> None:
         for name, table in run.tables.items():
             data = table.rows.reshape(-1).view(np.uint8).data
             # The checksums detect an incomplete file. Flushing in steps only keeps a large write from delaying fsyncs.
-            (write_durably if len(data) > DISK_STEP_BYTES else write_all)(descriptor, data)
+            (write_durably if len(data) > MAX_STEP_BYTES else write_all)(descriptor, data)
             locations[name] = _TableLocation(offset, len(table), table.rows.shape[1], table.salt)
             offset = os.lseek(descriptor, -len(data) % _ALIGNMENT_BYTES, os.SEEK_CUR)
         footer = msgpack.encode(_Footer(run.header, locations))

@@ -1,4 +1,4 @@
-"""Stores checkpoints. A job appends those that need no replica to one object, a pack.
+"""Stores checkpoints. A job appends those that need no replica to objects of a few MiB, the packs.
 
 A pack is a sequence of blocks, each with its own digest in the manifest. A block holds one large checkpoint or several
 small ones. A durable checkpoint, and every checkpoint in manifest format 1, is an object by itself.
@@ -27,8 +27,8 @@ logger = logging.getLogger(__name__)
 
 # Smaller checkpoints share a block, which takes one hash and one write, and one call to read from another node.
 MIN_BLOCK_BYTES = 256 * 1024
-# This bounds the memory of a pack that cannot be appended to a local file.
-_MAX_PACK_BYTES = 64 * 1024**2
+# The store copies a pack while the job fills the next one, so a few buffers stay in the CPU cache.
+_MAX_PACK_BYTES = 8 * 1024**2
 _MAX_PENDING_WRITES = 16
 _MAX_PENDING_BYTES = 128 * 1024**2
 
@@ -79,10 +79,12 @@ class _PendingWrite(NamedTuple):
 class CheckpointWriter:
     """Checkpoints are recomputable, so one whose write fails is left out of the result."""
 
-    def __init__(self, context: JobContext) -> None:
+    def __init__(self, context: JobContext, *, is_droppable: bool = False) -> None:
+        """With `is_droppable`, a pack is also left out if it would have to wait for the disk."""
         self.pack_size = 0
         self.failure_count = 0
         self._context = context
+        self._is_droppable = is_droppable
         self._object_numbers = itertools.count()
         self._pack: PackWriter | None = None
         self._pack_checkpoints: list[_WrittenCheckpoint] = []
@@ -91,10 +93,6 @@ class CheckpointWriter:
         self._block_checkpoints: list[tuple[bytes, bool, int]] = []
         self._pending_writes: deque[_PendingWrite] = deque()
         self._entries: list[CheckpointEntry] = []
-
-    def open_pack(self) -> None:
-        """Calling this early hides the time in which the store creates the file."""
-        self._get_pack()
 
     def append(
         self, chain_key: bytes, data: Data, *, is_full: bool, is_durable: bool, known_digest: bytes = b""
@@ -156,7 +154,7 @@ class CheckpointWriter:
     def _get_pack(self) -> PackWriter:
         if self._pack is None:
             key = self._context.create_key(f"checkpoints-{next(self._object_numbers)}")
-            self._pack = self._context.objects.open_pack(key)
+            self._pack = self._context.objects.open_pack(key, self._is_droppable)
         return self._pack
 
     def _write_buffered_block(self) -> None:

@@ -89,7 +89,6 @@ class CheckpointChain:
         if precedes_last_slice and self._writer.pack_size > SMALL_PACK_BYTES:
             # Any new record supersedes the last checkpoint, which must not make a large pack stale.
             self._writer.close_pack()
-            self._writer.open_pack()
 
     def wait_for_entries(self) -> list[CheckpointEntry]:
         """Return the valid checkpoints that were kept or written, in the order of the chain."""

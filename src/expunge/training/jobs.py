@@ -74,9 +74,10 @@ def _migrate_model(context: JobContext, writes: DurableWrites) -> ModelReference
 
 def _train_shard(context: JobContext, manifest: ShardManifest) -> FinishShardJob:
     snapshot = context.job.snapshot
-    writes, checkpoint_writer = DurableWrites(context), CheckpointWriter(context)
-    checkpoint_writer.open_pack()
+    writes = DurableWrites(context)
     update = ShardUpdate(context, manifest, writes)
+    # An erasure does not wait for the disk. Any other job does, so the one that restores the checkpoints keeps them.
+    checkpoint_writer = CheckpointWriter(context, is_droppable=update.has_new_tombstones)
     record_counts = [entry.record_count for entry in update.manifest.slices]
     chain = CheckpointChain(context, update.manifest, checkpoint_writer)
     state = chain.load_state()

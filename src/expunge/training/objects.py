@@ -45,7 +45,8 @@ class ObjectAccess(Protocol):
                 write.result()
         return create_completed_future(None)
 
-    def open_pack(self, key: str) -> PackWriter:
+    def open_pack(self, key: str, is_droppable: bool = False) -> PackWriter:
+        """With `is_droppable`, the write fails if memory is short, instead of waiting for the disk."""
         return BufferedPackWriter(self, key)
 
 

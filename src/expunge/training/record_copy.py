@@ -8,13 +8,14 @@ from collections.abc import Iterable, Iterator
 
 import numpy as np
 import pyarrow as pa
+from blake3 import blake3
 
 from expunge.catalog import get_layouts, get_local_index
 from expunge.data.batches import EncodedBatch, encode_batch, encode_marker_batch
 from expunge.data.object_kinds import COPIED_BATCH_PREFIX
 from expunge.data.records import concatenate_records
 from expunge.data.revisions import create_markers, find_highest_revisions, merge_markers
-from expunge.formats import BATCH_GROUP, BatchObject, create_object_key
+from expunge.formats import BATCH_GROUP, BatchObject, ObjectReference, create_object_key
 from expunge.protocol import CopiedBatch, FinishCopy
 from expunge.training.context import JobContext
 from expunge.training.manifests import read_manifest
@@ -54,7 +55,8 @@ def _select_markers_to_send(context: JobContext, markers: np.ndarray) -> np.ndar
 
 def _write_batch(context: JobContext, number: int, batch: EncodedBatch) -> CopiedBatch:
     key = create_object_key(BATCH_GROUP, context.job.attempt_id, f"{COPIED_BATCH_PREFIX}{number}")
-    reference = context.objects.start_put(key, batch.data).result()
+    reference = ObjectReference(key, len(batch.data), blake3(batch.data).digest())
+    context.objects.start_put_group([(reference, batch.data)]).result()
     return CopiedBatch(BatchObject(reference, batch.index_size, batch.index_digest), batch.shard_indexes, batch.routes)
 
 

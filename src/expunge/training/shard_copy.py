@@ -63,7 +63,7 @@ class ShardCopier(ObjectAccess):
     def start_put(self, key: str, data: Data, *, is_durable: bool = True) -> Future[ObjectReference]:
         return self.destination.start_put(key, data, is_durable=is_durable)
 
-    def open_pack(self, key: str) -> PackWriter:
+    def open_pack(self, key: str, is_droppable: bool = False) -> PackWriter:
         return self.destination.open_pack(key)
 
     def copy_shard(self, snapshot: ShardSnapshot) -> ShardCopy:

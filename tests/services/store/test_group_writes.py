@@ -1,19 +1,16 @@
-"""Several objects in one call, and packs that a trainer appends to a reserved file."""
+"""Several objects in one call."""
 
 import asyncio
-import os
 import random
 import threading
 
 import pytest
 
-from expunge.catalog import Catalog
 from expunge.errors import AttemptClosedError, UnavailableError
 from expunge.formats import ObjectReference
-from expunge.services.object_access import LocalObjectAccess
-from expunge.services.store import directory
 from expunge.services.trainer.segment_patches import SegmentPatcher
-from expunge.storage.local_objects import LocalObjects
+from expunge.storage import file_groups
+from expunge.storage.io_classes import IoClass
 from expunge.storage.object_protocol import ObjectGroup
 from expunge.storage.objects import compute_digest
 from tests.support.in_memory_shard import InMemoryShard, create_record
@@ -47,24 +44,6 @@ async def test_invalid_group_writes_no_file(cluster: StoreCluster, last_key: str
     assert not cluster.list_holders("shard-0/1-first") and not cluster.list_holders(last_key)
 
 
-async def test_pack_holds_its_parts_in_order_and_fails_once_its_attempt_is_closed(cluster: StoreCluster) -> None:
-    local_objects = LocalObjects(cluster.pool, cluster.nodes[0], str(cluster.get_directory(0)))
-    access = LocalObjectAccess(cluster.open_objects(), asyncio.get_running_loop(), local_objects, None, True)
-    parts = [random.Random(size).randbytes(size) for size in (700_000, 5, 2**20 - 700_005, 1_500_000, 9)]
-    pack = access.open_pack("shard-0/1-checkpoints-0")
-    for part in parts:
-        pack.append(part)
-        await asyncio.sleep(0.05)
-    reference = (await asyncio.to_thread(pack.finish)).result()
-    assert cluster.get_path(0, reference.key).read_bytes() == b"".join(parts)
-    assert reference.size == sum(map(len, parts))
-    await cluster.sweep(last_attempt_id=1)
-    pack = access.open_pack("shard-0/1-checkpoints-1")
-    pack.append(parts[0])
-    assert isinstance((await asyncio.to_thread(pack.finish)).exception(), AttemptClosedError)
-    assert list(cluster.get_path(0, "shard-0").iterdir()) == []
-
-
 async def test_rewritten_segment_is_sent_as_a_patch_to_the_owners_with_a_valid_base(
     cluster: StoreCluster, monkeypatch
 ) -> None:
@@ -87,37 +66,18 @@ async def test_rewritten_segment_is_sent_as_a_patch_to_the_owners_with_a_valid_b
     call = objects._call
 
     def record_call(node, request, *arguments):
-        requests.append((node.name, type(request).__name__))
+        requests.append((node.name, bool(request.patches)))
         return call(node, request, *arguments)
 
     monkeypatch.setattr(objects, "_call", record_call)
-    await objects.put_group([(reference, data)], [patch])
+    await objects.put_group([(reference, data)], patches=[patch])
     await wait_until_async(lambda: len(cluster.list_holders(reference.key)) == 3)
     assert [cluster.get_path(index, reference.key).read_bytes() for index in range(3)] == [data] * 3
-    assert sorted(name for name, request in requests if request == "WriteObjects") == ["node-1", "node-2"]
-
-
-@pytest.mark.parametrize(("should_sync_packs", "expected_mebibytes"), [(False, []), (True, [4, 8, 9])])
-async def test_pack_of_a_build_is_flushed_in_steps(
-    cluster: StoreCluster, monkeypatch, should_sync_packs: bool, expected_mebibytes: list[int]
-) -> None:
-    sizes = []
-    monkeypatch.setattr(
-        "expunge.storage.local_objects.sync_descriptor", lambda descriptor: sizes.append(os.fstat(descriptor).st_size)
-    )
-    local_objects = LocalObjects(cluster.pool, cluster.nodes[0], str(cluster.get_directory(0)))
-    objects, loop = cluster.open_objects(), asyncio.get_running_loop()
-    access = LocalObjectAccess(objects, loop, local_objects, None, True, should_sync_packs=should_sync_packs)
-    pack = access.open_pack("shard-0/1-checkpoints-0")
-    await asyncio.wrap_future(pack._reservation)
-    for _ in range(9):
-        pack.append(bytes(2**20))
-    pack.finish().result()
-    assert [size / 2**20 for size in sizes] == expected_mebibytes
+    assert sorted(name for name, is_patch in requests if not is_patch) == ["node-1", "node-2"]
 
 
 async def test_stalled_writes_of_a_build_delay_neither_a_model_nor_ingest(cluster: StoreCluster, monkeypatch) -> None:
-    may_finish, stalled_paths, replace_files = threading.Event(), [], directory.replace_files
+    may_finish, stalled_paths, replace_files = threading.Event(), [], file_groups.replace_files
 
     def stall_build_files(files, **options) -> None:
         if "-copy-" in (path := next(iter(files))) or "shard-4096" in path:
@@ -125,11 +85,10 @@ async def test_stalled_writes_of_a_build_delay_neither_a_model_nor_ingest(cluste
             may_finish.wait(60)
         replace_files(files, **options)
 
-    monkeypatch.setattr(directory, "replace_files", stall_build_files)
-    await cluster.sweep(last_attempt_id=0, catalog=Catalog(1, 1, 0, ()))
+    monkeypatch.setattr(file_groups, "replace_files", stall_build_files)
     objects = cluster.open_objects()
     keys = [f"{prefix}-{index}" for prefix in ("batches/1-copy", "shard-4096/2-segment") for index in range(8)]
-    build_writes = asyncio.gather(*(objects.put(key, b"records") for key in keys))
+    build_writes = asyncio.gather(*(objects.put_group(create_group(key), IoClass.BACKGROUND) for key in keys))
     try:
         await wait_until_async(lambda: len(stalled_paths) >= 12)
         for key in ("shard-0/3-model", "batches/4-batch"):

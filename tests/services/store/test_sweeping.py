@@ -8,8 +8,8 @@ import pytest
 from expunge.errors import AttemptClosedError, DiskFullError, ForbiddenError, InvalidInputError, UnavailableError
 from expunge.formats import LedgerHead, ObjectReference
 from expunge.protocol import ShardReferences, UnreadData
-from expunge.services.store import directory as directory_module
 from expunge.services.store.options import StoreOptions
+from expunge.storage import file_groups
 from expunge.storage.object_protocol import get_whole_range
 from tests.support.store_cluster import StoreCluster, put_shard, run_store_cluster
 from tests.support.waiting import wait_until_async
@@ -48,14 +48,14 @@ async def test_records_that_a_restore_could_not_read_stay_and_block_the_round(cl
 
 async def test_sweep_waits_for_a_write_in_flight(cluster: StoreCluster, monkeypatch: pytest.MonkeyPatch) -> None:
     has_started, may_finish = threading.Event(), threading.Event()
-    replace_files = directory_module.replace_files
+    replace_files = file_groups.replace_files
 
     def replace_files_later(*arguments, **options) -> None:
         has_started.set()
         may_finish.wait(30)
         replace_files(*arguments, **options)
 
-    monkeypatch.setattr(directory_module, "replace_files", replace_files_later)
+    monkeypatch.setattr(file_groups, "replace_files", replace_files_later)
     write = asyncio.create_task(cluster.open_objects(0).put("shard-0/1-late", b"erased", is_durable=False))
     await wait_until_async(has_started.is_set)
     cluster.publish_view(last_attempt_id=1)

@@ -1,89 +1,87 @@
-"""The object files of one node, and their index in memory. Nothing else creates or deletes these files.
+"""The objects of one node, in files or in memory, and their index. Nothing else creates or deletes them.
 
-Every key that may have a file or a temporary file is in the index, from before its write starts until its deletion is
-durable. Operations on one key run one at a time. The index changes only on the event loop; file I/O runs in threads.
+Every key that may have a file, a temporary file or a buffer is in the index, from before its write starts until its
+deletion is durable. Operations on one key run one at a time. The index changes only on the event loop.
+
+A recomputable object can be *buffered*: its write is confirmed from memory, and `write_behind.py` flushes it later.
+P8: a deletion cancels that flush and clears the buffer.
 """
 
 import asyncio
 import contextlib
 import logging
-import os
 import shutil
+import time
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable
+from collections.abc import Awaitable, Callable, Collection, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
-from typing import TypeVar
+from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from expunge.catalog import get_ensemble_id
-from expunge.data.object_kinds import COPIED_BATCH_PREFIX
-from expunge.errors import DiskFullError, InvalidInputError
-from expunge.formats import BATCH_GROUP, ObjectReference, parse_shard_group
+from expunge.errors import AttemptClosedError, DiskFullError, InvalidInputError, UnavailableError
+from expunge.formats import BATCH_GROUP, ObjectReference
+from expunge.services.store.buffer_pool import Buffer, BufferPool
+from expunge.services.store.io_scheduler import THREAD_COUNT
+from expunge.services.store.object_disk import ObjectDisk
+from expunge.services.store.options import StoreOptions
 from expunge.services.store.references import References, get_group
-from expunge.storage.durability import (
-    DISK_STEP_BYTES,
-    create_directory,
-    create_disk_error,
-    delete_file_in_steps,
-    get_temporary_path,
-    replace_files,
-    spread_subdirectories,
-    sync_path,
-)
-from expunge.storage.file_groups import FileGroups
-from expunge.storage.object_files import KEY_PATTERN, CorruptCopyError, get_object_path, read_file_range
-from expunge.storage.object_patches import apply_patch
-from expunge.storage.object_protocol import ObjectGroup, ObjectPatch, ObjectRange, get_whole_range
-from expunge.storage.objects import check_digest
+from expunge.storage.durability import Pacing, create_disk_error
+from expunge.storage.io_classes import IoClass
+from expunge.storage.object_files import CorruptCopyError, get_object_path
+from expunge.storage.object_protocol import ObjectGroup, ObjectRange, get_whole_range
+from expunge.storage.objects import compute_digest
 
 logger = logging.getLogger(__name__)
 
-Result = TypeVar("Result")
-
-# The size in the index of a file that is being written, or was found corrupt or missing.
+# The size in the index of an object that is being written, or was found corrupt or missing.
 INVALID_SIZE = -1
-# More threads add no throughput, because they contend for the GIL (journal/ledger-replication.md).
-_THREAD_COUNT = 4
-# With fewer shards on a node, a wave writes too few files to be worth the memory of native calls.
-MIN_NATIVE_GROUP_COUNT = 64
 # Batches alone never take the free space below the reserve, so a disk counts as full slightly above it.
 _SMALL_BATCH_BYTES = 1024**2
 
 
+@dataclass(slots=True)
+class BufferedObject:
+    reference: ObjectReference
+    buffer: Buffer
+    # The class of its flush.
+    io_class: IoClass
+    creation_time: float
+    # If false, its deletion needs no disk operation.
+    may_have_file: bool
+    is_flush_cancelled: bool = False
+
+
 class ObjectDirectory:
-    def __init__(self, path: str, references: References, reserve_bytes: int) -> None:
-        # File sizes by group and key, and the number of changes to each group.
+    def __init__(self, path: str, references: References, options: StoreOptions) -> None:
+        # Object sizes by group and key, and the number of changes to each group.
         self.sizes: dict[str, dict[str, int]] = defaultdict(dict)
         self.change_counts: Counter[str] = Counter()
         self.is_indexed = asyncio.Event()
-        self._path = path
+        self.disk = ObjectDisk(path)
+        self.pool = BufferPool(options.buffer_bytes)
+        # By key, oldest first.
+        self.buffered: dict[str, BufferedObject] = {}
         self._references = references
-        self._reserve_bytes = reserve_bytes
+        self._reserve_bytes = options.reserve_bytes
         self._pending_write_bytes = 0
         self._operations: dict[str, asyncio.Future[None]] = {}
-        self._file_groups = FileGroups()
-        self._created_groups: set[str] = set()
-        # Separate threads, so that a read does not wait for an fsync, nor a model for a large batch or a sweep.
-        self._executors = [ThreadPoolExecutor(_THREAD_COUNT, "objects") for _ in range(4)]
-        self._unsynced_executor, self._synced_executor, self._batch_executor, self._deletion_executor = self._executors
-        self._build_executor = ThreadPoolExecutor(_THREAD_COUNT, "build-objects")
-        self._executors.append(self._build_executor)
+        # These threads never wait for the disk.
+        self._buffer_executor = ThreadPoolExecutor(THREAD_COUNT, "buffers")
 
     async def open(self) -> None:
         """Build the index, and delete the temporary files of earlier processes."""
-        self.sizes.update(await asyncio.to_thread(self._scan_files))
+        self.sizes.update(await asyncio.to_thread(self.disk.scan_files))
         self.is_indexed.set()
-        self._load_native_calls_if_useful()
 
     async def close(self) -> None:
-        await self.wait_for_operations(lambda key: True)
-        for executor in self._executors:
-            executor.shutdown(wait=False, cancel_futures=True)
+        self.disk.scheduler.stop_pacing()
+        await self._wait_for_keys(list(self._operations))
+        self.disk.close()
+        self._buffer_executor.shutdown(wait=False, cancel_futures=True)
 
     def get_free_bytes(self) -> int:
-        return shutil.disk_usage(self._path).free
+        return shutil.disk_usage(self.disk.path).free
 
     def is_full(self) -> bool:
         """Return whether `check_free_space` refuses even a small batch."""
@@ -106,7 +104,7 @@ class ObjectDirectory:
             self._set_size(key, INVALID_SIZE)
 
     def check_free_space(self, reference: ObjectReference) -> None:
-        usage = shutil.disk_usage(self._path)
+        usage = shutil.disk_usage(self.disk.path)
         reserve_bytes = min(self._reserve_bytes, usage.total // 10)
         if get_group(reference.key) != BATCH_GROUP and not reference.node:
             reserve_bytes //= 16
@@ -114,195 +112,186 @@ class ObjectDirectory:
         if free_bytes - reference.size < reserve_bytes:
             raise DiskFullError(f"no room for size={reference.size} with {free_bytes=} and {reserve_bytes=}")
 
-    async def read(self, object_range: ObjectRange) -> bytes | None:
+    async def read(self, object_range: ObjectRange, io_class: IoClass) -> bytes | memoryview | None:
         """Return the verified bytes, or None if this node has no valid copy."""
-        change_count = self.change_counts[get_group(object_range.key)]
-        with contextlib.suppress(CorruptCopyError):
-            data = await _run_in(self._unsynced_executor, read_file_range, self._path, object_range)
+        key = object_range.key
+        change_count = self.change_counts[get_group(key)]
+        if (buffered := self.buffered.get(key)) is not None:
+            loop = asyncio.get_running_loop()
+            # The buffer may be flushed and cleared meanwhile, and the file then has the object.
+            data = await loop.run_in_executor(self._buffer_executor, _read_buffer, buffered.buffer, object_range)
             if data is not None:
                 return data
-        if change_count == self.change_counts[get_group(object_range.key)]:  # Otherwise a write may have followed.
-            self.invalidate_copy(object_range.key)
+        if buffered is not None or key in self.sizes.get(get_group(key), ()):
+            with contextlib.suppress(CorruptCopyError):
+                if (file_data := await self.disk.read_range(object_range, io_class)) is not None:
+                    return file_data
+        if change_count == self.change_counts[get_group(key)]:  # Otherwise a write may have followed.
+            self.invalidate_copy(key)
         return None
-
-    async def apply_patches(self, references: list[ObjectReference], patches: list[ObjectPatch]) -> ObjectGroup:
-        """Return the verified objects without writing them, or raise NotFoundError."""
-        objects = (
-            (item, apply_patch(self._path, item, patch)) for item, patch in zip(references, patches, strict=True)
-        )
-        return await _run_in(self._unsynced_executor, list, objects)
 
     async def confirm_copy(self, reference: ObjectReference) -> bool:
         """Return whether this node has a valid copy, after making it durable."""
-        if not self.has_copy(reference) or await self.read(get_whole_range(reference)) is None:
+        if not self.has_copy(reference) or await self.read(get_whole_range(reference), IoClass.REPAIR) is None:
             return False
-        path = get_object_path(self._path, reference.key)
         try:
-            for synced_path in (path, os.path.dirname(path)):
-                await _run_in(self._synced_executor, sync_path, synced_path)
-        except OSError:
+            await self.flush_buffer(reference.key)
+            await self.disk.sync_file(reference.key)
+        except (OSError, UnavailableError, AttemptClosedError):
             return False
         return True
 
-    async def write(self, reference: ObjectReference, data: bytes | memoryview, *, should_sync: bool) -> None:
-        await self.write_group([(reference, data)], should_sync=should_sync)
+    async def write_group(self, objects: ObjectGroup, io_class: IoClass | None) -> None:
+        """Store copies in order, unless the current view makes one garbage. Without `io_class`, they are not synced.
 
-    async def write_group(self, objects: ObjectGroup, *, should_sync: bool) -> None:
-        """Store copies in order, unless the current view makes one garbage. Cancellation does not stop the write."""
+        Cancellation does not stop the write.
+        """
         sizes = {reference.key: reference.size for reference, _ in objects}
-        files = {get_object_path(self._path, reference.key): data for reference, data in objects}
-        if len(files) != len(objects) or len(set(map(get_group, sizes))) != 1:
+        if len(sizes) != len(objects) or len(set(map(get_group, sizes))) != 1:
             raise InvalidInputError("the written keys must be distinct, and belong to one group")
-        while operations := [self._operations[key] for key in sizes if key in self._operations]:
-            await asyncio.wait(operations)
+        await self._wait_for_keys(sizes)
         # No await lies between this check and the registration of the operation, for which a later sweep waits.
         for reference, _ in objects:
-            self._references.check_write(reference)
-        group, total_size = get_group(reference.key), sum(sizes.values())
+            self._check_write(reference)
+        total_size = sum(sizes.values())
         self.check_free_space(replace(reference, size=total_size))
-        for key in sizes:
-            self._set_size(key, INVALID_SIZE)
+        replaced = self._invalidate_keys(sizes)
         self._pending_write_bytes += total_size
-        self._load_native_calls_if_useful()
 
-        def write_files() -> None:
-            for reference, data in objects:
-                # A recomputable object comes from this node and is verified when it is read.
-                if not reference.node:
-                    check_digest(reference, data)
-            self._write_files(group, files, should_sync)
-
-        def finish_write(is_written: bool) -> None:
-            self._pending_write_bytes -= total_size
+        async def write_objects() -> None:
+            try:
+                await self._release_buffers(replaced)
+                await self.disk.write_group(get_group(reference.key), objects, io_class)
+            finally:
+                self._pending_write_bytes -= total_size
             for key, size in sizes.items():
-                self._set_size(key, size if is_written else INVALID_SIZE)
+                self._set_size(key, size)
 
-        executor = self._select_synced_executor(reference.key) if should_sync else self._unsynced_executor
-        await self._run_operation(sizes, _run_in(executor, write_files), finish_write)
+        await self._run_operation(sizes, write_objects())
 
-    async def reserve(self, keys: list[str]) -> None:
-        """Create empty files for `keys`, unless the current view makes one garbage. Their size in the index stays 0."""
-        paths = [get_object_path(self._path, key) for key in keys]
-        if len({get_group(key) for key in keys}) != 1:
-            raise InvalidInputError("the reserved keys must belong to one group")
-        while operations := [self._operations[key] for key in keys if key in self._operations]:
-            await asyncio.wait(operations)
-        # As in `write`, no await lies between this check and the registration of the operation.
-        for key in keys:
-            self._references.check_key_is_live(key)
-        self.check_free_space(ObjectReference(keys[0], 0, b"", node="local"))
-        for key in keys:
-            self._set_size(key, 0)
-        creation = _run_in(self._unsynced_executor, _create_files, paths)
-        await self._run_operation(set(keys), creation, lambda is_created: None)
+    async def buffer_object(
+        self, reference: ObjectReference, io_class: IoClass, fill: Callable[[Buffer], None]
+    ) -> bool:
+        """Store a copy in a buffer that `fill` writes in a thread. Return False if the pool has no room."""
+        key = reference.key
+        await self._wait_for_keys([key])
+        # As in `write_group`, no await lies between this check and the registration of the operation.
+        self._check_write(reference)
+        if (buffer := self.pool.allocate(reference.size)) is None:
+            return False
+        may_have_file = key in self.sizes[get_group(key)]
+        buffered = BufferedObject(reference, buffer, io_class, time.monotonic(), may_have_file)
+        replaced = self._invalidate_keys([key])
+
+        async def fill_buffer() -> None:
+            await self._release_buffers(replaced)
+            try:
+                await asyncio.get_running_loop().run_in_executor(self._buffer_executor, fill, buffer)
+            except Exception:
+                await self._release_buffers([buffered])
+                raise
+            self.buffered[key] = buffered
+            self._set_size(key, reference.size)
+
+        await self._run_operation([key], fill_buffer())
+        return True
+
+    async def flush_buffer(self, key: str) -> None:
+        """If `key` is buffered, write its file and free its buffer. A deletion causes AttemptClosedError."""
+        await self._wait_for_keys([key])
+        if (buffered := self.buffered.get(key)) is None:
+            return
+        self.check_free_space(buffered.reference)
+        buffered.may_have_file = True
+
+        def write_file(pacing: Pacing) -> None:
+            @contextlib.contextmanager
+            def pace_step(cost_bytes: int) -> Iterator[None]:
+                if buffered.is_flush_cancelled:
+                    raise AttemptClosedError(f"{key} is being deleted")
+                with pacing.pace_step(cost_bytes):
+                    yield
+
+            data = buffered.buffer.read_range(0, buffered.reference.size)
+            self.disk.write_files(get_group(key), {key: data}, pacing._replace(pace_step=pace_step))
+
+        async def flush_and_release() -> None:
+            await self.disk.scheduler.run(buffered.io_class, write_file)
+            await self._release_buffers([self.buffered.pop(key)])
+
+        await self._run_operation([key], flush_and_release())
 
     async def delete(self, group: str, keys: Iterable[str]) -> None:
-        """Delete the files of `keys`, which belong to `group`, and fsync its directory."""
+        """Delete the buffers and the files of `keys`, which belong to `group`, and fsync its directory."""
         keys = set(keys)
-        while operations := [self._operations[key] for key in keys if key in self._operations]:
-            await asyncio.wait(operations)
+        for key in keys & self.buffered.keys():
+            self.buffered[key].is_flush_cancelled = True
+        await self._wait_for_keys(keys)
         sizes = self.sizes[group]
-        paths = [get_object_path(self._path, key) for key in keys]
-        paths += [get_temporary_path(f"{self._path}/{key}") for key in keys if sizes.get(key) == INVALID_SIZE]
-        # Only batches, because a predictor may still map a model.
-        large_keys = [key for key in keys if group == BATCH_GROUP and sizes.get(key, 0) > DISK_STEP_BYTES]
-        large_paths = {get_object_path(self._path, key) for key in large_keys}
-        for key in keys:
-            self._set_size(key, INVALID_SIZE)
+        file_sizes = {key: sizes.get(key, 0) for key in keys}
+        buffered_objects = self._invalidate_keys(keys)
+        for buffered in buffered_objects:
+            if buffered.may_have_file:
+                file_sizes[buffered.reference.key] = INVALID_SIZE
+            else:
+                del file_sizes[buffered.reference.key]
 
-        def finish_deletion(is_deleted: bool) -> None:
-            if is_deleted:
-                for key in keys:
-                    del sizes[key]
-                self.change_counts[group] += 1
+        async def delete_objects() -> None:
+            await self._release_buffers(buffered_objects)
+            if file_sizes:
+                await self.disk.delete_files(group, file_sizes)
+            for key in keys:
+                del sizes[key]
+            self.change_counts[group] += 1
 
-        deletion = _run_in(self._deletion_executor, self._delete_files, f"{self._path}/{group}", paths, large_paths)
-        await self._run_operation(keys, deletion, finish_deletion)
+        await self._run_operation(keys, delete_objects())
 
     async def wait_for_operations(self, is_selected: Callable[[str], bool]) -> None:
-        """Wait for the writes and deletions now in progress whose key is selected."""
-        if operations := {operation for key, operation in self._operations.items() if is_selected(key)}:
+        """Wait for the writes and deletions now in progress whose key is selected. A flush changes no index entry."""
+        keys = (key for key in self._operations if key not in self.buffered and is_selected(key))
+        if operations := {self._operations[key] for key in keys}:
             await asyncio.wait(operations)
 
-    async def _run_operation(
-        self, keys: Iterable[str], operation: asyncio.Future[None], update_index: Callable[[bool], None]
-    ) -> None:
+    async def _wait_for_keys(self, keys: Collection[str]) -> None:
+        while operations := [self._operations[key] for key in keys if key in self._operations]:
+            await asyncio.wait(operations)
+
+    async def _run_operation(self, keys: Collection[str], operation: Awaitable[None]) -> None:
         def finish_operation(_: object) -> None:
             for key in keys:
                 del self._operations[key]
-            update_index(not operation.cancelled() and operation.exception() is None)
+            if not task.cancelled():
+                task.exception()  # The caller, which would read it, may have been cancelled.
 
-        self._operations.update(dict.fromkeys(keys, operation))
-        operation.add_done_callback(finish_operation)
+        task = asyncio.ensure_future(operation)
+        self._operations.update(dict.fromkeys(keys, task))
+        task.add_done_callback(finish_operation)
         try:
-            await asyncio.shield(operation)
+            await asyncio.shield(task)
         except OSError as error:
             raise create_disk_error(error) from error
 
-    def _select_synced_executor(self, key: str) -> ThreadPoolExecutor:
-        """Copy jobs and unpromoted shards have their own threads, so no other write queues behind a build."""
-        group, catalog = get_group(key), self._references.view.catalog
-        if group == BATCH_GROUP:
-            return self._build_executor if COPIED_BATCH_PREFIX in key else self._batch_executor
-        if catalog is None or (shard_index := parse_shard_group(group)) is None:
-            return self._synced_executor
-        return self._synced_executor if get_ensemble_id(shard_index) == catalog.promoted_id else self._build_executor
+    def _check_write(self, reference: ObjectReference) -> None:
+        get_object_path(self.disk.path, reference.key)  # Validates the key.
+        self._references.check_write(reference)
+
+    def _invalidate_keys(self, keys: Collection[str]) -> list[BufferedObject]:
+        """Return the buffered objects of `keys`, which the caller must release."""
+        for key in keys:
+            self._set_size(key, INVALID_SIZE)
+        return [self.buffered.pop(key) for key in keys if key in self.buffered]
+
+    async def _release_buffers(self, buffered_objects: list[BufferedObject]) -> None:
+        for buffered in buffered_objects:
+            await asyncio.get_running_loop().run_in_executor(self._buffer_executor, buffered.buffer.clear)
+            self.pool.release(buffered.buffer)
 
     def _set_size(self, key: str, size: int) -> None:
         group = get_group(key)
         self.sizes[group][key] = size
         self.change_counts[group] += 1
 
-    def _write_files(self, group: str, files: dict[str, bytes | memoryview], should_sync: bool) -> None:
-        if group not in self._created_groups:
-            create_directory(Path(self._path, group))
-            self._created_groups.add(group)
-        try:
-            if should_sync and len(files) > 1:
-                self._file_groups.write_files(f"{self._path}/{group}", files)
-            else:
-                replace_files(files, should_sync=should_sync)
-        except FileNotFoundError:
-            self._created_groups.discard(group)  # The directory was removed; the next write creates it.
-            raise
 
-    def _delete_files(self, directory: str, paths: list[str], large_paths: Iterable[str] = ()) -> None:
-        for path in large_paths:
-            with contextlib.suppress(FileNotFoundError):
-                delete_file_in_steps(path)
-        self._file_groups.delete_files(directory, paths)
-
-    def _load_native_calls_if_useful(self) -> None:
-        if len(self.sizes) >= MIN_NATIVE_GROUP_COUNT:
-            self._file_groups.start_loading_native_calls()
-
-    def _scan_files(self) -> dict[str, dict[str, int]]:
-        create_directory(Path(self._path))
-        spread_subdirectories(self._path)
-        sizes: dict[str, dict[str, int]] = defaultdict(dict)
-        for directory in filter(Path.is_dir, Path(self._path).iterdir()):
-            temporary_paths = []
-            with os.scandir(directory) as entries:
-                for entry in entries:
-                    if KEY_PATTERN.fullmatch(key := f"{directory.name}/{entry.name}"):
-                        sizes[directory.name][key] = entry.stat().st_size
-                    elif KEY_PATTERN.fullmatch(f"{directory.name}/{entry.name.removeprefix('.')}"):
-                        temporary_paths.append(entry.path)
-                    else:
-                        logger.warning("%s is not an object, so it is never swept", entry.path)
-            # This also makes durable the deletions of a process that died before its fsync.
-            self._delete_files(str(directory), temporary_paths)
-        return sizes
-
-
-def _create_files(paths: list[str]) -> None:
-    if not os.path.isdir(os.path.dirname(paths[0])):
-        create_directory(Path(paths[0]).parent)
-    for path in paths:
-        os.close(os.open(path, os.O_WRONLY | os.O_CREAT, 0o600))
-
-
-def _run_in(
-    executor: ThreadPoolExecutor, function: Callable[..., Result], *arguments: object
-) -> asyncio.Future[Result]:
-    return asyncio.get_running_loop().run_in_executor(executor, function, *arguments)
+def _read_buffer(buffer: Buffer, object_range: ObjectRange) -> memoryview | None:
+    data = buffer.read_range(object_range.offset, object_range.size)
+    return data if compute_digest(data) == object_range.digest else None

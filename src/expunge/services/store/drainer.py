@@ -14,7 +14,8 @@ from expunge.formats import ObjectReference
 from expunge.services.store.concurrency import run_for_each
 from expunge.services.store.directory import ObjectDirectory
 from expunge.services.store.references import References, get_group
-from expunge.storage.object_protocol import ConfirmCopies, WriteObject, get_whole_range
+from expunge.storage.io_classes import IoClass
+from expunge.storage.object_protocol import ConfirmCopies, create_write_request, get_whole_range
 from expunge.transport.rpc import RpcPool
 
 logger = logging.getLogger(__name__)
@@ -59,5 +60,6 @@ class Drainer:
             if await self._pool.call(host, port, ConfirmCopies([reference]), _CALL_TIMEOUT_SECONDS):
                 continue
             # Members repair only from members, so this store must push its copy, unless that is corrupt.
-            if (data := await self._directory.read(get_whole_range(reference))) is not None:
-                await self._pool.call(host, port, WriteObject(reference, memoryview(data)), _CALL_TIMEOUT_SECONDS)
+            if (data := await self._directory.read(get_whole_range(reference), IoClass.REPAIR)) is not None:
+                request = create_write_request([(reference, data)], IoClass.REPAIR)
+                await self._pool.call(host, port, request, _CALL_TIMEOUT_SECONDS)

@@ -2,28 +2,31 @@
 
 import asyncio
 import itertools
+import os
 import weakref
 from collections.abc import Callable
 from typing import Any
 
-from expunge.errors import AttemptClosedError, NotFoundError, ObjectUnavailableError
+from expunge.data.object_kinds import ObjectKind, get_object_kind
+from expunge.errors import AttemptClosedError, InvalidInputError, NotFoundError, ObjectUnavailableError
+from expunge.formats import ObjectReference
 from expunge.protocol import Request
 from expunge.services.readiness import Readiness
+from expunge.services.store.buffer_pool import Buffer
 from expunge.services.store.directory import ObjectDirectory
+from expunge.storage.io_classes import IoClass
 from expunge.storage.object_client import ObjectLostError
 from expunge.storage.object_inventory import InspectObjects, ObjectInventory, create_inventory
 from expunge.storage.object_protocol import (
     CacheObject,
     ConfirmCopies,
+    CopySharedBuffer,
     ObjectRange,
     ReportCorruptCopy,
-    ReserveObjects,
-    WriteObject,
     WriteObjects,
-    WritePatchedObjects,
     get_whole_range,
 )
-from expunge.storage.objects import ObjectStore
+from expunge.storage.objects import ObjectStore, check_digest
 from expunge.transport.rpc import Handler
 
 
@@ -40,10 +43,8 @@ class ObjectService:
 
     def get_handlers(self) -> dict[type[Request[Any]], Handler]:
         return {
-            WriteObject: self._write_object,
             WriteObjects: self._write_objects,
-            WritePatchedObjects: self._write_patched_objects,
-            ReserveObjects: self._reserve_objects,
+            CopySharedBuffer: self._copy_shared_buffer,
             ObjectRange: self._read_range,
             CacheObject: self._cache_object,
             ReportCorruptCopy: self._invalidate_copy,
@@ -55,28 +56,45 @@ class ObjectService:
         await self._directory.is_indexed.wait()
         return create_inventory(request, {key for sizes in self._directory.sizes.values() for key in sizes})
 
-    async def _write_object(self, request: WriteObject) -> None:
-        await self.is_swept.wait()
-        await self._directory.write(request.reference, request.data, should_sync=not request.reference.node)
-
     async def _write_objects(self, request: WriteObjects) -> None:
         await self.is_swept.wait()
-        bounds = itertools.accumulate((reference.size for reference in request.references), initial=0)
-        parts = [request.data[start:end] for start, end in itertools.pairwise(bounds)]
-        await self._directory.write_group(list(zip(request.references, parts, strict=True)), should_sync=True)
+        if request.patches:
+            objects = await self._directory.disk.apply_patches(request.references, request.patches)
+        else:
+            bounds = itertools.accumulate((reference.size for reference in request.references), initial=0)
+            parts = [request.data[start:end] for start, end in itertools.pairwise(bounds)]
+            objects = list(zip(request.references, parts, strict=True))
+        if len(objects) == 1:
+            ((reference, data),) = objects
+            if reference.node and get_object_kind(reference.key) is ObjectKind.PARTIAL_COPY:
+                # Trainers read it as a file, and it is usually deleted before the system writes it.
+                return await self._directory.write_group(objects, io_class=None)
+            is_recomputable = reference.node or request.io_class is IoClass.MODEL
+            if is_recomputable and await self._buffer_bytes(reference, data, request.io_class):
+                return None
+        return await self._directory.write_group(objects, request.io_class)
 
-    async def _write_patched_objects(self, request: WritePatchedObjects) -> None:
-        await self.is_swept.wait()
-        objects = await self._directory.apply_patches(request.references, request.patches)
-        await self._directory.write_group(objects, should_sync=True)
+    async def _buffer_bytes(self, reference: ObjectReference, data: bytes | memoryview, io_class: IoClass) -> bool:
+        def fill_buffer(buffer: Buffer) -> None:
+            if not reference.node:
+                check_digest(reference, data)
+            buffer.copy_bytes(data)
 
-    async def _reserve_objects(self, request: ReserveObjects) -> None:
+        return await self._directory.buffer_object(reference, io_class, fill_buffer)
+
+    async def _copy_shared_buffer(self, request: CopySharedBuffer) -> bool:
+        def fill_buffer(buffer: Buffer) -> None:
+            with open(f"/proc/{request.pid}/fd/{request.descriptor}", "rb", buffering=0) as file:
+                if os.readlink(f"/proc/self/fd/{file.fileno()}") != f"/memfd:{request.name} (deleted)":
+                    raise InvalidInputError(f"descriptor={request.descriptor} is not the memory file {request.name}")
+                buffer.copy_file(file.fileno())
+
         await self.is_swept.wait()
-        await self._directory.reserve(request.keys)
+        return await self._directory.buffer_object(request.reference, IoClass.BACKGROUND, fill_buffer)
 
     async def _read_range(self, request: ObjectRange) -> memoryview:
         await self.is_swept.wait()
-        data = await self._directory.read(request)
+        data = await self._directory.read(request, IoClass.INGEST)
         if data is None:
             raise NotFoundError(f"{self._node_name} has no valid copy")
         return memoryview(data)
@@ -88,15 +106,15 @@ class ObjectService:
         self._directory.check_key_is_live(reference.key)
         # The node's predictors ask for a new model together. The first fetches it, and the others find the file.
         async with self._cache_locks.setdefault(reference.key, asyncio.Lock()):
-            await self._directory.wait_for_operations(lambda key: key == reference.key)
-            if not self._directory.has_copy(reference) or not await self._directory.read(get_whole_range(reference)):
-                try:
-                    await self._directory.write(reference, await self._objects.get(reference), should_sync=False)
-                except ObjectLostError:
-                    self._record_lost_key(reference.key)
-                    raise
-                except AttemptClosedError as error:
-                    raise ObjectUnavailableError(str(error)) from error
+            try:
+                await self._directory.flush_buffer(reference.key)
+                if await self._directory.read(get_whole_range(reference), IoClass.MODEL) is None:
+                    await self._directory.write_group([(reference, await self._objects.get(reference))], IoClass.MODEL)
+            except ObjectLostError:
+                self._record_lost_key(reference.key)
+                raise
+            except AttemptClosedError as error:
+                raise ObjectUnavailableError(str(error)) from error
 
     async def _invalidate_copy(self, request: ReportCorruptCopy) -> None:
         self._directory.invalidate_copy(request.key)

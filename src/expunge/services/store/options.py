@@ -2,12 +2,23 @@
 
 from dataclasses import dataclass
 
+# The part of a node's memory that its store may use for buffers. The page cache needs most of the rest for segments.
+BUFFER_MEMORY_SHARE = 1 / 8
+
+# The part of a node's memory that its store may use for buffers. The page cache needs most of the rest for segments.
+BUFFER_MEMORY_SHARE = 1 / 8
+
 
 @dataclass(frozen=True, kw_only=True)
 class StoreOptions:
     # Batches and recomputable objects are refused below this much free space (at most a tenth of the disk), so that
     # retraining and purging still work. Other objects are refused below a sixteenth of it, which the ledger keeps.
     reserve_bytes: int = 2 * 1024**3
+    # The memory for checkpoints and models that are not yet on the disk. Without it, they are written at once.
+    buffer_bytes: int = 0
+    # They are written after this long. New records replace a shard's model and last checkpoint sooner, and an object
+    # that has been replaced is never written.
+    write_delay_seconds: float = 20
     # An object is pulled only after it has been missing for one interval, since its third copy may be in flight.
     repair_interval_seconds: float = 1
     # After an owner has been unreachable for this long, the next node in rank holds its copies.

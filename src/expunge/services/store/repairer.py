@@ -20,6 +20,7 @@ from expunge.services.store.concurrency import repeat_forever, run_for_each
 from expunge.services.store.directory import ObjectDirectory
 from expunge.services.store.options import StoreOptions
 from expunge.services.store.references import GroupReferences, References, get_group
+from expunge.storage.io_classes import IoClass
 from expunge.storage.object_client import ObjectLostError
 from expunge.storage.object_protocol import ConfirmCopies, get_whole_range
 from expunge.storage.objects import ObjectStore
@@ -164,7 +165,7 @@ class Repairer:
         try:
             if self._references.get_reference(key) is not None and not self._directory.has_copy(reference):
                 self._directory.check_free_space(reference)
-                await self._directory.write(reference, await self._objects.get(reference), should_sync=True)
+                await self._directory.write_group([(reference, await self._objects.get(reference))], IoClass.REPAIR)
         except ObjectLostError:
             self.record_lost_key(key)
         except ExpungeError as error:
@@ -209,5 +210,5 @@ class Repairer:
             for key in list(self._directory.sizes[group]):
                 reference = self._references.get_reference(key)
                 if reference is not None and not reference.node and self._directory.has_copy(reference):
-                    await self._directory.read(get_whole_range(reference))
+                    await self._directory.read(get_whole_range(reference), IoClass.BACKGROUND)
                     await asyncio.sleep(max(reference.size, _MIN_SCRUB_BYTES) / self._options.scrub_bytes_per_second)

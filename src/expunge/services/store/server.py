@@ -19,11 +19,12 @@ from expunge.services.store.directory import ObjectDirectory
 from expunge.services.store.drainer import Drainer
 from expunge.services.store.node_directory import load_disk_id, may_hold_other_objects
 from expunge.services.store.object_service import ObjectService
-from expunge.services.store.options import StoreOptions
+from expunge.services.store.options import BUFFER_MEMORY_SHARE, StoreOptions
 from expunge.services.store.references import References
 from expunge.services.store.repairer import Repairer
 from expunge.services.store.restore_service import create_restore_handlers
 from expunge.services.store.sweeper import Sweeper
+from expunge.services.store.write_behind import WriteBehind
 from expunge.services.sums.protocol import ClusterLayout, GetClusterLayout
 from expunge.services.worker.relay import WorkerRelay, list_relay_tokens
 from expunge.storage.object_backends import open_bucket, open_object_store
@@ -54,7 +55,8 @@ class Store:
         self._objects = open_object_store(settings, pool)
         self._references = References()
         objects_directory = get_objects_directory(settings.node_directory)
-        self._directory = ObjectDirectory(objects_directory, self._references, options.reserve_bytes)
+        self._directory = ObjectDirectory(objects_directory, self._references, options)
+        self._write_behind = WriteBehind(self._directory, self._references, options.write_delay_seconds)
         self._sweeper = Sweeper(self._directory, self._references, self._objects, self._disk_id)
         self._repairer = Repairer(node, self._directory, self._references, self._objects, pool, options)
         self._service = ObjectService(node.name, self._directory, self._objects, self._repairer.record_lost_key)
@@ -91,7 +93,7 @@ class Store:
         """Serve until `stop` is set. Raises ForbiddenError if this disk was removed from the cluster."""
         node = self._settings.node
         async with contextlib.AsyncExitStack() as stack:
-            for resource in (self._objects, self._directory, self._relay, self._server):
+            for resource in (self._objects, self._directory, self._write_behind, self._relay, self._server):
                 stack.push_async_callback(resource.close)
             # The port is bound first, so that a second process of this node fails before it touches a file.
             await self._server.start(node.host, node.get_port("store"))
@@ -118,6 +120,7 @@ class Store:
             self._service.is_swept.set()
             return
         async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._write_behind.run())
             while True:
                 view = await self._send_heartbeat()
                 if view is None or not self._references.apply_view(view):
@@ -232,7 +235,9 @@ async def _wait_for_empty_disk(
 async def run_store(settings: ProcessSettings, stop: asyncio.Event) -> None:
     cluster = settings.config.cluster
     pool = RpcPool(settings.secrets.internal_token, cluster.tls)
-    store = Store(settings, pool, LeaderClient(pool, settings).call, StoreOptions())
+    # A restore's checkpoints have no later job to replace them, so they go to the disk at once.
+    buffer_bytes = 0 if settings.is_restoring else int(settings.memory_bytes * BUFFER_MEMORY_SHARE)
+    store = Store(settings, pool, LeaderClient(pool, settings).call, StoreOptions(buffer_bytes=buffer_bytes))
     try:
         await store.run(stop)
     except ForbiddenError as error:

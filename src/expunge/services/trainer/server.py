@@ -32,6 +32,7 @@ from expunge.services.object_access import BlockingObjectAccess, LocalObjectAcce
 from expunge.services.tombstone_follower import TombstoneFollower
 from expunge.services.trainer.audit_ledger import AuditLedger
 from expunge.services.trainer.segment_patches import SegmentPatcher
+from expunge.storage.io_classes import IoClass
 from expunge.storage.ledger import Ledger
 from expunge.storage.local_objects import LocalObjects
 from expunge.storage.object_backends import open_object_store
@@ -50,6 +51,12 @@ _RETRY_SECONDS = 0.1
 _COMMIT_TIMEOUT_SECONDS = 2
 _RETIRED_ATTEMPT_COUNT = 1024
 _FILE_THREAD_COUNT = 2
+
+
+def _select_io_class(job: Job, ensemble: EnsembleDefinition) -> IoClass:
+    if job.kind == "rewrite":
+        return IoClass.PURGE
+    return IoClass.INGEST if job.kind == "train" and ensemble.is_ready else IoClass.BACKGROUND
 
 
 class Trainer:
@@ -148,7 +155,8 @@ class Trainer:
         model = self._models.get(ensemble.id) or await asyncio.to_thread(self._load_model, ensemble)
         # A second job means a backlog, during which the other trainers occupy the cores too.
         is_inline = len(self._attempts) > 1 or job.is_pipelined
-        objects = BlockingObjectAccess(self._object_store, loop)
+        io_class = _select_io_class(job, ensemble)
+        objects = BlockingObjectAccess(self._object_store, loop, io_class)
         if self._local_objects:
             objects = LocalObjectAccess(
                 self._object_store,
@@ -157,7 +165,7 @@ class Trainer:
                 self._file_executor,
                 is_inline,
                 SegmentPatcher() if job.kind == "rewrite" else None,
-                should_sync_packs=not ensemble.is_ready,
+                io_class,
             )
 
         def commit_checkpoints(manifest: ObjectReference) -> None:

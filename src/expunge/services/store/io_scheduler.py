@@ -1,0 +1,182 @@
+"""Paces the bulk disk I/O of one node, so that its small synced writes keep their idle latency.
+
+etcd, the ledger and the commits of jobs share the disk with segments, checkpoints and deletions. A volume with a
+bandwidth limit delays every write once that limit is reached, so bulk I/O must stay just below it. The limit is not
+configured: a probe measures the latency of a small synced write, and `RateController` adapts the rate.
+journal/io-scheduler.md has the measurements behind the constants.
+"""
+
+import asyncio
+import contextlib
+import functools
+import heapq
+import itertools
+import math
+import os
+import threading
+import time
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from typing import TypeVar
+
+from expunge.storage.durability import MAX_STEP_BYTES, Pacing, sync_descriptor
+from expunge.storage.io_classes import IoClass
+
+Result = TypeVar("Result")
+
+# The classes that have steps waiting share the rate in these proportions, so none of them starves.
+CLASS_WEIGHTS = {IoClass.INGEST: 16, IoClass.MODEL: 8, IoClass.REPAIR: 4, IoClass.PURGE: 3, IoClass.BACKGROUND: 1}
+# More threads add no throughput, because they contend for the GIL (journal/ledger-replication.md).
+THREAD_COUNT = 4
+# A step takes about this long at the current rate, which bounds the time that it can delay another write.
+_STEP_SECONDS = 0.01
+_MIN_STEP_BYTES = 256 * 1024
+_PROBE_INTERVAL_SECONDS = 0.025
+_PROBE_DATA = bytes(4096)
+# A probe shows congestion if it takes this much longer than twice the fastest one. Waits for the GIL are shorter.
+_CONGESTION_MARGIN_SECONDS = 0.015
+# The rate changes after this much time in which a step was waiting or running.
+_WINDOW_SECONDS = 0.5
+
+
+class RateController:
+    """Finds the highest rate without congestion, as CUBIC (RFC 9438) finds a congestion window. It performs no I/O."""
+
+    # After congestion the rate falls by this share of the throughput, and returns to that throughput in this time.
+    BACKOFF_SHARE = 0.2
+    RECOVERY_SECONDS = 4
+    # Another program may be the cause of the congestion, so the rate keeps this share of the best recent throughput.
+    MIN_PEAK_SHARE = 0.5
+    PEAK_HALF_LIFE_SECONDS = 30
+
+    def __init__(self) -> None:
+        self.bytes_per_second = math.inf
+        self._congestion_throughput = math.inf
+        self._uncongested_seconds = 0.0
+        self._peak_throughput = 0.0
+
+    def record_window(self, throughput: float, seconds: float, is_congested: bool) -> None:
+        """`throughput` is in bytes per second, over `seconds` in which bulk I/O was waiting or running."""
+        self._peak_throughput = max(throughput, self._peak_throughput * 0.5 ** (seconds / self.PEAK_HALF_LIFE_SECONDS))
+        if is_congested:
+            self._congestion_throughput, self._uncongested_seconds = throughput, 0
+        elif self.bytes_per_second < 2 * throughput:  # A rate that limits nothing has not been tested.
+            self._uncongested_seconds += seconds
+        growth = 1 + self.BACKOFF_SHARE * (self._uncongested_seconds / self.RECOVERY_SECONDS - 1) ** 3
+        self.bytes_per_second = max(self._congestion_throughput * growth, self.MIN_PEAK_SHARE * self._peak_throughput)
+
+
+class IoScheduler:
+    """Each class has its own threads, which block before each step until the class has its turn."""
+
+    def __init__(self, probe_path: str) -> None:
+        self.controller = RateController()
+        self._probe_path = probe_path
+        self._executors = {key: ThreadPoolExecutor(THREAD_COUNT, f"io-{key.name.lower()}") for key in IoClass}
+        self._condition = threading.Condition()
+        # Weighted fair queuing. A waiting step has a virtual finish time and a ticket, and the lowest goes first.
+        self._waiting_steps: list[tuple[float, int]] = []
+        self._tickets = itertools.count()
+        self._virtual_time = 0.0
+        self._finish_times = dict.fromkeys(IoClass, 0.0)
+        self._next_step_time = 0.0
+        # The steps that are waiting or running, and the measurements of the current window.
+        self._active_count = 0
+        self._is_active = threading.Event()
+        self._active_time = self._window_seconds = self._window_bytes = 0.0
+        self._is_paced = True
+        threading.Thread(target=self._probe_disk, name="io-probe", daemon=True).start()
+
+    def run(self, io_class: IoClass, function: Callable[[Pacing], Result]) -> asyncio.Future[Result]:
+        """Call `function` in a thread. It must do all its bulk I/O in steps of the Pacing that it gets."""
+        step_bytes = min(MAX_STEP_BYTES, max(_MIN_STEP_BYTES, self.controller.bytes_per_second * _STEP_SECONDS))
+        pacing = Pacing(int(step_bytes), functools.partial(self._pace_step, io_class))
+        return asyncio.get_running_loop().run_in_executor(self._executors[io_class], function, pacing)
+
+    def stop_pacing(self) -> None:
+        """Let all steps run at once, as for the last writes of a store that is stopping."""
+        with self._condition:
+            self._is_paced = False
+            self._is_active.set()
+            self._condition.notify_all()
+
+    def close(self) -> None:
+        self.stop_pacing()
+        for executor in self._executors.values():
+            executor.shutdown(wait=False, cancel_futures=True)
+
+    @contextlib.contextmanager
+    def _pace_step(self, io_class: IoClass, cost_bytes: int) -> Iterator[None]:
+        """Block until the body, which does I/O equivalent to `cost_bytes`, may run."""
+        with self._condition:
+            self._count_active_steps(1)
+            self._wait_for_turn(io_class, cost_bytes)
+        try:
+            yield
+        finally:
+            with self._condition:
+                self._window_bytes += cost_bytes
+                self._count_active_steps(-1)
+
+    def _wait_for_turn(self, io_class: IoClass, cost_bytes: int) -> None:
+        finish_time = max(self._virtual_time, self._finish_times[io_class]) + cost_bytes / CLASS_WEIGHTS[io_class]
+        self._finish_times[io_class] = finish_time
+        step = (finish_time, next(self._tickets))
+        heapq.heappush(self._waiting_steps, step)
+        while True:
+            delay_seconds = self._next_step_time - time.monotonic() if self._is_paced else 0
+            if self._waiting_steps[0] is not step:
+                self._condition.wait()
+            elif delay_seconds > 0:
+                self._condition.wait(delay_seconds)
+            else:
+                break
+        self._virtual_time, _ = heapq.heappop(self._waiting_steps)
+        # A late wake-up does not lower the rate, but idle time is not saved up for a burst.
+        start_time = max(self._next_step_time, time.monotonic() - _STEP_SECONDS)
+        self._next_step_time = start_time + cost_bytes / self.controller.bytes_per_second
+        self._condition.notify_all()
+
+    def _count_active_steps(self, change: int) -> None:
+        now = time.monotonic()
+        if self._active_count:
+            self._window_seconds += now - self._active_time
+        self._active_time, self._active_count = now, self._active_count + change
+        if self._active_count:
+            self._is_active.set()
+
+    def _probe_disk(self) -> None:
+        """Probe only while steps are active, so that an idle node writes nothing."""
+        idle_seconds = min(self._time_probe() for _ in range(3))
+        is_congested = False
+        while self._is_paced:
+            self._is_active.wait()
+            time.sleep(_PROBE_INTERVAL_SECONDS)
+            with self._condition:
+                if not self._active_count:
+                    if self._is_paced:
+                        self._is_active.clear()
+                    continue
+            if math.isfinite(seconds := self._time_probe()):
+                idle_seconds = min(idle_seconds, seconds)
+                is_congested |= seconds > 2 * idle_seconds + _CONGESTION_MARGIN_SECONDS
+            with self._condition:
+                self._count_active_steps(0)
+                if self._window_seconds >= _WINDOW_SECONDS and self._window_bytes:
+                    throughput = self._window_bytes / self._window_seconds
+                    self.controller.record_window(throughput, self._window_seconds, is_congested)
+                    self._window_seconds, self._window_bytes, is_congested = 0, 0, False
+
+    def _time_probe(self) -> float:
+        """Return the duration of a small synced write, or infinity if it fails."""
+        try:
+            descriptor = os.open(self._probe_path, os.O_WRONLY | os.O_CREAT, 0o600)
+            try:
+                os.write(descriptor, _PROBE_DATA)
+                start_time = time.monotonic()
+                sync_descriptor(descriptor)
+                return time.monotonic() - start_time
+            finally:
+                os.close(descriptor)
+        except OSError:
+            return math.inf

@@ -1,0 +1,163 @@
+"""The file operations of a store, which `directory.py` orders. Each runs in a thread, paced by the I/O scheduler."""
+
+import asyncio
+import contextlib
+import logging
+import os
+from collections import defaultdict
+from collections.abc import Mapping
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from expunge.formats import BATCH_GROUP, ObjectReference
+from expunge.services.store.io_scheduler import THREAD_COUNT, IoScheduler
+from expunge.storage.durability import (
+    MAX_STEP_BYTES,
+    SYNC_COST_BYTES,
+    UNPACED,
+    Pacing,
+    create_directory,
+    delete_file_in_steps,
+    get_temporary_path,
+    replace_files,
+    spread_subdirectories,
+    sync_path,
+)
+from expunge.storage.file_groups import FileGroups
+from expunge.storage.io_classes import IoClass
+from expunge.storage.object_files import KEY_PATTERN, get_object_path, read_cached_range, read_file_range
+from expunge.storage.object_patches import apply_patch
+from expunge.storage.object_protocol import ObjectGroup, ObjectPatch, ObjectRange
+from expunge.storage.objects import check_digest
+
+logger = logging.getLogger(__name__)
+
+# A write of records up to this size is not bulk I/O. It is one of the small synced writes that pacing protects.
+_MAX_UNPACED_BYTES = 256 * 1024
+# With fewer shards on a node, a wave writes too few files to be worth the memory of native calls.
+MIN_NATIVE_GROUP_COUNT = 64
+_PROBE_FILE_NAME = "latency_probe"
+
+
+class ObjectDisk:
+    """The futures raise OSError."""
+
+    def __init__(self, path: str) -> None:
+        self.path = path
+        self.scheduler = IoScheduler(os.path.join(os.path.dirname(path), _PROBE_FILE_NAME))
+        self._file_groups = FileGroups()
+        self._created_groups: set[str] = set()
+        # Separate threads, so that cached reads do not wait for an fsync, nor a small write for a large one.
+        self._cache_executor = ThreadPoolExecutor(THREAD_COUNT, "cached-objects")
+        self._small_write_executor = ThreadPoolExecutor(THREAD_COUNT, "small-objects")
+
+    def close(self) -> None:
+        self.scheduler.close()
+        for executor in (self._cache_executor, self._small_write_executor):
+            executor.shutdown(wait=False, cancel_futures=True)
+
+    def scan_files(self) -> dict[str, dict[str, int]]:
+        """Return the file sizes by group and key, and delete the temporary files of earlier processes. This blocks."""
+        create_directory(Path(self.path))
+        spread_subdirectories(self.path)
+        sizes: dict[str, dict[str, int]] = defaultdict(dict)
+        for directory in filter(Path.is_dir, Path(self.path).iterdir()):
+            temporary_paths = []
+            with os.scandir(directory) as entries:
+                for entry in entries:
+                    if KEY_PATTERN.fullmatch(key := f"{directory.name}/{entry.name}"):
+                        sizes[directory.name][key] = entry.stat().st_size
+                    elif KEY_PATTERN.fullmatch(f"{directory.name}/{entry.name.removeprefix('.')}"):
+                        temporary_paths.append(entry.path)
+                    else:
+                        logger.warning("%s is not an object, so it is never swept", entry.path)
+            # This also makes durable the deletions of a process that died before its fsync.
+            self._file_groups.delete_files(str(directory), dict.fromkeys(temporary_paths, 0))
+            self._add_group(directory.name)
+        return sizes
+
+    async def read_range(self, object_range: ObjectRange, io_class: IoClass) -> bytes | memoryview | None:
+        """Return the verified bytes, or None if the file does not exist. Raises CorruptCopyError."""
+        loop = asyncio.get_running_loop()
+        data = await loop.run_in_executor(self._cache_executor, read_cached_range, self.path, object_range)
+        if data is not None:
+            return data
+
+        def read_from_disk(pacing: Pacing) -> bytes | None:
+            if not os.path.exists(get_object_path(self.path, object_range.key)):
+                return None
+            with pacing.pace_step(object_range.size):
+                return read_file_range(self.path, object_range)
+
+        return await self.scheduler.run(io_class, read_from_disk)
+
+    def apply_patches(
+        self, references: list[ObjectReference], patches: list[ObjectPatch]
+    ) -> asyncio.Future[ObjectGroup]:
+        """Return the verified objects without writing them, or raise NotFoundError."""
+
+        def build_objects() -> ObjectGroup:
+            pairs = zip(references, patches, strict=True)
+            return [(reference, apply_patch(self.path, reference, patch)) for reference, patch in pairs]
+
+        return asyncio.get_running_loop().run_in_executor(self._cache_executor, build_objects)
+
+    def sync_file(self, key: str) -> asyncio.Future[None]:
+        def sync_file_and_directory(pacing: Pacing) -> None:
+            path = get_object_path(self.path, key)
+            with pacing.pace_step(SYNC_COST_BYTES):
+                sync_path(path)
+                sync_path(os.path.dirname(path))
+
+        return self.scheduler.run(IoClass.REPAIR, sync_file_and_directory)
+
+    def write_group(self, group: str, objects: ObjectGroup, io_class: IoClass | None) -> asyncio.Future[None]:
+        """Verify and write `objects`. Without `io_class`, they are not synced."""
+
+        def write_objects(pacing: Pacing) -> None:
+            for reference, data in objects:
+                if not reference.node:  # An object with one copy is verified when it is read.
+                    check_digest(reference, data)
+            self.write_files(group, {item.key: data for item, data in objects}, pacing if io_class else None)
+
+        loop = asyncio.get_running_loop()
+        if io_class is None:
+            return loop.run_in_executor(self._cache_executor, write_objects, UNPACED)
+        if io_class is IoClass.INGEST and sum(len(data) for _, data in objects) <= _MAX_UNPACED_BYTES:
+            return loop.run_in_executor(self._small_write_executor, write_objects, UNPACED)
+        return self.scheduler.run(io_class, write_objects)
+
+    def write_files(self, group: str, objects: Mapping[str, bytes | memoryview], pacing: Pacing | None) -> None:
+        """Write `objects` by key and in order. Without `pacing`, they are not synced. This blocks."""
+        files = {get_object_path(self.path, key): data for key, data in objects.items()}
+        if group not in self._created_groups:
+            create_directory(Path(self.path, group))
+            self._add_group(group)
+        try:
+            if pacing is None:
+                replace_files(files, should_sync=False)
+            else:
+                self._file_groups.write_files(f"{self.path}/{group}", files, pacing)
+        except FileNotFoundError:
+            self._created_groups.discard(group)  # The directory was removed; the next write creates it.
+            raise
+
+    def delete_files(self, group: str, sizes: Mapping[str, int]) -> asyncio.Future[None]:
+        """Durably delete the files of the keys of `sizes`. A key with a negative size may have a temporary file."""
+        paths = {get_object_path(self.path, key): max(size, 0) for key, size in sizes.items()}
+        paths |= {get_temporary_path(f"{self.path}/{key}"): 0 for key, size in sizes.items() if size < 0}
+
+        def delete_paths(pacing: Pacing) -> None:
+            # Only batches are truncated, because a predictor may still map a model.
+            for path in [path for path, size in paths.items() if group == BATCH_GROUP and size > MAX_STEP_BYTES]:
+                with contextlib.suppress(FileNotFoundError):
+                    delete_file_in_steps(path, pacing)
+                del paths[path]
+            self._file_groups.delete_files(f"{self.path}/{group}", paths, pacing)
+
+        return self.scheduler.run(IoClass.PURGE, delete_paths)
+
+    def _add_group(self, group: str) -> None:
+        self._created_groups.add(group)
+        if len(self._created_groups) >= MIN_NATIVE_GROUP_COUNT:
+            self._file_groups.start_loading_native_calls()

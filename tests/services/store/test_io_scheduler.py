@@ -1,0 +1,61 @@
+"""The rate follows a disk's limit, and the classes share it."""
+
+import asyncio
+import math
+
+from expunge.services.store.io_scheduler import CLASS_WEIGHTS, IoScheduler, RateController
+from expunge.storage.io_classes import IoClass
+from tests.support.waiting import wait_until_async
+
+WINDOW_SECONDS = 0.5
+
+
+def simulate_disk(controller: RateController, limit: float, window_count: int) -> tuple[float, float]:
+    """Return the share of `limit` that was used, and the share of congested windows."""
+    throughputs = []
+    for _ in range(window_count):
+        throughputs.append(min(controller.bytes_per_second, limit))
+        controller.record_window(throughputs[-1], WINDOW_SECONDS, is_congested=controller.bytes_per_second > limit)
+    return sum(throughputs) / window_count / limit, throughputs.count(limit) / window_count
+
+
+def test_rate_stays_just_below_a_limit_that_changes():
+    controller = RateController()
+    for limit in (125e6, 5e6, 1000e6):
+        simulate_disk(controller, limit, 400)
+        used_share, congested_share = simulate_disk(controller, limit, 200)
+        assert used_share > 0.9 and congested_share < 0.25, limit
+
+
+def test_disk_without_congestion_is_not_paced():
+    controller = RateController()
+    controller.record_window(1e6, WINDOW_SECONDS, is_congested=False)
+    assert controller.bytes_per_second == math.inf
+
+
+def test_congestion_by_another_program_does_not_stop_bulk_writes():
+    controller = RateController()
+    for _ in range(20):
+        controller.record_window(min(controller.bytes_per_second, 100e6), WINDOW_SECONDS, is_congested=True)
+    assert controller.bytes_per_second > 35e6
+
+
+async def test_waiting_classes_get_turns_in_proportion_to_their_weights(tmp_path):
+    scheduler, turns = IoScheduler(str(tmp_path / "probe")), []
+    wait_for_turn = scheduler._wait_for_turn
+
+    def record_turn(io_class, cost_bytes):
+        wait_for_turn(io_class, cost_bytes)
+        turns.append(io_class)
+
+    def run_step(pacing):
+        with pacing.pace_step(1200):
+            pass
+
+    scheduler._wait_for_turn, scheduler._next_step_time = record_turn, 1e9
+    steps = [scheduler.run(io_class, run_step) for io_class in (IoClass.BACKGROUND, IoClass.PURGE) for _ in range(4)]
+    await wait_until_async(lambda: len(scheduler._waiting_steps) == len(steps))
+    scheduler.stop_pacing()
+    await asyncio.gather(*steps)
+    scheduler.close()
+    assert turns[:4].count(IoClass.PURGE) == CLASS_WEIGHTS[IoClass.PURGE] and IoClass.BACKGROUND in turns[:4]
