@@ -18,7 +18,7 @@ from expunge import Client
 from expunge.cluster.credentials import read_secrets
 from expunge.cluster.deployment import load_cluster_config
 from faults.backends import Backend
-from faults.campaign import ALL_KINDS, DEFAULT_KINDS, Campaign, CampaignOptions
+from faults.campaign import ALL_KINDS, KIND_GROUPS, Campaign, CampaignOptions
 from faults.checks import check_history
 from faults.disk_search import DiskSearcher
 from faults.ensemble_faults import ENSEMBLE_KINDS
@@ -55,7 +55,7 @@ def run_campaign(
     shard_count: int = 8,
     placement: Literal["hash", "id_block"] = "hash",
     aggregation: Literal["mean_logit", "mean_probability", "confidence_weighted", "count_weighted"] = "mean_logit",
-    kinds: Annotated[tuple[str, ...], Parameter(consume_multiple=True)] = tuple(DEFAULT_KINDS),
+    kinds: Annotated[tuple[str, ...], Parameter(consume_multiple=True)] = ("default",),
     scenario: str | None = None,
     planted_bug: str | None = None,
     output_directory: Path | None = None,
@@ -96,7 +96,7 @@ def run_campaign(
         majority_vote is excluded, because one canary does not change its score.
         count_weighted runs the model subword, and the others run logistic.
     kinds
-        The kinds of faults to draw from.
+        The kinds of faults to draw from, or the groups default, operator, damage, slow and directed.
     scenario
         A name from scenarios.py. It scripts the first erasure, and may raise the lease and the node count.
     planted_bug
@@ -110,6 +110,7 @@ def run_campaign(
         if selected_scenario.needs_namespaces and not has_namespaces:
             sys.exit(f"{scenario} needs root, loop devices, ip and nft")
         node_count = max(node_count, selected_scenario.min_node_count)
+    kinds = tuple(dict.fromkeys(kind for name in kinds for kind in KIND_GROUPS.get(name, [name])))
     has_short_deadline = operator_fault_count and "outlast_deadline" in kinds
     kinds = tuple(kind for kind in kinds if node_count >= ALL_KINDS[kind].min_node_count)
     kinds = tuple(kind for kind in kinds if worker_count or kind not in WORKER_KINDS)

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import logging
 import random
+import sys
 import time
 from dataclasses import dataclass
 from functools import partial
@@ -14,9 +15,10 @@ import numpy as np
 from expunge.storage.ledger_protocol import MAX_PAGE_ITEMS
 from faults.backends import Backend
 from faults.cluster import Cluster, Node, read_prefix_name
+from faults.damage_faults import ARCHIVE_KINDS, DAMAGE_FAULT_KINDS
 from faults.disk_search import DiskSearcher
 from faults.ensemble_faults import ENSEMBLE_KINDS
-from faults.history import BUCKET_NAME, Fault, History
+from faults.history import BUCKET_NAME, Fault, History, Round
 from faults.injection import FAULT_KINDS, FaultMissedError, Target
 from faults.namespaces import DISK_BYTES
 from faults.operator_actions import OPERATOR_KINDS
@@ -26,17 +28,28 @@ from faults.quorum_faults import QUORUM_KINDS
 from faults.records import ID_BLOCK_SIZE
 from faults.replication import list_durable_keys, wait_until_replicated
 from faults.scenarios import DEFAULT_LEASE_SECONDS, Scenario
+from faults.slow_faults import SLOW_KINDS
 from faults.worker_faults import WORKER_KINDS
 from faults.workload import RecoveryError, Workload
 
 logger = logging.getLogger(__name__)
 
-ORDINARY_KINDS = FAULT_KINDS | QUORUM_KINDS | WORKER_KINDS | ENSEMBLE_KINDS
-DEFAULT_KINDS = ORDINARY_KINDS | OPERATOR_KINDS
+DEFAULT_KINDS = FAULT_KINDS | QUORUM_KINDS | WORKER_KINDS | ENSEMBLE_KINDS | OPERATOR_KINDS
 # These count as operator faults. Each takes minutes, so a run draws one only if it names it.
 DIRECTED_KINDS = QUEUE_LIMIT_KINDS | MISTAKE_KINDS
-ALL_KINDS = DEFAULT_KINDS | DIRECTED_KINDS
-_DEALT_KINDS = OPERATOR_KINDS | DIRECTED_KINDS
+# The names that stand for several kinds in `--kinds`.
+KIND_GROUPS = {
+    "default": DEFAULT_KINDS,
+    "operator": OPERATOR_KINDS,
+    "damage": {name: FAULT_KINDS[name] for name in ("damage_disk", "damage_database")}
+    | DAMAGE_FAULT_KINDS
+    | ARCHIVE_KINDS,
+    "slow": SLOW_KINDS,
+    "directed": DIRECTED_KINDS,
+}
+ALL_KINDS = {name: kind for group in KIND_GROUPS.values() for name, kind in group.items()}
+_DEALT_KINDS = OPERATOR_KINDS | ARCHIVE_KINDS | DIRECTED_KINDS
+ORDINARY_KINDS = {name: kind for name, kind in ALL_KINDS.items() if name not in _DEALT_KINDS}
 # A directed fault has up to this many steps, each of which gets the recovery timeout.
 _DIRECTED_STEP_COUNT = 3
 # A backup then reads the ledger in several pages, between which it changes.
@@ -146,12 +159,14 @@ class Campaign:
         self._unrepaired_keys: set[Path] = set()
 
     async def run(self) -> None:
-        scenario = self._options.scenario
+        scenario, start_round = self._options.scenario, self._start_round(["start"])
+        start_round.impaired_services.update(f"{node.name}/predictor" for node in self._cluster.nodes)
         try:
             async with self._workload.run_clients(scenario and partial(scenario.run, self._cluster)):
                 searches = asyncio.create_task(self._search_disks_repeatedly())
                 try:
                     await self._wait_until_ready()
+                    start_round.ended_at = time.monotonic()
                     if self._options.operator_fault_count:
                         await self._workload.lengthen_ledger(_EXTRA_ERASURE_COUNT)
                     await asyncio.sleep(_WARM_UP_SECONDS)
@@ -176,20 +191,31 @@ class Campaign:
                 await self._wait_until_repaired()
             if disk_nodes and not self._cluster.bucket:  # With a bucket, the nodes' objects are caches.
                 self._unrepaired_keys = list_durable_keys(self._cluster.nodes)
+            round_ = self._start_round(kinds)
             with self._cluster.suspend_searches(disk_nodes):
                 async with asyncio.TaskGroup() as tasks:
                     for position, (kind, node) in enumerate(zip(kinds, nodes, strict=True)):
                         generator = random.Random(self._random.random())
-                        target = Target(self._cluster, node, generator, self._history, self._workload)
+                        target = Target(
+                            self._cluster, node, generator, self._history, self._workload, round_.impaired_services
+                        )
                         fault = self._inject_fault(round_index, position, kind, target)
-                        if kind in _DEALT_KINDS:
+                        if kind in _DEALT_KINDS | DAMAGE_FAULT_KINDS:
                             step_count = _DIRECTED_STEP_COUNT if kind in DIRECTED_KINDS else 1
                             fault = self._workload.wait_for(kind, fault, step_count)
                         tasks.create_task(fault)
                 await self._wait_until_ready()
+                round_.ended_at = time.monotonic()
+                if "damage_new_objects" in kinds and not self._cluster.bucket:
+                    self._unrepaired_keys |= list_durable_keys(self._cluster.nodes)
                 if disk_nodes or round_index % 4 == 3:
                     await self._workload.wait_for("the purge of a new erasure", self._workload.purge_user())
             round_index += 1
+
+    def _start_round(self, kinds: list[str]) -> Round:
+        members = [node.name for node in self._cluster.list_quorum_nodes()]
+        times = {"started_at": time.monotonic(), "ended_at": sys.float_info.max}
+        return self._history.add_event(Round(kinds=kinds, members=members, impaired_services=set(), **times))
 
     def _draw_round(self) -> list[str]:
         """Return the kinds of the next round, or none at the end. Operator faults are spread over the whole run."""
@@ -234,6 +260,9 @@ class Campaign:
         hold_seconds += self._options.extra_seconds
         label = target.node.name + " (leader)" * (target.node.name == self._workload.clients.leader_node)
         started_at, unix_time = time.monotonic(), time.time()
+        if not ALL_KINDS[kind].reports_impairment:
+            for node in self._cluster.nodes if ALL_KINDS[kind].is_exclusive else [target.node]:
+                target.report_impairment(node)
         with contextlib.suppress(FaultMissedError):
             async with ALL_KINDS[kind].inject(target) as detail:
                 self._ordinary_count += kind in ORDINARY_KINDS

@@ -255,6 +255,9 @@ class Cluster:
         members = quorum.members if quorum else self.config.cluster.list_founding_members()
         return [node for node in self.nodes if node.config in members]
 
+    def list_zone_nodes(self, node: Node) -> list[Node]:
+        return [node]
+
     def list_processes(self, role: str | None = None) -> list[psutil.Process]:
         return [process for node in self.nodes for process in node.list_processes(role)]
 

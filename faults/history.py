@@ -161,6 +161,18 @@ class Fault(Event):
     unix_time: float
 
 
+class Round(Event):
+    """From the first of some overlapping faults until every service has answered again. Also the cluster's start."""
+
+    kinds: list[str]
+    started_at: float
+    ended_at: float
+    # The names of the quorum's members.
+    members: list[str]
+    # "node/role" of each process that a fault may have stopped, or cut off from its peers.
+    impaired_services: set[str]
+
+
 class Outage(Event):
     """An operator fault left the cluster without a leader, against assumption A6."""
 
@@ -207,6 +219,7 @@ AnyEvent = (
     | RecordListing
     | DiskSearch
     | Fault
+    | Round
     | Outage
     | Restore
     | RecoveryFailure

@@ -5,6 +5,7 @@ import importlib.abc
 import importlib.machinery
 import inspect
 import os
+import re
 import signal
 import sys
 from collections import defaultdict
@@ -60,9 +61,28 @@ def find_target(target: str, module: ModuleType | None = None) -> tuple[object, 
     return owner, name
 
 
+def _get_process_label() -> str:
+    """Return "node/role". The supervisor passes that as the last argument, with the index of a process of several."""
+    return re.sub(r"-\d+$", "", sys.orig_argv[-1])
+
+
+def get_error_switch_name(process_label: str) -> str:
+    """While a file of this name is in the crash directory, the process answers every call but a ping with an error."""
+    return f"errors@{process_label.replace('/', '@')}"
+
+
+def _add_error_switch(path: str, start_handler: Callable[..., Any]) -> Callable[..., Any]:
+    def start_or_fail(server: object, routes: object, label: str, body: object) -> object:
+        if label != "Ping" and os.path.exists(path):
+            raise importlib.import_module("expunge.errors").UnavailableError("the fault harness fails every call")
+        return start_handler(server, routes, label, body)
+
+    return start_or_fail
+
+
 def _crash_if_armed(path: str) -> None:
     """The harness arms a crash by creating the file `path`, which holds the action. One process wins the rename."""
-    claimed_path = f"{path}.{os.getpid()}"
+    claimed_path = f"{path}.{os.getpid()}@{_get_process_label().replace('/', '@')}"
     try:
         os.rename(path, claimed_path)
         with open(claimed_path) as file:
@@ -128,6 +148,8 @@ def install_hooks() -> None:
         path = os.path.join(os.environ[CRASH_DIRECTORY_VARIABLE], name)
         finder.add_wrapper(point.target, functools.partial(_add_crash_point, path, point))
     finder.add_wrapper("services.store.write_behind:WriteBehind.__init__", _shorten_write_delay)
+    path = os.path.join(os.environ[CRASH_DIRECTORY_VARIABLE], get_error_switch_name(_get_process_label()))
+    finder.add_wrapper("transport.rpc:RpcServer.start_handler", functools.partial(_add_error_switch, path))
     if bug_name := os.environ.get(PLANTED_BUG_VARIABLE):
         finder.add_wrapper(PLANTED_BUGS[bug_name].target, PLANTED_BUGS[bug_name].wrap_function)
     sys.meta_path.insert(0, finder)

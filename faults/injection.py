@@ -40,8 +40,14 @@ class Target(NamedTuple):
     generator: random.Random
     history: History
     workload: Workload
+    # Those of the round. See `Round`.
+    impaired_services: set[str]
     # Runs between an operator fault's snapshot and its rollback.
     after_snapshot: Callable[[], Awaitable[None]] | None = None
+
+    def report_impairment(self, node: Node, role: str | None = None) -> None:
+        """Without `role`, the whole node is impaired."""
+        self.impaired_services.update(f"{node.name}/{name}" for name in ([role] if role else ["predictor", "grantor"]))
 
     def get_leader_node(self) -> Node:
         return next(node for node in self.cluster.nodes if node.name == self.workload.clients.leader_node)
@@ -55,6 +61,7 @@ def _select_process(target: Target) -> tuple[str, list[psutil.Process]]:
     if not (processes := target.node.list_processes(role)):
         raise FaultMissedError
     index = target.generator.randrange(len(processes))
+    target.report_impairment(target.node, role)
     return f"{role} ({index + 1} of {len(processes)})", [processes[index]]
 
 
@@ -140,21 +147,23 @@ async def trigger_crash_point(action: str, target: Target) -> AsyncIterator[str]
     (directory / name).unlink(missing_ok=True)
     if (claimed_path := next(directory.glob(f"{name}.*"), None)) is None:
         raise FaultMissedError
-    processes = {process.pid: (node, process) for node in target.cluster.nodes for process in node.list_processes()}
-    node, process = processes.get(int(claimed_path.suffix[1:]), (None, None))
+    processes = {process.pid: process for process in target.cluster.list_processes()}
+    process_id, label = claimed_path.suffix[1:].split("@", 1)
+    process = processes.get(int(process_id))
+    target.impaired_services.add(label.replace("@", "/"))
     try:
-        yield name + (f" on {node.name}" if node else "")
+        yield f"{name} in {label}"
     finally:
         claimed_path.unlink()
         signal_processes([process] if process else [], signal.SIGCONT)
 
 
 @asynccontextmanager
-async def _drop_packets(faulty_node: Node, matches: dict[str, list[str]]) -> AsyncIterator[None]:
+async def drop_packets(faulty_node: Node, matches: dict[str, list[str]], verdict: str = "drop") -> AsyncIterator[None]:
     """`matches` holds nftables expressions, by the name of the receiving node."""
     table_name = f"fault_{faulty_node.name.replace('-', '_')}"
     for node_name, node_matches in matches.items():
-        namespaces.add_drop_rules(node_name, table_name, node_matches)
+        namespaces.add_drop_rules(node_name, table_name, node_matches, verdict)
     yield
     for node_name in matches:
         namespaces.delete_drop_rules(node_name, table_name)
@@ -164,15 +173,17 @@ def _list_peers(cluster: Cluster, node: Node) -> list[Node]:
     return [peer for peer in cluster.nodes if peer is not node]
 
 
-def _match_source(node: Node) -> str:
-    return f"ip saddr {node.config.host}"
+def match_source(node: Node, server: Node | None = None) -> str:
+    """With `server`, match only the connections that `node` has opened to it."""
+    ports = f" tcp dport {server.config.base_port}-{server.config.base_port + 20}" if server else ""
+    return f"ip saddr {node.config.host}{ports}"
 
 
 def isolate_from_peers(cluster: Cluster, node: Node) -> AbstractAsyncContextManager[None]:
     """Clients still reach `node`, so its predictor could answer them from an old version."""
     peers = _list_peers(cluster, node)
-    matches = {peer.name: [_match_source(node)] for peer in peers}
-    return _drop_packets(node, matches | {node.name: [_match_source(peer) for peer in peers]})
+    matches = {peer.name: [match_source(node)] for peer in peers}
+    return drop_packets(node, matches | {node.name: [match_source(peer) for peer in peers]})
 
 
 @asynccontextmanager
@@ -190,20 +201,20 @@ async def partition_one_way(target: Target) -> AsyncIterator[str]:
         target.generator.choice(["controller", "store", "ledger", "reducer", "etcd", "etcd_peer"]),
     )
 
-    def match_connections(source: Node, destination: Node) -> str:
-        return f"{_match_source(source)} tcp dport {destination.config.base_port}-{destination.config.base_port + 20}"
-
     variants = {
-        "incoming packets": {node.name: [_match_source(other) for other in peers]},
+        "incoming packets": {node.name: [match_source(other) for other in peers]},
         "incoming packets, clients too": {node.name: ["iifname eth0"]},
-        "outgoing packets": {other.name: [_match_source(node)] for other in peers},
-        "incoming connections": {node.name: [match_connections(other, node) for other in peers]},
-        "outgoing connections": {other.name: [match_connections(node, other)] for other in peers},
-        f"link to {peer.name}": {node.name: [_match_source(peer)], peer.name: [_match_source(node)]},
+        "outgoing packets": {other.name: [match_source(node)] for other in peers},
+        "incoming connections": {node.name: [match_source(other, node) for other in peers]},
+        "outgoing connections": {other.name: [match_source(node, other)] for other in peers},
+        f"link to {peer.name}": {node.name: [match_source(peer)], peer.name: [match_source(node)]},
         f"{service} port": {node.name: [f"iifname eth0 tcp dport {node.config.get_port(service)}"]},
     }
     name = target.generator.choice(list(variants))
-    async with _drop_packets(node, variants[name]):
+    target.report_impairment(node, service if name.endswith(" port") else None)
+    if name.startswith("link"):
+        target.report_impairment(peer, "predictor")  # Another fault may have stopped the rest of its majority.
+    async with drop_packets(node, variants[name]):
         yield name
 
 
@@ -345,25 +356,29 @@ class FaultKind(NamedTuple):
     # No other fault overlaps it.
     is_exclusive: bool = False
     min_node_count: int = 1
+    # It calls `Target.report_impairment` itself. Otherwise it impairs its node, or all nodes if it is exclusive.
+    reports_impairment: bool = False
 
 
 FAULT_KINDS = {
-    "kill_process": FaultKind(kill_process, 10, (0, 1)),
-    "freeze_process": FaultKind(freeze_process, 10),
+    "kill_process": FaultKind(kill_process, 10, (0, 1), reports_impairment=True),
+    "freeze_process": FaultKind(freeze_process, 10, reports_impairment=True),
     "kill_node": FaultKind(kill_node, 6, (0, 2)),
     "restart_node": FaultKind(restart_node, 2, (0, 0.5)),
     "freeze_node": FaultKind(freeze_node, 7),
     "kill_cluster": FaultKind(kill_cluster, 1, (0, 0.5), is_exclusive=True),
     "cut_node_power": FaultKind(partial(cut_power, False), 4, (0, 1), needs_namespaces=True),
     "cut_cluster_power": FaultKind(partial(cut_power, True), 2, (0, 0.5), needs_namespaces=True, is_exclusive=True),
-    "kill_at_crash_point": FaultKind(partial(trigger_crash_point, "kill"), 18, (0, 1)),
-    "freeze_at_crash_point": FaultKind(partial(trigger_crash_point, "freeze"), 14, (1, 3)),
+    "kill_at_crash_point": FaultKind(partial(trigger_crash_point, "kill"), 18, (0, 1), reports_impairment=True),
+    "freeze_at_crash_point": FaultKind(partial(trigger_crash_point, "freeze"), 14, (1, 3), reports_impairment=True),
     "isolate_node": FaultKind(isolate_node, 7, (1.5, 4), needs_namespaces=True, needs_peers=True),
-    "partition_one_way": FaultKind(partition_one_way, 11, (1, 4), needs_namespaces=True, needs_peers=True),
+    "partition_one_way": FaultKind(
+        partition_one_way, 11, (1, 4), needs_namespaces=True, needs_peers=True, reports_impairment=True
+    ),
     "wipe_node": FaultKind(wipe_node, 3, (0, 1), is_disk_fault=True),
     "roll_back_node": FaultKind(roll_back_node, 4, (0, 1), is_disk_fault=True),
     "damage_disk": FaultKind(damage_disk, 5, (0.5, 1), is_disk_fault=True),
     "damage_database": FaultKind(damage_database, 3, (0, 1), is_disk_fault=True),
     "remove_node": FaultKind(remove_node, 2, (1, 3), is_disk_fault=True),
-    "fill_disk": FaultKind(fill_disk, 3, (1, 3), needs_namespaces=True, is_disk_fault=True),
+    "fill_disk": FaultKind(fill_disk, 3, (1, 3), needs_namespaces=True, is_disk_fault=True, reports_impairment=True),
 }

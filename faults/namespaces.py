@@ -4,6 +4,8 @@ The harness first moves itself into private network and mount namespaces, so the
 the kernel removes everything when the harness exits.
 """
 
+import asyncio
+import contextlib
 import fcntl
 import os
 import shutil
@@ -11,7 +13,7 @@ import struct
 import subprocess
 import sys
 import time
-from collections.abc import Iterable
+from collections.abc import AsyncIterator, Iterable, Iterator
 from pathlib import Path
 
 CLIENT_ADDRESS = "192.0.2.254"
@@ -25,6 +27,18 @@ _PROBE_SCRIPT = (
 _EXT4_IOC_SHUTDOWN = 0x8004587D
 _EXT4_GOING_FLAGS_NOLOGFLUSH = 2
 _UNMOUNT_TIMEOUT_SECONDS = 60
+_MAX_STALL_SECONDS = 600
+# It ends when its input does, so the file system is thawed even if the harness is killed.
+_DELAY_SCRIPT = """
+mountpoint -q "$1" || exit
+while fsfreeze --freeze "$1"; do
+    read -t "$2"; status=$?
+    fsfreeze --unfreeze "$1"
+    [ $status -gt 128 ] || exit 0
+    sleep 0.02
+done
+exit 1
+"""
 
 
 def can_create_namespaces() -> bool:
@@ -92,6 +106,19 @@ def discard_unsynced_writes(node_name: str, directory: Path) -> None:
     _mount_disk(node_name, directory)
 
 
+@contextlib.asynccontextmanager
+async def delay_writes(directory: Path, delay_seconds: float) -> AsyncIterator[None]:
+    """Freeze the node's file system at `directory`, and let its waiting writes pass after each `delay_seconds`."""
+    arguments = ["-c", _DELAY_SCRIPT, "delay-writes", str(directory), str(min(delay_seconds, _MAX_STALL_SECONDS))]
+    process = await asyncio.create_subprocess_exec("bash", *arguments, stdin=subprocess.PIPE, start_new_session=True)
+    try:
+        yield
+    finally:
+        process.stdin.close()
+        if await process.wait():
+            raise OSError(f"cannot freeze the file system at {directory}")
+
+
 def _mount_disk(node_name: str, directory: Path) -> None:
     # Without noauto_da_alloc, ext4 flushes a file that is renamed over another, which would hide a missing fsync.
     options = "loop,discard,noauto_da_alloc"
@@ -102,9 +129,21 @@ def get_command_prefix(node_name: str) -> list[str]:
     return ["nsenter", f"--net=/run/netns/{node_name}"]
 
 
-def add_drop_rules(node_name: str, table_name: str, matches: Iterable[str]) -> None:
-    """Drop the packets that arrive at `node_name` and fit one of the nftables expressions `matches`."""
-    rules = "".join(f"{match} drop\n" for match in matches)
+@contextlib.contextmanager
+def limit_link(node_name: str, kilobits_per_second: int) -> Iterator[None]:
+    """Queue the packets of both directions, for half a second at most."""
+    devices = [f"tc qdisc {{}} dev {node_name} root", f"tc -n {node_name} qdisc {{}} dev eth0 root"]
+    for command in devices:
+        limit = f" tbf rate {kilobits_per_second}kbit burst 16k latency 500ms"
+        subprocess.run((command.format("add") + limit).split(), check=True)
+    yield
+    for command in devices:
+        subprocess.run(command.format("delete").split(), check=True)
+
+
+def add_drop_rules(node_name: str, table_name: str, matches: Iterable[str], verdict: str) -> None:
+    """Drop or reject the packets that arrive at `node_name` and fit one of the nftables expressions `matches`."""
+    rules = "".join(f"{match} {verdict}\n" for match in matches)
     _run_nftables(
         node_name, f"table ip {table_name} {{\nchain input {{\ntype filter hook input priority 0\n{rules}}}\n}}\n"
     )

@@ -210,8 +210,8 @@ _define_exclusive_kind = partial(FaultKind, lease_counts=(0, 0), is_exclusive=Tr
 
 # A campaign deals these from a shuffled list, in which each occurs `weight` times.
 OPERATOR_KINDS = {
-    "back_up_cluster": FaultKind(back_up_cluster, 2, (0, 0)),
-    "rehearse_restore": FaultKind(rehearse_restore, 2, (0, 0)),
+    "back_up_cluster": FaultKind(back_up_cluster, 2, (0, 0), reports_impairment=True),
+    "rehearse_restore": FaultKind(rehearse_restore, 2, (0, 0), reports_impairment=True),
     "restore_cluster": _define_exclusive_kind(restore_cluster, 1),
     "lose_ledger": _define_exclusive_kind(lose_ledger, 2),
     "lose_metadata": _define_exclusive_kind(lose_metadata, 2),
@@ -219,6 +219,6 @@ OPERATOR_KINDS = {
     "lose_all_disks": _define_exclusive_kind(partial(lose_disks, 0), 1),
     "roll_back_cluster": _define_exclusive_kind(roll_back_cluster, 2),
     "roll_back_most_disks": _define_exclusive_kind(roll_back_most_disks, 1, needs_peers=True),
-    "lose_leader": _define_exclusive_kind(partial(lose_leader, False), 2, lease_counts=(1, 3)),
+    "lose_leader": _define_exclusive_kind(partial(lose_leader, False), 2, lease_counts=(1, 3), reports_impairment=True),
     "outlast_deadline": _define_exclusive_kind(partial(lose_leader, True), 1, lease_counts=(1, 2)),
 }

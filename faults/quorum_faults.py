@@ -47,6 +47,8 @@ async def change_quorum(target: Target) -> AsyncIterator[str]:
     is_added = target.node not in members
     if is_added and len(members) == MAX_MEMBER_COUNT:
         raise FaultMissedError
+    for node in target.cluster.nodes:
+        target.report_impairment(node)
     yield f"{'joins' if is_added else 'leaves'} {len(members)} members"
     await change_membership(target, target.node, is_added)
 

@@ -12,7 +12,7 @@ from faults.cluster import Node
 from faults.disk_search import list_files
 
 COPY_COUNT = 3
-DAMAGE_KINDS = ("corrupt", "truncate", "delete", "swap")
+DAMAGE_KINDS = ("corrupt", "truncate", "delete", "swap", "zero")
 
 
 def list_object_keys(node: Node) -> list[Path]:
@@ -28,22 +28,25 @@ def list_durable_keys(nodes: list[Node]) -> set[Path]:
 
 def damage_objects(node: Node, kind: str, share: float, generator: random.Random) -> int:
     """Apply `kind` to about `share` of the node's objects, and return their number."""
-    paths = [node.objects_directory / key for key in list_object_keys(node)]
-    damaged_count = 0
-    for path in paths:
-        if generator.random() < share:
-            with contextlib.suppress(FileNotFoundError):
-                if kind == "swap":
-                    node.forged_paths.add(path)
-                    data = generator.choice(paths).read_bytes()
-                    with path.open("r+b") as file:
-                        file.truncate(file.write(data))
-                else:
-                    if kind == "corrupt" and ("checkpoint" in path.name or "model" in path.name):
-                        node.forged_paths.add(path)
-                    damage_file(path, kind, generator)
-                damaged_count += 1
-    return damaged_count
+    keys = list_object_keys(node)
+    damaged_keys = [key for key in keys if generator.random() < share]
+    for key in damaged_keys:
+        damage_object(node, key, kind, generator.choice(keys), generator)
+    return len(damaged_keys)
+
+
+def damage_object(node: Node, key: Path, kind: str, other_key: Path, generator: random.Random) -> None:
+    """A swap gives the object the content of `other_key`. Either may have been swept."""
+    path = node.objects_directory / key
+    if kind == "swap" or (kind in ("corrupt", "zero") and ("checkpoint" in path.name or "model" in path.name)):
+        node.forged_paths.add(path)
+    with contextlib.suppress(FileNotFoundError):
+        if kind == "swap":
+            data = (node.objects_directory / other_key).read_bytes()
+            with path.open("r+b") as file:
+                file.truncate(file.write(data))
+        else:
+            damage_file(path, kind, generator)
 
 
 def damage_file(path: Path, kind: str, generator: random.Random) -> None:
@@ -55,7 +58,8 @@ def damage_file(path: Path, kind: str, generator: random.Random) -> None:
         os.truncate(path, offset)
     else:
         with path.open("r+b", buffering=0) as file:
-            os.pwrite(file.fileno(), bytes(value ^ 0x55 for value in os.pread(file.fileno(), 4096, offset)), offset)
+            data = os.pread(file.fileno(), 4096, offset)
+            os.pwrite(file.fileno(), bytes(0 if kind == "zero" else value ^ 0x55 for value in data), offset)
 
 
 def _is_replicated(nodes: list[Node], key: Path) -> bool:

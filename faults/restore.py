@@ -4,10 +4,11 @@ import asyncio
 import logging
 import shutil
 import time
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Iterable
 from contextlib import ExitStack, asynccontextmanager
 from pathlib import Path
 
+from expunge.data.batches import decode_shard_range, has_revision_format
 from expunge.data.object_kinds import PARTIAL_COPY_GROUP
 from expunge.formats import EPOCH_SHIFT
 from expunge.storage.objects import compute_digest
@@ -111,8 +112,7 @@ async def run_restore(target: Target, *flags: object, expects_lost_erasures: boo
     cluster.start_nodes(cluster.nodes, "--restore")
     await cluster.wait_until_listening("store")
     arguments = ["restore", *flags, "--config", cluster.config_path, "--data-directory", node.disk_directory]
-    # An attempt that commits before it is killed would take the list of lost erasures with it.
-    if is_interrupted := target.generator.random() < _INTERRUPTION_PROBABILITY and not expects_lost_erasures:
+    if is_interrupted := target.generator.random() < _INTERRUPTION_PROBABILITY:
         await interrupt_command(arguments, {}, target.generator.uniform(2, 7))
     result = await run_command(arguments, {})
     if expects_lost_erasures and not result["lost_erasure_ids"]:
@@ -129,12 +129,21 @@ async def run_restore(target: Target, *flags: object, expects_lost_erasures: boo
 def list_surviving_texts(cluster: Cluster) -> list[str]:
     """Return the canary tokens in the complete objects of the stopped nodes."""
     paths = (node.objects_directory / key for node in cluster.nodes for key in list_object_keys(node))
-    return sorted({token for path in paths for token in decode_file(_read_complete_bytes(path)).tokens})
+    return sorted({token for path in paths for token in _list_complete_tokens(cluster, path)})
 
 
-def _read_complete_bytes(path: Path) -> bytes:
-    """A partial copy is written in place, so a kill can leave its last range torn."""
+def _list_complete_tokens(cluster: Cluster, path: Path) -> Iterable[str]:
+    """A partial copy is written in place, so a kill can leave its last range torn.
+
+    Its ranges are decoded, because Arrow pads the texts of one shard with those of the next, which are no records here.
+    """
     if path.parent.name != PARTIAL_COPY_GROUP:
-        return path.read_bytes()
+        return decode_file(path.read_bytes()).tokens
     index, *ranges = map(bytes, split_partial_copy(path.read_bytes()) or [b""])
-    return b"".join(data for data in ranges if compute_digest(data) in index)
+    ensemble = cluster.config.get_specification().ensemble
+    return [
+        text
+        for data in ranges
+        if compute_digest(data) in index
+        for text in decode_shard_range(data, ensemble, has_revision_format(index))["text"].to_pylist()
+    ]

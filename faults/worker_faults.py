@@ -32,8 +32,10 @@ async def inject_worker_fault(fault: WorkerFault, target: Target) -> AsyncIterat
         yield worker.name
 
 
+_define_kind = partial(FaultKind, reports_impairment=True)
+
 WORKER_KINDS = {
-    "kill_worker": FaultKind(partial(inject_worker_fault, _kill_worker), 10, (0, 2)),
-    "freeze_worker": FaultKind(partial(inject_worker_fault, _freeze_worker), 10),
-    "isolate_worker": FaultKind(partial(inject_worker_fault, isolate_from_peers), 10, needs_namespaces=True),
+    "kill_worker": _define_kind(partial(inject_worker_fault, _kill_worker), 10, (0, 2)),
+    "freeze_worker": _define_kind(partial(inject_worker_fault, _freeze_worker), 10),
+    "isolate_worker": _define_kind(partial(inject_worker_fault, isolate_from_peers), 10, needs_namespaces=True),
 }

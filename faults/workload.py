@@ -140,9 +140,38 @@ class Workload:
 
         await asyncio.gather(*(send_erasures() for _ in range(8)))
 
+    async def erase_absent_users(self, user_count: int) -> None:
+        """Erase `user_count` ids that have no records, in one request. The history omits it."""
+        user_ids = [f"absent-{time.monotonic_ns()}-{number}" for number in range(user_count)]
+        while True:
+            with suppress(UnavailableError, OverloadedError):
+                await self.clients.sdk.erase(user_ids, wait="queued")
+                return
+
+    async def replay_erased_records(self, url: str) -> None:
+        """Send the records of the most recently erased users to the gateway at `url`, until it has answered."""
+        records = [record for user_id in self._erased_user_ids[-300:] for record in self._user_records[user_id]]
+        while (await self.clients.ingest_records(url, records)).status != 200:
+            await asyncio.sleep(RETRY_DELAY_SECONDS)
+
+    def start_wave(self) -> None:
+        """Unlike `submit_wave`, this does not wait for a leader."""
+        self._start_task("erasures", self._follow_erasure(self._create_wave()))
+
+    async def retrain_wave(self, gateway_urls: list[str]) -> None:
+        """Erase users of most shards through `gateway_urls`, and wait until that is retrained."""
+        erasure, select_url = self._create_wave(), partial(self._random.choice, gateway_urls)
+        while not (info := (await self.clients.submit_erasure(select_url(), erasure, is_asynchronous=True)).info):
+            await asyncio.sleep(RETRY_DELAY_SECONDS)
+        self._start_task("erasures", self._follow_erasure(erasure))
+        await self.clients.wait_for_state(select_url, erasure.number, info.id, "retrained")
+
+    def _create_wave(self) -> Erasure:
+        return self._create_erasure([*self._take_live_users(40), self._factory.create_user_id()], [])
+
     async def submit_wave(self) -> str:
         """Erase users of most shards. Return the erasure's state once it is durable, and follow it from there."""
-        erasure = self._create_erasure([*self._take_live_users(40), self._factory.create_user_id()], [])
+        erasure = self._create_wave()
         info = await self._submit_until_durable(erasure, is_asynchronous=True)
         self._start_task("erasures", self._follow_erasure(erasure))
         return info.state

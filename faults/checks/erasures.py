@@ -8,7 +8,7 @@ import numpy as np
 
 from expunge.formats import ERASURE_STATES
 from faults.checks.facts import CLOCK_TOLERANCE_SECONDS, ErasureReport, Facts, Violation
-from faults.history import Fault, RecordListing
+from faults.history import Fault
 
 _MAX_RECEIPT_DELAY_SECONDS = 2
 _COUNT_FIELDS = {"matched_records", "unmatched_count"}
@@ -56,18 +56,11 @@ def can_lack_counts(facts: Facts, erasure_id: str, replied_at: float) -> bool:
     """Return whether a restore may have met the unpurged erasure without the metadata or the objects that count it."""
     # A repeated request is the same erasure as the first.
     number = min(facts.erasure_numbers[erasure_id])
-    admitted_at = min([replied_at, *(item.replied_at for item in facts.erasure_reports[number])])
     for restore in facts.list_restores(facts.get_send_time(number), replied_at):
         states = {item.info.state for item in facts.erasure_reports[number] if item.replied_at < restore.restored_at}
         if "purged" not in states and (restore.has_lost_metadata or restore.has_lost_ledger or not states):
             return True
-    # Ensembles exchange their records after a restore. The export that follows it succeeds only once they have.
-    listings = (item for item in facts.history.select_events(RecordListing) if item.source == "the recovered cluster")
-    return facts.has_ensembles and any(
-        facts.get_send_time(number) < item.ended_at
-        and 0 < facts.get_epoch_at(item.ended_at) <= facts.get_epoch_at(admitted_at)
-        for item in listings
-    )
+    return False
 
 
 def _check_erasure_is_known(facts: Facts, number: int, reports: list[ErasureReport]) -> Iterator[Violation]:

@@ -1,0 +1,37 @@
+"""P4 for each predictor: one that runs and reaches a majority of running grantors answers every request."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+
+from faults.checks.facts import Facts, Violation
+from faults.history import PredictCall, Round
+
+
+def _may_stop(round_: Round, node_name: str) -> bool:
+    grantor_count = sum(f"{name}/grantor" not in round_.impaired_services for name in round_.members)
+    return f"{node_name}/predictor" in round_.impaired_services or 2 * grantor_count <= len(round_.members)
+
+
+def check_each_predictor(facts: Facts) -> Iterator[Violation]:
+    """`check_availability` covers an empty vote. A history without rounds does not say what was impaired."""
+    if not (rounds := list(facts.history.select_events(Round))):
+        return
+    cluster = facts.config.cluster
+    node_names = {cluster.get_url(node, "predictor"): node.name for node in cluster.nodes}
+    outages = [outage for outage in facts.outages if outage.stops_predictions]
+    excuses = {url: [item for item in rounds if _may_stop(item, name)] + outages for url, name in node_names.items()}
+    failures = defaultdict(list)
+    for call in facts.history.select_events(PredictCall):
+        if call.url not in node_names or call.is_shadow or "no_clean_model" in call.error:
+            continue
+        if not any(call.sent_at < item.ended_at and item.started_at < call.replied_at for item in excuses[call.url]):
+            facts.counts["predictions that had to be answered"] += 1
+            if call.status != 200:
+                round_index = sum(item.started_at < call.replied_at for item in rounds) - 1
+                failures[round_index, node_names[call.url]].append(call)
+    for (round_index, node_name), calls in failures.items():
+        yield Violation(
+            "P4",
+            f"{node_name} failed {len(calls)} predictions from {calls[0].sent_at:.3f} to {calls[-1].sent_at:.3f},"
+            f" in or after {rounds[round_index]}: {calls[0].status} {calls[0].error}",
+        )
