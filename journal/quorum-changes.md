@@ -94,3 +94,18 @@ from etcd's pull requests.
 
 The log reader verifies CRC-32C in Python, and only for the last two records and those with a zeroed sector, since a power loss
 can tear no others. That avoided a compiled dependency for one check at start-up.
+
+## A promotion that etcd 3.5 does not store
+
+On 3.5.16, the version of Debian 13, a promoted member stayed `"isLearner":true` in every member's database. etcd's issue 19557
+says that 3.5.1 to 3.5.19 do this, and that 3.6 then takes such members for learners, and does not start with two. We had no 3.6 to try.
+
+| Option | Result |
+|---|---|
+| Refuse `quorum add` on those versions | Debian 13 could not replace a machine. Not built. |
+| Add the voter at once, in the prepared stage | The start rule assumes that etcd's voters change only in the applied stage, and a node without a working etcd would already count. Not built. |
+| Remove the learner instead of promoting it, on those versions only | Chosen. The learner has shown that etcd runs there, and a removed member already rejoins as a voter. |
+
+With one of three members lost, the two others have no quorum from the addition until the new voter runs. That voter used to read
+the member list through consensus before it started, so it now reads one member's own list. The seven tests of
+`tests/deploy/test_quorum_changes.py` pass on 3.5.16; the one that reads the stored members failed there before.

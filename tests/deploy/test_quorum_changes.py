@@ -2,7 +2,9 @@
 
 import json
 import os
+import re
 import shutil
+import struct
 from contextlib import ExitStack
 
 import pytest
@@ -92,6 +94,35 @@ def test_lost_member_is_replaced_at_a_new_address_and_one_command_resumes_two_of
             assert client.get_erasure(erasure.id).state == "purged"
             client.erase(["u1"])
             assert get_settled_digests(client) == compute_expected_digests(remove_users(create_records(), ["u0", "u1"]))
+
+
+def read_stored_etcd_members(cluster: MachineCluster, name: str) -> list[dict]:
+    """The few members fit into the root page of etcd's bbolt file. Its newer header names that page."""
+    data = (cluster.get_data_directory(name) / name / "etcd/member/snap/db").read_bytes()
+    (page_size,) = struct.unpack_from("<I", data, 24)
+    root_index, _ = max((struct.unpack_from("<Q24xQ", data, 32 + i * page_size) for i in range(2)), key=lambda x: x[1])
+    (overflow_count,) = struct.unpack_from("<I", data, root_index * page_size + 12)
+    page = data[root_index * page_size :][: (1 + overflow_count) * page_size]
+    return list(map(json.loads, re.findall(rb'{"id":\d+,"peerURLs":[^}]*}', page)))
+
+
+def test_node_that_joins_beside_a_lost_member_is_stored_as_a_voter(tmp_path):
+    """etcd 3.5.1 to 3.5.19 do not store a promotion, and 3.6 then takes the member for a learner."""
+    with MachineCluster(tmp_path) as cluster:
+        cluster.start_nodes()
+        cluster.install_node("d")
+        cluster.start_nodes("d")
+        wait_until(lambda: len(run_command(cluster, "a", "status", "--wait-healthy")["nodes"]) == 4)
+        cluster.kill_nodes("c")
+        assert run_command(cluster, "a", "quorum", "add", "d")["members"] == list("abcd")
+        with cluster.create_client() as client:
+            assert client.erase(["u0"]).state != "queued"
+        for name in "abd":
+            wait_until(
+                lambda name=name: (
+                    [item.get("isLearner") for item in read_stored_etcd_members(cluster, name)] == [None] * 4
+                )
+            )
 
 
 def test_changes_continue_after_every_machine_is_killed_in_each_stage(tmp_path):

@@ -9,14 +9,13 @@ import asyncio
 import msgspec
 
 from expunge.cluster.etcd_version import check_joining_version, parse_etcd_version, read_etcd_version
-from expunge.cluster.quorum_keeper import PEER_TIMEOUT_SECONDS, QuorumKeeper
+from expunge.cluster.quorum_keeper import QuorumKeeper
 from expunge.config import ProcessSettings, Quorum, QuorumChange
 from expunge.errors import UnavailableError
 from expunge.storage.etcd_connection import EtcdConnection, get_managed_url
-from expunge.storage.etcd_members import add_etcd_member, list_etcd_members, remove_etcd_member
+from expunge.storage.etcd_members import add_etcd_member, list_etcd_members, read_etcd_versions, remove_etcd_member
 from expunge.storage.etcd_metadata import EtcdMetadataStore
 from expunge.storage.quorum_view import QUORUM_KEY
-from expunge.transport.quorum import gather_replies
 
 
 async def register_empty_member(settings: ProcessSettings, keeper: QuorumKeeper, peers: EtcdConnection) -> None:
@@ -29,11 +28,10 @@ async def register_empty_member(settings: ProcessSettings, keeper: QuorumKeeper,
     if not is_voter and keeper.quorum.change != QuorumChange("add", settings.node):
         raise UnavailableError(f"{settings.node.name} is not a member of the quorum")
 
-    versions = await gather_replies(lambda url: peers.read_version(url, PEER_TIMEOUT_SECONDS), peers.list_urls())
-    if not versions:
+    if not (versions := await read_etcd_versions(peers)):
         raise UnavailableError("no etcd member has reported its version")
     version = await asyncio.to_thread(read_etcd_version)
-    check_joining_version(version, list(map(parse_etcd_version, versions.values())))
+    check_joining_version(version, list(map(parse_etcd_version, versions)))
 
     peer_url = get_managed_url(settings.node, "etcd_peer")
     for member in await list_etcd_members(peers):

@@ -28,7 +28,7 @@ from expunge.control.quorum import has_majority
 from expunge.control.start_rule import NON_VOTING_POSITION, MemberState, can_start_election, is_disk_current
 from expunge.errors import InvalidInputError, UnavailableError
 from expunge.storage.etcd_connection import EtcdConnection, get_managed_url, issue_managed_credentials
-from expunge.storage.etcd_members import list_etcd_members
+from expunge.storage.etcd_members import list_known_etcd_members
 from expunge.transport.quorum import gather_quorum
 
 logger = logging.getLogger(__name__)
@@ -205,10 +205,11 @@ class ManagedEtcd(SupervisedProcess):
         names = {get_managed_url(node, "etcd_peer"): node.name for node in (*quorum.members, self.settings.node)}
         if not self.counters.read_file().has_rejoined or (self._directory / "member" / "wal").exists():
             return names
-        members = await list_etcd_members(self._peers)
+        # The others may have no quorum until this member runs: two of four, for example.
+        members = await list_known_etcd_members(self._peers)
         if all(member.peer_url != get_managed_url(self.settings.node, "etcd_peer") for member in members):
             await self._rejoin_cluster(self.counters.read_counter())
-            members = await list_etcd_members(self._peers)
+            members = await list_known_etcd_members(self._peers)
         return {member.peer_url: names.get(member.peer_url, f"member-{member.id:x}") for member in members}
 
     def _create_command(self, version: EtcdVersion, initial_members: dict[str, str]) -> list[str]:

@@ -116,7 +116,8 @@ class QuorumDriver:
             member = members.pop(get_managed_url(node, "etcd_peer"), None) if is_voter or is_joining else None
             if is_voter and member and member.is_learner:
                 await self._promote_learner(node, member.id)
-            elif is_joining and not is_voter and not (member and member.has_started):
+                reason = f"etcd on {node.name} is becoming a voter"
+            elif is_joining and not (member and member.has_started) and (not is_voter or await self._is_up(node)):
                 reason = f"etcd has not started on {node.name}"
         for member in members.values():
             await etcd_members.remove_etcd_member(self._etcd, member.id)
@@ -126,13 +127,14 @@ class QuorumDriver:
         from expunge.storage import etcd_members
 
         assert self._etcd is not None
-        try:
+        # A lost learner never catches up, and would block its own removal. A removed one rejoins as a voter.
+        if await self._is_up(node) and await etcd_members.can_store_promotion(self._etcd):
             await etcd_members.promote_etcd_member(self._etcd, member_id)
-        except UnavailableError:
-            if await self._call_nodes([node], "supervisor", ExchangeQuorum(self._view.get_quorum())):
-                raise
-            # A lost learner never catches up, and would block its own removal. If it returns, it rejoins as a voter.
+        else:
             await etcd_members.remove_etcd_member(self._etcd, member_id)
+
+    async def _is_up(self, node: NodeConfig) -> bool:
+        return bool(await self._call_nodes([node], "supervisor", ExchangeQuorum(self._view.get_quorum())))
 
     async def _read_quorum(self) -> tuple[bytes | None, Quorum]:
         """Return the stored value and the current record. After a restore, only the nodes may still have that."""
