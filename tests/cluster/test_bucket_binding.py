@@ -128,11 +128,6 @@ def test_copy_of_a_running_released_cluster_is_refused(bind_prefix, nodes, node_
         bind_prefix("copy", "def", node_name, stored_names="abc")
 
 
-def test_wiped_node_joins_the_prefix_of_running_released_peers(bind_prefix, nodes):
-    with listen_as_store(nodes["b"]):
-        assert bind_prefix("a", "abc", "a") == LEGACY_NAME
-
-
 def test_wiped_node_that_started_first_does_not_displace_the_released_prefix(bind_prefix, mock_s3):
     mock_s3.objects[f"expunge/{LEGACY_NAME}/shard-0/1-segment"] = b"records"
     bind_prefix("a", "abc", "a")

@@ -82,12 +82,8 @@ class MachineCluster:
             wait_until(lambda name=name: self._is_listening(name), 400)
 
     def launch_nodes(self, *names: str) -> None:
-        (exec_start,) = re.findall(rf"^ExecStart={INSTALLED_COMMAND} (.*)", UNIT_PATH.read_text(), re.MULTILINE)
         for name in names:
-            replacements = {"%i": name, "/etc/expunge": self.directory / name / "etc"}
-            arguments = shlex.split(exec_start)
-            for old, new in (replacements | {"/var/lib/expunge": self.get_data_directory(name)}).items():
-                arguments = [argument.replace(old, str(new)) for argument in arguments]
+            arguments = self.list_node_arguments(name)
             with self.get_journal_path(name).open("ab") as journal:
                 self.supervisors[name] = subprocess.Popen(
                     [*EXPUNGE_COMMAND, *arguments],
@@ -96,6 +92,14 @@ class MachineCluster:
                     stderr=journal,
                     process_group=self._group.id,
                 )
+
+    def list_node_arguments(self, name: str) -> list[str]:
+        (exec_start,) = re.findall(rf"^ExecStart={INSTALLED_COMMAND} (.*)", UNIT_PATH.read_text(), re.MULTILINE)
+        replacements = {"%i": name, "/etc/expunge": self.directory / name / "etc"}
+        arguments = shlex.split(exec_start)
+        for old, new in (replacements | {"/var/lib/expunge": self.get_data_directory(name)}).items():
+            arguments = [argument.replace(old, str(new)) for argument in arguments]
+        return arguments
 
     def install_node(self, name: str) -> None:
         """Set up an empty machine at a new address. Only that machine gets the configuration that lists it."""

@@ -1,4 +1,4 @@
-"""The code of release 0.1.0, from the repository's history."""
+"""The code of each earlier release, from the repository's history."""
 
 import io
 import os
@@ -10,14 +10,17 @@ import pytest
 
 from tests.support.machines import REPOSITORY_DIRECTORY
 
-RELEASED_COMMIT = "37dd66a84e82ca24a89fbc1bab1805feb2e8976e"
+RELEASED_COMMITS = {
+    "0.1.0": "37dd66a84e82ca24a89fbc1bab1805feb2e8976e",
+    "0.2.0": "f3ac7f7a7fc758aeb77c54e9810eaf380a014e74",
+}
 
 
-def extract_released_build(output_directory: Path) -> Path:
-    command = ["git", "-C", REPOSITORY_DIRECTORY, "archive", RELEASED_COMMIT, "src", "deploy"]
+def extract_released_build(release: str, output_directory: Path) -> Path:
+    command = ["git", "-C", REPOSITORY_DIRECTORY, "archive", RELEASED_COMMITS[release], "src", "deploy"]
     result = subprocess.run(command, capture_output=True, check=bool(os.environ.get("CI")))
     if result.returncode != 0:
-        pytest.skip(f"this checkout lacks commit {RELEASED_COMMIT}")
+        pytest.skip(f"this checkout lacks commit {RELEASED_COMMITS[release]}")
     with tarfile.open(fileobj=io.BytesIO(result.stdout)) as archive:
         archive.extractall(output_directory, filter="data")
     return output_directory

@@ -6,17 +6,14 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
 from tests.support.in_memory_shard import Record, create_record
-from tests.support.system import compute_expected_digests, get_settled_digests, get_shard_index, remove_users
+from tests.support.system import compute_expected_digests, get_settled_digests, remove_users
 
 MIN_REQUEST_COUNT = 4
 
 
 @contextmanager
-def run_checked_traffic(cluster, stored_records: list[Record], idle_shard_index: int | None = None) -> Iterator[None]:
-    """Ingest, erase and predict during the block. Check that no request failed and that nothing was lost.
-
-    No request concerns the shard `idle_shard_index`.
-    """
+def run_checked_traffic(cluster, stored_records: list[Record]) -> Iterator[None]:
+    """Ingest, erase and predict during the block. Check that no request failed and that nothing was lost."""
     is_finished = threading.Event()
     records, erased_ids, versions = list(stored_records), [], []
 
@@ -29,15 +26,13 @@ def run_checked_traffic(cluster, stored_records: list[Record], idle_shard_index:
             return request_count
 
     def send_record(client, index):
-        if get_shard_index(user_id := f"new{index}") != idle_shard_index:
-            records.append(create_record(user_id, 5))
-            assert client.ingest(records[-1:]).accepted == 1
+        records.append(create_record(f"new{index}", 5))
+        assert client.ingest(records[-1:]).accepted == 1
 
     def send_erasure(client, index):
         user_id = f"u{index % 200}" if index % 5 == 0 else f"unknown{index}"
-        if get_shard_index(user_id) != idle_shard_index:
-            erased_ids.append(user_id)
-            assert client.erase([user_id]).state != "queued"
+        erased_ids.append(user_id)
+        assert client.erase([user_id]).state != "queued"
 
     def send_prediction(client, index):
         versions.append(client.predict(["word1 word2"]).version)

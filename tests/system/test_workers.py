@@ -14,6 +14,7 @@ from expunge.client.description import read_description
 from expunge.cluster.credentials import read_secrets, replace_secrets
 from expunge.cluster.temporary import TemporaryCluster
 from expunge.errors import ForbiddenError, InvalidInputError, UnauthorizedError
+from expunge.format_versions import PROTOCOL_VERSION
 from expunge.formats import ObjectReference
 from expunge.services.worker.protocol import ENROLLMENT_PATH, Enrollment, PutObject, ReadServingKeys
 from expunge.storage.ledger_protocol import ReadItems
@@ -151,7 +152,7 @@ async def test_worker_gets_no_other_secret_and_no_other_call(cluster):
     url, secrets = cluster.read_description().gateway_urls[0], read_secrets(cluster.data_directory / "secrets.json")
     assert send_request(url, "POST", ENROLLMENT_PATH, secrets.predict_token, {}).status == 403
     assert send_request(url, "GET", "/v1/shards/0/records", secrets.worker_token).status == 403
-    body = send_request(url, "POST", ENROLLMENT_PATH, secrets.worker_token, {}).body
+    body = send_request(url, "POST", ENROLLMENT_PATH, secrets.worker_token, {"protocol_version": PROTOCOL_VERSION}).body
     assert not [value for value in msgspec.structs.astuple(secrets) if isinstance(value, str) and value in str(body)]
     enrollment = msgspec.convert(body, Enrollment)
     assert "user id" not in enrollment.training_keys

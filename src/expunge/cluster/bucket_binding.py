@@ -63,8 +63,6 @@ class BucketBinder:
         """Return the cluster's prefix, or raise InvalidInputError if the directory references another cluster's."""
         binding = self._read_binding()
         is_cached = binding is not None and binding.prefix.owner_locations == self._owner.locations
-        # This precedes the read of the records, because a peer writes its record before it listens.
-        has_running_peer = binding is None and self._has_running_peer()
         try:
             owners = (self._short_timeout_records if is_cached else self._records).read_owners()
         except UnavailableError as error:
@@ -75,7 +73,7 @@ class BucketBinder:
             return binding.prefix
 
         owned_name = find_owned_prefix(owners, self._owner)
-        name = self._find_referenced_prefix(binding, owners, has_running_peer) or owned_name
+        name = self._find_referenced_prefix(binding, owners) or owned_name
         if name is not None and (other_owner := self._find_other_owner(name, owners, binding)):
             if not is_restoring:
                 raise InvalidInputError(
@@ -108,9 +106,7 @@ class BucketBinder:
             self._records.delete_owner(owned_name)
         self._records.write_owner(name, self._owner)
 
-    def _find_referenced_prefix(
-        self, binding: StoredBinding | None, owners: Mapping[str, Owner], has_running_peer: bool
-    ) -> str | None:
+    def _find_referenced_prefix(self, binding: StoredBinding | None, owners: Mapping[str, Owner]) -> str | None:
         """Return the prefix that this directory or its peers already use, or None to follow the records."""
         legacy_name, owned_name = self._records.legacy_prefix_name, find_owned_prefix(owners, self._owner)
         if owned_name == legacy_name:
@@ -123,8 +119,8 @@ class BucketBinder:
         if owned_name:
             # A wiped node may have started before its peers of release 0.1, and created a prefix that they lack.
             return legacy_name if legacy_name in owners or self._records.has_objects(legacy_name) else None
-        # Only release 0.1 runs without a record, and leaves a directory without a binding.
-        return legacy_name if self._stored_cluster or (has_running_peer and legacy_name not in owners) else None
+        # Only release 0.1 leaves a directory without a binding.
+        return legacy_name if self._stored_cluster else None
 
     def _find_other_owner(self, name: str, owners: Mapping[str, Owner], binding: StoredBinding | None) -> Owner | None:
         """Return the owner of the prefix `name`, unless that is this cluster."""
@@ -148,10 +144,6 @@ class BucketBinder:
             # A mounted snapshot has the same inode numbers as its original.
             and not Path(binding.data_directory, BINDING_FILE_NAME).exists()
         )
-
-    def _has_running_peer(self) -> bool:
-        peers = [node for node in self._cluster.nodes if node.name != self._node_name]
-        return self._node_name is not None and _has_listening_store(peers)
 
     def _create_prefix_name(self, owners: Mapping[str, Owner]) -> str:
         name = f"{self._records.legacy_prefix_name}-{self._owner.compute_id()}"

@@ -1,5 +1,6 @@
 """`expunge node`."""
 
+import asyncio
 import dataclasses
 from pathlib import Path
 from typing import Annotated
@@ -8,8 +9,11 @@ from cyclopts import Parameter
 
 from expunge.cli.connection import DEFAULT_DATA_DIRECTORY
 from expunge.cli.foreground import run_in_foreground
+from expunge.cli.output import print_result
 from expunge.cluster.deployment import ALL_ROLES, resolve_node_deployment
 from expunge.cluster.files import lock_data_directory
+from expunge.cluster.kernel_cache import select_kernel_cache
+from expunge.cluster.upgrade import check_peer_protocols, compile_deployment_kernels
 from expunge.config import Role
 
 
@@ -22,6 +26,7 @@ def run_node(
     restore: bool = False,
     trust_disk: bool = False,
     skip_archive_check: bool = False,
+    compile_only: bool = False,
     json: bool = False,
 ) -> None:
     """Run one machine's processes of a multi-machine cluster, in the foreground.
@@ -42,11 +47,19 @@ def run_node(
         Start although too few members of the quorum answer. Use it once, and only if this disk was not rolled back.
     skip_archive_check
         Start although the ledger archive is unreachable or lost. Use it once, and only if no disk was rolled back.
+    compile_only
+        Compile this build's kernels and exit. Before an upgrade, run it beside the old node to shorten the stop.
     json
         Print the URLs as JSON.
     """
+    if compile_only:
+        select_kernel_cache(data_directory)
+        compile_deployment_kernels(resolve_node_deployment(data_directory, config, name, roles))
+        print_result({"is_compiled": True}, "The kernels are compiled.", json)
+        return
     with lock_data_directory(data_directory):
         deployment = resolve_node_deployment(data_directory, config, name, roles)
+        asyncio.run(check_peer_protocols(deployment))
         deployment = dataclasses.replace(deployment, trusts_disk=trust_disk, skips_archive_check=skip_archive_check)
         if restore:
             deployment = dataclasses.replace(deployment, roles=("store", "etcd"), is_restoring=True)

@@ -20,7 +20,7 @@ from expunge.cluster.processes import THREAD_COUNT_VARIABLES
 from expunge.cluster.resource_limits import count_usable_cpus
 from expunge.errors import InvalidInputError
 from expunge.format_versions import PROTOCOL_VERSION
-from expunge.services.worker.protocol import ENROLLMENT_PATH, Enrollment, EnrollmentRequest
+from expunge.services.worker.protocol import ENROLLMENT_PATH, Enrollment, EnrollmentRequest, check_worker_protocol
 
 MAX_PROCESS_COUNT = 1024
 
@@ -63,13 +63,9 @@ def run_worker(
     if predictors:
         host = host or _find_local_address(address)
         port = _select_port(host, port)
-    request = EnrollmentRequest(has_trainers=slots > 0, predictor_host=host if predictors else None)
+    request = EnrollmentRequest(PROTOCOL_VERSION, has_trainers=slots > 0, predictor_host=host if predictors else None)
     enrollment = asyncio.run(_fetch_enrollment(address, request, connection.timeout_seconds))
-    if enrollment.protocol_version != PROTOCOL_VERSION:
-        raise InvalidInputError(
-            f"the cluster has protocol version {enrollment.protocol_version}, and this build has {PROTOCOL_VERSION}:"
-            " install the cluster's release on this worker"
-        )
+    check_worker_protocol(enrollment.protocol_version, PROTOCOL_VERSION)
     # The numerical libraries read these variables when they are imported.
     os.environ.update(dict.fromkeys(THREAD_COUNT_VARIABLES, "1"))
     from expunge.cluster.worker_supervisor import WorkerSupervisor, create_worker_settings

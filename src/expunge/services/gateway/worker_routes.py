@@ -17,7 +17,13 @@ from expunge.services.gateway.context import GatewayContext
 from expunge.services.gateway.http import Endpoint, create_json_response, decode_body, read_body
 from expunge.services.identity import create_identity
 from expunge.services.openapi import Contract
-from expunge.services.worker.protocol import ENROLLMENT_PATH, Enrollment, EnrollmentRequest, derive_relay_token
+from expunge.services.worker.protocol import (
+    ENROLLMENT_PATH,
+    Enrollment,
+    EnrollmentRequest,
+    check_worker_protocol,
+    derive_relay_token,
+)
 from expunge.transport.certificates import CertificateAuthority
 
 MAX_BODY_BYTES = 4096
@@ -50,6 +56,7 @@ class WorkerRoutes:
     async def enroll_worker(self, request: Request) -> Response:
         """Return the configuration and the credentials with which `expunge worker` joins. This changes no state."""
         body = decode_body(await read_body(request, MAX_BODY_BYTES), EnrollmentRequest)
+        check_worker_protocol(PROTOCOL_VERSION, body.protocol_version)
         settings = self._settings
         enrollment = Enrollment(
             protocol_version=PROTOCOL_VERSION,

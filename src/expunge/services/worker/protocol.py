@@ -7,6 +7,7 @@ import msgspec
 from msgspec import Meta, Struct
 
 from expunge.config import Config
+from expunge.errors import InvalidInputError
 from expunge.formats import ByteRange, ClusterIdentity, ObjectReference
 from expunge.protocol import Request
 from expunge.services.authorization import TokenDigests
@@ -16,6 +17,8 @@ ENROLLMENT_PATH = "/v1/worker-enrollments"
 
 
 class EnrollmentRequest(Struct, frozen=True):
+    # Release 0.2.0 states none.
+    protocol_version: int = 2
     has_trainers: bool = True
     # The address or DNS name of the worker's predictors, if it runs any.
     predictor_host: Annotated[str, Meta(pattern=r"^[A-Za-z0-9._:-]{1,253}$")] | None = None
@@ -35,6 +38,15 @@ class Enrollment(Struct, frozen=True, kw_only=True):
 
     def __repr__(self) -> str:
         return "Enrollment(...)"
+
+
+def check_worker_protocol(cluster_version: int, worker_version: int) -> None:
+    """Both sides check, because the older one may be unable to decode the other's message."""
+    if cluster_version != worker_version:
+        raise InvalidInputError(
+            f"the cluster has protocol version {cluster_version}, and this worker has {worker_version}: install the"
+            " cluster's release on the worker"
+        )
 
 
 def derive_relay_token(worker_token: str, identity: ClusterIdentity) -> str:

@@ -1,0 +1,43 @@
+"""An upgrade stops every node. This keeps that stop short, and refuses a node that starts before it is complete."""
+
+import asyncio
+
+from expunge.cluster.deployment import Deployment
+from expunge.cluster.founding import PROBE_TIMEOUT_SECONDS, load_founding_config
+from expunge.cluster.preparation import prepare_model
+from expunge.config import NodeConfig
+from expunge.errors import ExpungeError, InvalidInputError
+from expunge.transport.rpc import Ping, RpcPool
+
+# The handshake of every release has these words in its refusal of another protocol.
+PROTOCOL_REFUSAL_TEXT = "the protocol is not"
+
+
+def compile_deployment_kernels(deployment: Deployment) -> None:
+    """Fill the kernel cache for the founding ensemble, and for the default one, which may have been promoted since."""
+    for config in (deployment.config, load_founding_config(None)):
+        prepare_model(config.get_specification())
+
+
+async def check_peer_protocols(deployment: Deployment) -> None:
+    """Raise InvalidInputError if another node runs another release.
+
+    The two could exchange no request, but they share etcd, where the newer one would take over the control state.
+    """
+    cluster = deployment.config.cluster
+    pool, refusing_names = RpcPool(deployment.secrets.internal_token, cluster.tls), []
+
+    async def probe_node(node: NodeConfig) -> None:
+        try:
+            await pool.call(node.host, node.get_port("store"), Ping(), PROBE_TIMEOUT_SECONDS)
+        except ExpungeError as error:
+            if PROTOCOL_REFUSAL_TEXT in str(error):
+                refusing_names.append(node.name)
+
+    await asyncio.gather(*(probe_node(node) for node in cluster.nodes if node.name != deployment.node_name))
+    await pool.close()
+    if refusing_names:
+        raise InvalidInputError(
+            f"the nodes {sorted(refusing_names)} run a release with another protocol: stop every node and worker, and"
+            " then start the same release on all (see CHANGELOG.md)"
+        )
