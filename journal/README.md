@@ -46,6 +46,7 @@ iteration, individual erasure and ingest job.
 - [A managed etcd member that returns with an old or empty disk](managed-etcd-rejoin.md)
 - [Quorums of five, and members that change](quorum-changes.md)
 - [Membership, and disks that leave](membership.md)
+- [Zones](zones.md)
 
 ## Object storage
 

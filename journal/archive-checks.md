@@ -60,3 +60,17 @@ advised (`"none"`), never opens the old archive. The search therefore starts fro
 The supervisor of an empty directory reads them before it stores its specification, because that cannot change afterwards. It
 inherits only the id rules: a user who deletes the data and the `[model]` table expects the default model. An archive of 0.2.0 has
 none, and either default may have been in force, so the operator must then state `user_id_type`.
+
+## Cost
+
+`PYTHONPATH=. python journal/experiments/archive_idle_cost.py` runs three idle nodes on SQLite, with ten purged erasures and the
+archive in a mock bucket.
+
+| In one minute | GET | LIST | PUT | Written to the disks |
+|---|---|---|---|---|
+| 0.2.0 | 12 | 0 | 0 | 170 KB/s |
+| With the checks | 59 | 17 | 0 | 170 KB/s |
+
+The checks write nothing. The 170 KB/s are the leader's heartbeat commits and the three ledgers' writes; on etcd they are 920 KB/s.
+`python benchmarks/archive_latency.py --erasure-count 60`, at a load average of 45 on 32 cores, gave a median acknowledgment of
+25.9 ms without an archive and 25.5 ms with one, and 42 and 39 ms at p90.

@@ -132,6 +132,7 @@ class NodeStatus(Struct, frozen=True):
     # Processes that the node is configured to run, and that do not report although its store does.
     missing_trainer_count: int = 0
     missing_predictor_count: int = 0
+    zone: str | None = None
 
 
 class WorkerStatus(Struct, frozen=True):

@@ -1,5 +1,6 @@
 """The TOML configuration, and the settings that the supervisor passes to each process."""
 
+from collections import Counter
 from copy import copy
 from pathlib import Path
 from typing import Annotated, Any, Literal, TypeVar, get_args
@@ -25,6 +26,7 @@ Service = Literal["gateway", "predictor", "controller", "store", "etcd", "etcd_p
 QuorumAction = Literal["add", "remove"]
 PositiveSeconds = Annotated[float, Meta(gt=0, le=1e9)]
 NonNegativeSeconds = Annotated[float, Meta(ge=0, le=1e9)]
+Name = Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$")]
 Share = Annotated[float, Meta(ge=0, le=1)]
 Value = TypeVar("Value")
 
@@ -118,12 +120,31 @@ class TrainingConfig(Section, frozen=True):
 
 
 class NodeConfig(Section, frozen=True):
-    name: Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$")]
+    """Equality ignores `zone`: a node that gets one stays the same member of the quorum and of the cluster."""
+
+    name: Name
     host: str = "127.0.0.1"
     base_port: Annotated[int, Meta(ge=1, le=65536 - PORTS_PER_NODE)] = DEFAULT_BASE_PORT
+    zone: Name | None = None
 
     def get_port(self, service: Service) -> int:
         return self.base_port + get_args(Service).index(service)
+
+    def get_zone(self) -> str:
+        """A node without a zone is its own, under a name that no configured zone can have."""
+        return self.zone or f"node:{self.name}"
+
+    def _get_identity(self) -> tuple[str, str, int]:
+        return self.name, self.host, self.base_port
+
+    def __eq__(self, other: object) -> bool:
+        return isinstance(other, NodeConfig) and self._get_identity() == other._get_identity()
+
+    def __ne__(self, other: object) -> bool:
+        return not self == other  # Struct has its own, which compares every field.
+
+    def __hash__(self) -> int:
+        return hash(self._get_identity())
 
 
 class QuorumChange(Struct, frozen=True):
@@ -208,13 +229,24 @@ class ClusterConfig(Section, frozen=True):
     s3: S3Config | None = None
     # A directory, a bucket or "none". If it is not set, `expunge up` has a default and `expunge node` has no archive.
     ledger_archive: Annotated[str, Meta(min_length=1)] | S3Config | None = None
-    # Applies only when the cluster is founded. By default it is 5 from five nodes on.
+    # Applies only when the cluster is founded. By default it is 5, if five nodes can have no majority in one zone.
     quorum_size: Literal[3, 5] | None = None
 
     def list_founding_members(self) -> tuple[NodeConfig, ...]:
         """Return the members with which a new cluster is founded. `QuorumView` has those of a running one."""
-        default_size = MAX_QUORUM_SIZE if len(self.nodes) >= MAX_QUORUM_SIZE else MIN_QUORUM_SIZE
-        return self.nodes[: self.quorum_size or default_size]
+        counts, zone_positions = Counter[str](), {}
+        for node in self.nodes:
+            zone_positions[node] = counts[node.get_zone()]
+            counts[node.get_zone()] += 1
+        # The first node of each zone, then the second of each, and so on.
+        candidates = sorted(self.nodes, key=zone_positions.__getitem__)
+        size = self.quorum_size or MIN_QUORUM_SIZE
+        if self.quorum_size is None and len(candidates) >= MAX_QUORUM_SIZE:
+            has_majority_zone = zone_positions[candidates[MAX_QUORUM_SIZE - 1]] >= MAX_QUORUM_SIZE // 2
+            # With fewer than three zones, no size avoids that, and five members tolerate more lost nodes.
+            if not has_majority_zone or len(counts) < MIN_QUORUM_SIZE:
+                size = MAX_QUORUM_SIZE
+        return tuple(node for node in self.nodes if node in candidates[:size])
 
     def has_managed_etcd(self) -> bool:
         return self.metadata == "etcd" and not self.etcd_endpoints

@@ -41,9 +41,9 @@ LEDGER_ARCHIVE_FORMAT = Format(1)
 # Files that only their own node reads.
 LEDGER_DATABASE_FORMAT = Format(2)
 TOMBSTONE_RUN_FORMAT = Format(2, oldest_version=2)
-CLUSTER_FILE_FORMAT = Format(1)
+CLUSTER_FILE_FORMAT = Format(2)
 START_COUNTERS_FORMAT = Format(1)
-QUORUM_FILE_FORMAT = Format(1)
+QUORUM_FILE_FORMAT = Format(2)
 
 # The summary of a backup, and the archive files beside it.
 BACKUP_FORMAT = Format(1)

@@ -43,6 +43,8 @@ class StoreCluster:
         self.is_leader_up = True
         self.removed_disk_ids: set[str] = set()
         self.draining_names: set[str] = set()
+        # By name, the nodes that a store gets in place of those of `view`.
+        self.node_views: dict[str, list[NodeConfig]] = {}
         self.last_polls: dict[str, PollSweep] = {}
         self.tasks: dict[int, asyncio.Task[None]] = {}
         self._directory = directory
@@ -167,7 +169,8 @@ class StoreCluster:
             raise UnavailableError("no leader")
         if request.disk_id in self.removed_disk_ids:
             raise ForbiddenError("removed")
-        return msgspec.structs.replace(self.view, is_draining=request.node.name in self.draining_names)
+        nodes = self.node_views.get(request.node.name, self.view.nodes)
+        return msgspec.structs.replace(self.view, nodes=nodes, is_draining=request.node.name in self.draining_names)
 
 
 @contextlib.asynccontextmanager

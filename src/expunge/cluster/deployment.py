@@ -199,6 +199,7 @@ def resolve_local_deployment(
     node_count: int | None = None,
     metadata: Literal["sqlite", "etcd"] | None = None,
     base_port: int | None = None,
+    zone_count: int | None = None,
 ) -> Deployment:
     """Return the deployment of `expunge up`. An argument that is None takes its stored value, or else its default."""
     stored = read_stored_cluster(data_directory)
@@ -224,7 +225,18 @@ def resolve_local_deployment(
         )
     if node_count < len(stored_nodes):
         raise InvalidInputError(f"--nodes {node_count} would drop data: the cluster has {len(stored_nodes)} nodes")
-    nodes = [NodeConfig(f"node-{index}", base_port=base_port + index * PORTS_PER_NODE) for index in range(node_count)]
+    if zone_count is None:
+        zone_count = len({node.zone for node in stored_nodes} - {None})
+    elif not 1 <= zone_count <= node_count:
+        raise InvalidInputError(f"--zones {zone_count} must be from 1 to the number of nodes, {node_count}")
+    nodes = [
+        NodeConfig(
+            f"node-{index}",
+            base_port=base_port + index * PORTS_PER_NODE,
+            zone=f"zone-{index % zone_count}" if zone_count else None,
+        )
+        for index in range(node_count)
+    ]
     config = replace(config, cluster=replace(config.cluster, nodes=tuple(nodes), metadata=metadata))
     secrets_path = Path(config.cluster.secrets_file or data_directory / SECRETS_FILE_NAME)
     has_secrets = stored or config.cluster.secrets_file or secrets_path.exists()
@@ -272,7 +284,7 @@ def store_deployment(deployment: Deployment, model_version: str) -> None:
         current = replace(current, config=_remove_s3_keys(deployment.config), config_file=deployment.config_file)
     # The prefix is bound first, because a stored cluster without a binding counts as one of release 0.1.
     _ = deployment.bucket_prefix
-    if current != stored:
+    if msgspec.to_builtins(current) != msgspec.to_builtins(stored):  # The equality of nodes ignores their zones.
         # The quorum comes first, because `read_quorum` derives it from the configuration that is replaced next.
         write_quorum_file(deployment, deployment.read_quorum())
         data = msgspec.json.format(msgspec.json.encode(current))

@@ -38,11 +38,13 @@ class TemporaryCluster:
         config_text: str = "",
         node_count: int = 3,
         metadata: Literal["sqlite", "etcd"] = "sqlite",
+        zone_count: int | None = None,
     ) -> None:
         self.data_directory = data_directory
         self.config_text = config_text
         self.node_count = node_count
         self.metadata = metadata
+        self.zone_count = zone_count
         self.log_path = data_directory / "supervisor.log"
         self.supervisor: subprocess.Popen[bytes] | None = None
         self._reservations = ExitStack()
@@ -70,7 +72,7 @@ class TemporaryCluster:
         description_path.unlink(missing_ok=True)
         command = [*EXPUNGE_COMMAND, "up", "--data-directory", str(self.data_directory), "--config", str(config_path)]
         command += ["--nodes", str(self.node_count), "--metadata", self.metadata, "--base-port", str(self.base_port)]
-        command += flags
+        command += ["--zones", str(self.zone_count), *flags] if self.zone_count else flags
         self._group = ProcessGroup()
         with open(self.log_path, "ab", opener=open_private) as log_file:
             self.supervisor = subprocess.Popen(

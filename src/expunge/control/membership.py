@@ -128,7 +128,8 @@ class Membership:
                 raise ForbiddenError(f"the disk of {record.node.name} was declared destroyed; empty its node directory")
             member = member or self._start_draining(Member(record))
         else:
-            if member is None or member.record != record:
+            # The equality of nodes ignores their zones.
+            if member is None or member.record != record or member.record.node.zone != record.node.zone:
                 if member is not None and _has_left_directory(member.record, record):
                     self.previous_directories[member.record.get_directory_id()] = member.record
                     self._write_batch.save(_PREVIOUS_DIRECTORY_PREFIX + member.record.get_directory_id(), member.record)

@@ -9,7 +9,7 @@ from dataclasses import dataclass, field
 from itertools import chain
 
 from expunge.config import NodeConfig
-from expunge.control.replicas import rank_nodes, select_owners
+from expunge.control.replicas import get_layout, rank_nodes
 from expunge.control.scheduler import is_bound_by_reads
 from expunge.control.state import Attempt, Shard
 from expunge.errors import AttemptClosedError
@@ -62,7 +62,7 @@ class TrainerPool:
         """`are_segments_on_nodes` is false for a bucket, which all nodes read equally fast."""
         self._are_segments_on_nodes = are_segments_on_nodes
         self.trainers: dict[str, Trainer] = {}
-        self._storage_node_names: frozenset[str] = frozenset()
+        self._layout = get_layout([])
         self._trainer_counts: Counter[str] = Counter()
         # By node name and trainer id. A node without a free slot has no key.
         self._free_trainers: dict[SlotKind, dict[str, dict[str, Trainer]]] = {kind: {} for kind in SlotKind}
@@ -158,13 +158,11 @@ class TrainerPool:
     # Locality
 
     def set_storage_nodes(self, nodes: Iterable[NodeConfig]) -> None:
-        # The cache of `select_owners` finds the same set faster than an equal one.
-        if (names := frozenset(node.name for node in nodes)) != self._storage_node_names:
-            self._storage_node_names = names
+        self._layout = get_layout(nodes)
 
     def list_segment_nodes(self, shard: Shard) -> tuple[str, ...]:
         """Return the nodes that own the shard's segments, whether or not they have a live trainer."""
-        return select_owners(get_shard_group(shard.record.index), self._storage_node_names)
+        return self._layout.select_owners(get_shard_group(shard.record.index))
 
     def get_home_node(self, shard: Shard) -> str:
         """Return the node that has both the shard's last checkpoints and its segments, or an empty string."""

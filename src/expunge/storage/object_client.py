@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar
 
 from expunge.config import NodeConfig
-from expunge.control.replicas import REPLICA_COUNT, get_placement_group, rank_nodes
+from expunge.control.replicas import REPLICA_COUNT, get_layout, get_placement_group
 from expunge.errors import AttemptClosedError, NotFoundError, ObjectUnavailableError, UnavailableError
 from expunge.formats import ObjectReference, is_model_key
 from expunge.protocol import Request
@@ -64,13 +64,13 @@ class ObjectClient(ABC):
         self._pool = pool
         self._node = node
         self._directory = get_objects_directory(node_directory)
-        self._nodes = {node.name: node}
+        self._nodes, self._layout = {node.name: node}, get_layout([node])
         self._executor = ThreadPoolExecutor(_THREAD_COUNT, thread_name_prefix="object-client")
         self.set_nodes(nodes)
 
     def set_nodes(self, nodes: Sequence[NodeConfig]) -> None:
         if nodes:
-            self._nodes = {node.name: node for node in nodes}
+            self._nodes, self._layout = {node.name: node for node in nodes}, get_layout(nodes)
 
     async def put(self, key: str, data: Buffer, *, is_durable: bool = True) -> ObjectReference:
         get_object_path(self._directory, key)  # Validates the key.
@@ -212,7 +212,7 @@ class ObjectClient(ABC):
         return self._pool.peers.get_state(node, "store") is PeerState.FAILED
 
     def _rank_nodes(self, key: str) -> list[NodeConfig]:
-        return [self._nodes[name] for name in rank_nodes(get_placement_group(key), self._nodes)]
+        return [self._nodes[name] for name in self._layout.rank_nodes(get_placement_group(key))]
 
     def _prefer_own_node(self, ranked_nodes: list[NodeConfig]) -> list[NodeConfig]:
         """Return `ranked_nodes` with this node first, if it is one of the owners."""

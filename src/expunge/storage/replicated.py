@@ -1,7 +1,7 @@
 """The client of the `replicated` object store, whose copies lie on the nodes' own disks.
 
-A durable object has REPLICA_COUNT owners and is confirmed by a majority of that number. If an owner fails, the next
-node in rank takes its copy; the stores later move copies to their owners.
+A durable object has REPLICA_COUNT owners and is confirmed by a majority of that number, in different zones. If an owner
+fails, the next node in rank takes its copy; the stores later move copies to their owners.
 """
 
 import asyncio
@@ -11,7 +11,7 @@ from collections.abc import Sequence
 from typing import Any
 
 from expunge.config import NodeConfig
-from expunge.control.replicas import REPLICA_COUNT, compute_quorum_size
+from expunge.control.replicas import REPLICA_COUNT, compute_quorum_size, get_placement_group
 from expunge.errors import AttemptClosedError, DiskFullError, NotFoundError, UnavailableError
 from expunge.formats import ObjectReference
 from expunge.storage.io_classes import IoClass
@@ -58,9 +58,19 @@ class ReplicatedObjectStore(ObjectClient):
             await self._call(node, get_request(), size)
 
         key = references[0].key
-        nodes = sorted(self._rank_nodes(key), key=self._has_failed)
-        required_count = compute_quorum_size(len(nodes))
-        healthy_count = sum(not self._has_failed(node) for node in nodes)
+        layout, failed_nodes = self._layout, list(filter(self._has_failed, self._rank_nodes(key)))
+        live_names = self._nodes.keys() - {node.name for node in failed_nodes} if failed_nodes else None
+        nodes = [self._nodes[name] for name in layout.rank_nodes(get_placement_group(key), live_names)]
+        healthy_count = len({layout.get_write_domain(node.name) for node in nodes})
+        required_count, written_domains = compute_quorum_size(len(self._nodes)), set[str]()
+
+        async def write_counted_copy(node: NodeConfig) -> None:
+            """Two copies in one zone would be lost together, so only the first counts towards the quorum."""
+            if (domain := layout.get_write_domain(node.name)) not in written_domains:
+                await write_copy(node)
+            if domain in written_domains:
+                raise UnavailableError(f"the zone of {node.name} already has a copy")
+            written_domains.add(domain)
 
         def detach_write(task: asyncio.Task[Any]) -> None:
             if sum(self._background_bytes.values()) + size > _MAX_BACKGROUND_BYTES:
@@ -70,8 +80,8 @@ class ReplicatedObjectStore(ObjectClient):
 
         try:
             await gather_quorum(
-                write_copy,
-                nodes,
+                write_counted_copy,
+                nodes + failed_nodes,
                 required_count=required_count,
                 initial_count=max(required_count, min(healthy_count, REPLICA_COUNT)),
                 hedge_seconds=_PACED_HEDGE_SECONDS.get(io_class, _WRITE_HEDGE_SECONDS)

@@ -87,9 +87,11 @@ def format_nodes(status: ClusterStatus) -> str:
     worker_rows = [
         (worker.name, "-", worker.trainer_count, worker.predictor_count, "-", "-") for worker in status.workers
     ]
-    return format_table(
-        [("NODE", "STORE", "TRAINERS", "PREDICTORS", "MISSING COPIES", "FREE DISK"), *rows, *worker_rows]
-    )
+    table = [("NODE", "STORE", "TRAINERS", "PREDICTORS", "MISSING COPIES", "FREE DISK"), *rows, *worker_rows]
+    if any(node.zone for node in status.nodes):
+        zones = ["ZONE", *(node.zone or "-" for node in status.nodes), *("-" for _ in worker_rows)]
+        return format_table([(*row, zone) for row, zone in zip(table, zones, strict=True)])
+    return format_table(table)
 
 
 def format_last_audit(shard: ShardStatus) -> str:

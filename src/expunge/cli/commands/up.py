@@ -15,6 +15,7 @@ def run_up(
     data_directory: Path = DEFAULT_DATA_DIRECTORY,
     config: Path | None = None,
     nodes: int | None = None,
+    zones: int | None = None,
     metadata: Literal["sqlite", "etcd"] | None = None,
     base_port: int | None = None,
     skip_archive_check: bool = False,
@@ -32,6 +33,8 @@ def run_up(
         A TOML file. Its ensemble and model sections cannot change after the first start.
     nodes
         The number of nodes, 3 at first. A larger number adds nodes to a cluster that has at least 3.
+    zones
+        The number of zones. Node i is in zone i mod this number. At first, each node is its own zone.
     metadata
         The metadata store, sqlite at first. etcd starts the quorum's members from the `etcd` on PATH.
     base_port
@@ -42,5 +45,5 @@ def run_up(
         Print the URLs as JSON.
     """
     with lock_data_directory(data_directory):
-        deployment = resolve_local_deployment(data_directory, config, nodes, metadata, base_port)
+        deployment = resolve_local_deployment(data_directory, config, nodes, metadata, base_port, zones)
         run_in_foreground(dataclasses.replace(deployment, skips_archive_check=skip_archive_check), json)

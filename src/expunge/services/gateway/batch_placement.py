@@ -8,7 +8,7 @@ import asyncio
 import contextlib
 from collections import defaultdict
 
-from expunge.control.replicas import get_placement_group, select_owners
+from expunge.control.replicas import ReplicaLayout, get_layout, get_placement_group
 from expunge.data.batches import EncodedBatch
 from expunge.errors import ExpungeError
 from expunge.formats import ByteRange, get_shard_group
@@ -23,13 +23,13 @@ MAX_BATCH_BYTES = 8 * 1024**2
 WRITE_TIMEOUT_SECONDS = 2
 
 
-def select_partial_ranges(batch: EncodedBatch, key: str, node_names: frozenset[str]) -> dict[str, list[ByteRange]]:
+def select_partial_ranges(batch: EncodedBatch, key: str, layout: ReplicaLayout) -> dict[str, list[ByteRange]]:
     """Return the ranges of each node's partial copy. The owners of the whole batch need none."""
     ranges: dict[str, list[ByteRange]] = defaultdict(list)
     for shard_index, shard_range in batch.shard_ranges.items():
-        for name in select_owners(get_shard_group(shard_index), node_names):
+        for name in layout.select_owners(get_shard_group(shard_index)):
             ranges[name].append(shard_range)
-    batch_owner_names = select_owners(get_placement_group(key), node_names)
+    batch_owner_names = layout.select_owners(get_placement_group(key))
     return {
         name: [ByteRange(0, batch.index_size, batch.index_digest), *node_ranges]
         for name, node_ranges in ranges.items()
@@ -52,8 +52,7 @@ class BatchPlacement:
                     data = encode_partial_copy(batch.data, ranges)
                     await objects.put_on_node(node_name, get_partial_copy_key(key), data)
 
-        node_names = frozenset(node.name for node in attempt.nodes)
-        for node_name, ranges in select_partial_ranges(batch, key, node_names).items():
+        for node_name, ranges in select_partial_ranges(batch, key, get_layout(attempt.nodes)).items():
             write = asyncio.create_task(write_copy(node_name, ranges))
             self._writes.add(write)
             write.add_done_callback(self._writes.discard)

@@ -57,6 +57,8 @@ class ObjectDirectory:
         # Object sizes by group and key, and the number of changes to each group.
         self.sizes: dict[str, dict[str, int]] = defaultdict(dict)
         self.change_counts: Counter[str] = Counter()
+        # The surplus copies for which the repairer is asking their owners, or which it is deleting.
+        self.dropping_keys: set[str] = set()
         self.is_indexed = asyncio.Event()
         self.disk = ObjectDisk(path)
         self.pool = BufferPool(options.buffer_bytes)

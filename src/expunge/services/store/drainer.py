@@ -8,7 +8,7 @@ import logging
 import random
 import time
 
-from expunge.control.replicas import get_placement_group, select_owners
+from expunge.control.replicas import get_layout, get_placement_group
 from expunge.errors import ExpungeError
 from expunge.formats import ObjectReference
 from expunge.services.store.concurrency import run_for_each
@@ -55,7 +55,7 @@ class Drainer:
 
     async def _copy_to_owners(self, reference: ObjectReference) -> None:
         nodes = {node.name: node for node in self._references.view.nodes}
-        for name in select_owners(get_placement_group(reference.key), frozenset(nodes)):
+        for name in get_layout(nodes.values()).select_owners(get_placement_group(reference.key)):
             host, port = nodes[name].host, nodes[name].get_port("store")
             if await self._pool.call(host, port, ConfirmCopies([reference]), _CALL_TIMEOUT_SECONDS):
                 continue

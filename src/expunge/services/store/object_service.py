@@ -121,4 +121,8 @@ class ObjectService:
 
     async def _confirm_copies(self, request: ConfirmCopies) -> list[str]:
         await self.is_swept.wait()
-        return [reference.key for reference in request.references if await self._directory.confirm_copy(reference)]
+        return [
+            reference.key
+            for reference in request.references
+            if reference.key not in self._directory.dropping_keys and await self._directory.confirm_copy(reference)
+        ]

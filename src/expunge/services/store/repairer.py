@@ -1,8 +1,8 @@
 """Moves durable objects to their owners, in the background.
 
 The owners of an object are the first REPLICA_COUNT nodes in rank that have not timed out. A node pulls what
-it owns, and drops a surplus copy only after every owner has verified and fsynced its own. Owners rank above the node
-that drops, so nodes that disagree about membership can never both drop the last copies.
+it owns, and drops a surplus copy only after every owner has verified and fsynced its own. A node confirms no copy
+that it is about to drop, so nodes that disagree about the owners can never all drop theirs.
 """
 
 import asyncio
@@ -13,7 +13,7 @@ import time
 from collections import defaultdict
 
 from expunge.config import NodeConfig
-from expunge.control.replicas import get_placement_group, select_owners
+from expunge.control.replicas import ReplicaLayout, get_layout, get_placement_group
 from expunge.errors import ExpungeError, UnavailableError
 from expunge.formats import ObjectReference, is_model_key
 from expunge.services.store.concurrency import repeat_forever, run_for_each
@@ -59,9 +59,9 @@ class Repairer:
         self._options = options
         self._peers: dict[str, NodeConfig] = {}
         self._last_answer_times: dict[str, float] = {}
-        self._live_names = frozenset([node.name])
-        # The references, the change count and the live nodes with which each group last needed no repair.
-        self._complete_states: dict[str, tuple[GroupReferences, int, frozenset[str]]] = {}
+        self._layout, self._live_names = get_layout([node]), frozenset([node.name])
+        # The references, the change count, the layout and the live nodes with which each group last needed no repair.
+        self._complete_states: dict[str, tuple[GroupReferences, int, ReplicaLayout, frozenset[str]]] = {}
         self._missing_keys: set[str] = set()
         # For each key of which no member had a valid copy, the view count at which that was first seen.
         self._lost_view_counts: dict[str, int] = {}
@@ -91,6 +91,7 @@ class Repairer:
     def _update_membership(self) -> None:
         now = time.monotonic()
         self._peers = {node.name: node for node in self._references.view.nodes if node.name != self._node.name}
+        self._layout = get_layout({node.name: node for node in (self._node, *self._references.view.nodes)}.values())
         self._last_answer_times = {name: self._last_answer_times.get(name, now) for name in self._peers}
         earliest_time = now - self._options.owner_timeout_seconds
         live_names = {name for name, answer_time in self._last_answer_times.items() if answer_time >= earliest_time}
@@ -98,7 +99,9 @@ class Repairer:
             self._live_names = frozenset(live_names | {self._node.name})
 
     def _get_owners(self, key: str) -> tuple[str, ...]:
-        return select_owners(get_placement_group(key), self._live_names)
+        # Without `live_names`, the layout has the result in its cache.
+        live_names = self._live_names if len(self._live_names) < len(self._layout.zones) else None
+        return self._layout.select_owners(get_placement_group(key), live_names)
 
     async def _probe_peers(self) -> None:
         async def probe_peer(peer: NodeConfig) -> None:
@@ -116,12 +119,12 @@ class Repairer:
 
         async def inspect_group(group: str) -> None:
             group_references = self._references.get_group(group)
-            state = (group_references, self._directory.change_counts[group], self._live_names)
+            state = (group_references, self._directory.change_counts[group], self._layout, self._live_names)
             if self._complete_states.get(group) == state:
                 return
             # A node caches the models of all shards, and needs the manifests only of those for which it holds more.
             is_needed = bool(group_references.roots.manifests) and (
-                self._node.name in select_owners(group, self._live_names)
+                self._node.name in self._layout.select_owners(group, self._live_names)
                 or not all(map(is_model_key, self._directory.sizes.get(group, ())))
             )
             if is_needed and time.monotonic() < manifest_deadline:
@@ -185,15 +188,19 @@ class Repairer:
             if time.monotonic() > deadline or unreachable_names.intersection(owners):
                 continue
             references = references[:_MAX_CONFIRMED_COUNT]
-            for name in owners:
-                try:
-                    references = await self._select_confirmed(self._peers[name], references)
-                except ExpungeError:
-                    unreachable_names.add(name)
-                    references = []
-            if references:
-                with contextlib.suppress(UnavailableError):
-                    await self._directory.delete(get_group(references[0].key), [item.key for item in references])
+            self._directory.dropping_keys = {reference.key for reference in references}
+            try:
+                for name in owners:
+                    try:
+                        references = await self._select_confirmed(self._peers[name], references)
+                    except ExpungeError:
+                        unreachable_names.add(name)
+                        references = []
+                if references:
+                    with contextlib.suppress(UnavailableError):
+                        await self._directory.delete(get_group(references[0].key), [item.key for item in references])
+            finally:
+                self._directory.dropping_keys = set()
 
     async def _select_confirmed(self, peer: NodeConfig, references: list[ObjectReference]) -> list[ObjectReference]:
         if not references:

@@ -15,7 +15,7 @@ from enum import IntEnum
 from typing import Any, Generic, TypeVar
 
 from expunge.config import NodeConfig
-from expunge.control.replicas import REPLICA_COUNT, compute_quorum_size, rank_nodes
+from expunge.control.replicas import REPLICA_COUNT, compute_quorum_size, get_layout
 from expunge.errors import ExpungeError, UnavailableError, UnreadableModelsError
 from expunge.protocol import Reply, Request
 from expunge.services.sums.protocol import VoterSet
@@ -53,19 +53,17 @@ class ReducerClient:
         self.pool = pool
         # By name. The highest number comes first, because the lowest ones usually run the quorum's processes too.
         self.nodes: dict[str, NodeConfig] = {}
-        self._rankings: dict[str, list[str]] = {}
+        self._layout = get_layout([])
         self.set_nodes(nodes)
 
     def set_nodes(self, nodes: Sequence[NodeConfig]) -> None:
-        if nodes and set(nodes) != set(self.nodes.values()):
+        if nodes:
             nodes = sorted(nodes, key=lambda node: (len(node.name), node.name), reverse=True)
-            self.nodes, self._rankings = {node.name: node for node in nodes}, {}
+            self.nodes, self._layout = {node.name: node for node in nodes}, get_layout(nodes)
 
-    def rank_reducers(self, group: str, first_name: str | None = None) -> list[str]:
+    def rank_reducers(self, group: str, first_name: str | None = None) -> Sequence[str]:
         """Return all node names: `first_name`, if that is a member, and then the owners of the placement `group`."""
-        if group not in self._rankings:
-            self._rankings[group] = rank_nodes(group, self.nodes)
-        ranking = self._rankings[group]
+        ranking = self._layout.rank_nodes(group)
         return sorted(ranking, key=lambda name: name != first_name) if first_name else ranking
 
     async def call_reducer(self, node: NodeConfig, request: Request[Reply]) -> Reply:

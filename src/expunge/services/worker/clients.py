@@ -6,7 +6,7 @@ import time
 from collections.abc import Sequence
 
 from expunge.config import NodeConfig
-from expunge.control.replicas import get_placement_group, rank_nodes
+from expunge.control.replicas import get_layout, get_placement_group
 from expunge.errors import DiskFullError, ExpungeError, ObjectUnavailableError, UnauthorizedError, UnavailableError
 from expunge.formats import ByteRange, LedgerHead, ObjectReference
 from expunge.protocol import Reply, Request
@@ -46,7 +46,7 @@ class RelayClient:
         group: str = "",
     ) -> Reply:
         """Return the first relay's answer. The owners of the objects of `group` are asked first."""
-        names = rank_nodes(group or self._default_group, self._nodes)
+        names = get_layout(self._nodes.values()).rank_nodes(group or self._default_group)
         nodes = self.pool.peers.sort_nodes([self._nodes[name] for name in names], "store")[:MAX_RELAY_COUNT]
 
         async def call_relay(node: NodeConfig) -> Reply | ExpungeError:
