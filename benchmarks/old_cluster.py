@@ -35,10 +35,10 @@ from expunge.control.write_batch import Changes
 from expunge.data.keys import compute_key_fingerprint
 from expunge.errors import UnavailableError
 from expunge.format_versions import LEDGER_ENTRY_FORMAT
-from expunge.services.controller.ledger_check import VERIFIED_SEQUENCE_KEY
 from expunge.services.tombstone_follower import TombstoneFollower
 from expunge.storage.commit_log import CommitLog, read_position
 from expunge.storage.ledger import Ledger, create_entry_item, get_entry_head, paginate_erasures
+from expunge.storage.ledger_check import VERIFIED_SEQUENCE_KEY
 from expunge.storage.ledger_protocol import LedgerItem, create_item
 from expunge.storage.metadata_backends import open_metadata_store
 from expunge.transport.rpc import RpcPool

@@ -35,7 +35,7 @@ A script drove release 0.1.0 and then the change (three nodes, etcd, four shards
 
 ## The end of a wave
 
-`control/recovery.py` list-schedules the remaining jobs on the live slots. The leader cannot know how far a job will roll back, so
+`control/retrain_estimate.py` list-schedules the remaining jobs on the live slots. The leader cannot know how far a job will roll back, so
 a job is its shard's retrain from nothing, times the ratio measured over the wave's finished jobs. Two runs each, with 3,000 users,
 1,024 shards and 12 slots, on a machine that other work loaded:
 

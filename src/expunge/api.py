@@ -210,6 +210,37 @@ class RetentionStatus(Struct, frozen=True):
     unconfirmed_cutoff: date | None
 
 
+class RecoveryReport(Struct, frozen=True):
+    """What a recovery has lost or changed. It is also stored, so a new field needs a default."""
+
+    # The first version after the recovery.
+    version: int
+    recovered_at: datetime
+    # The ensemble that the recovery left promoted.
+    ensemble: str
+    # Erasures that were accepted, and that no copy of the ledger holds.
+    lost_erasure_ids: list[str]
+    # The first ledger entry that is known to be lost.
+    lost_sequence: int | None
+    # Ingests and changes of ensembles since this time are lost. 1970 stands for all.
+    changes_lost_since: datetime | None
+    # Objects that the cluster is known to have used, and that no disk holds.
+    missing_keys: list[str]
+    # The ensemble that was promoted before, if it is another one.
+    previous_ensemble: str | None
+    # Ensembles that lacked many records, and answer nothing until they are built again.
+    rebuilt_ensembles: list[str]
+    # Deleted ensembles that have returned, unpromoted, to supply their records.
+    undeleted_ensembles: list[str]
+    # The operator has continued without a ledger archive, so more may be lost.
+    has_unread_archive: bool
+
+
+class RecoveryAcceptance(Struct, frozen=True):
+    # None if the cluster has no report of a recovery.
+    report: RecoveryReport | None
+
+
 class ClusterStatus(Struct, frozen=True):
     version: int
     is_settled: bool

@@ -458,6 +458,10 @@ class ConfirmRetention(Request[bytes], frozen=True):
     max_age_days: int
 
 
+class AcceptRecovery(Request[bytes], frozen=True):
+    """Return the JSON of `api.RecoveryAcceptance`."""
+
+
 class GetCatalog(Request[Catalog], frozen=True):
     pass
 

@@ -9,9 +9,9 @@ import sys
 
 import pytest
 
-from expunge.control.restore_plan import SKIPPED_EPOCH_COUNT
 from expunge.errors import RolledBackError, UnavailableError
 from expunge.formats import EPOCH_SHIFT
+from expunge.recovery.history import SKIPPED_EPOCH_COUNT
 from tests.support.commands import get_json_output, run_expunge
 from tests.support.disks import (
     create_canary,
@@ -135,6 +135,7 @@ def test_unfinished_erasures_complete_after_a_restore(start_cluster, metadata, d
     cluster.start()
     with cluster.create_client() as client:
         first, second = (client.get_erasure(erasure.id) for erasure in (acknowledged, queued))
+        second.wait_until("acknowledged", WAIT_SECONDS)
         assert (first.acknowledged_at, first.received_at) == (acknowledged.acknowledged_at, acknowledged.received_at)
         assert (first.first_clean_version, second.first_clean_version) == (acknowledged.first_clean_version, version)
         for erasure in (first, second):
@@ -274,8 +275,8 @@ def test_lost_node_needs_a_flag_and_lost_etcd_majority_is_replaced(start_cluster
     version = run_restore(cluster, tmp_path / "backup", "--allow-two-ledgers")["version"]
     cluster.start()
     with cluster.create_client() as client:
-        assert client.get_erasure(erasure.id).first_clean_version == version
         check_cluster(client, RECORDS, ["u0"])
+        assert client.get_erasure(erasure.id).first_clean_version == version
 
 
 def test_lost_ledger_is_refused_unless_the_one_in_the_backup_is_accepted(start_cluster, tmp_path):

@@ -5,9 +5,9 @@ import pytest
 from expunge.control import events
 from expunge.control.archive_progress import MAX_ACKNOWLEDGMENT_DELAY_SECONDS
 from expunge.control.archive_writer import WRITE_INTERVAL_SECONDS
-from expunge.control.rollback import ArchiveRelation, classify_archive
 from expunge.control.status import create_status
 from expunge.formats import LedgerEntry, LedgerErasure
+from expunge.recovery.archive_relation import ArchiveRelation, classify_archive
 from tests.control.test_leader import ScriptedDriver
 
 

@@ -6,8 +6,6 @@ from msgspec.structs import replace
 from expunge import protocol
 from expunge.control.membership import (
     DRAINING_TIMEOUT_SECONDS,
-    load_members,
-    load_previous_directories,
     save_restored_members,
 )
 from expunge.control.polls import answer_poll
@@ -83,12 +81,7 @@ def test_previous_directory_is_reported_until_it_is_resolved(driver, resolution)
 @pytest.mark.parametrize(("host", "expected_count"), [(NODE.host, 1), ("rehearsal", 0)])
 def test_restore_keeps_the_previous_directories_of_its_own_hosts(driver, host, expected_count):
     driver.run_iteration(MOVED_POLL)
-    save_restored_members(
-        write_batch := WriteBatch(),
-        [replace(node, host=host) for node in NODES],
-        load_members(driver.stored),
-        load_previous_directories(driver.stored),
-    )
+    save_restored_members(write_batch := WriteBatch(), [replace(node, host=host) for node in NODES], driver.stored)
     driver.stored = write_batch.take_changes().state
     driver.replace_leader()
     assert len(driver.machine.membership.previous_directories) == expected_count

@@ -1,10 +1,9 @@
-"""After a restore, each ensemble copies its records to the others."""
+"""After a restore, the leader copies records to an ensemble with a lost shard."""
 
 import pytest
 from msgspec import msgpack
 
 from expunge.catalog import MAX_SHARD_COUNT
-from expunge.control.restore_catalog import rebuild_incomplete_ensembles
 from expunge.control.state import get_result_key
 from expunge.data.sealing import ResultCipher
 from expunge.errors import EnsembleBusyError
@@ -49,14 +48,6 @@ def test_deletion_drops_a_restored_result_that_has_no_digest_yet():
     driver.run_iteration(DeleteEnsemble(1))
     driver.replace_leader()
     assert driver.machine.erasures.get_details(erasure_id).results == []
-
-
-@pytest.mark.parametrize(
-    ("counts", "promoted_id", "ready_ids"), [((99, 100), 0, [0, 1]), ((100, 50), 0, [0]), ((50, 100), 1, [1])]
-)
-def test_ensemble_that_has_lost_many_records_is_built_again(counts, promoted_id, ready_ids):
-    catalog = rebuild_incomplete_ensembles(create_driver().machine.shards.catalog, dict(enumerate(counts)))
-    assert (catalog.promoted_id, [item.id for item in catalog.ensembles if item.is_ready]) == (promoted_id, ready_ids)
 
 
 def test_sealed_result_of_a_restore_gets_the_digest_of_the_first_clean_model():

@@ -6,14 +6,16 @@ from msgspec.structs import replace
 
 from expunge import formats, protocol
 from expunge.config import RetentionConfig, TrainingSpecification
-from expunge.control.ledger_merge import compute_head, find_missing_sequence, merge_entries
-from expunge.control.restore import load_old_state
 from expunge.control.retention import MAX_CLOCK_STEP_DAYS, RETENTION_KEY, SECONDS_PER_DAY
-from expunge.control.rollback import ArchiveRelation, classify_archive
 from expunge.control.status import create_status
 from expunge.errors import ConflictError
+from expunge.recovery.archive_relation import ArchiveRelation, classify_archive
+from expunge.recovery.commit import create_recovery_commit
+from expunge.recovery.evidence import LedgerContents
+from expunge.recovery.ledger_merge import compute_head, find_missing_sequence, merge_entries
 from tests.control.test_ensembles import SPECIFICATION, create_ensemble, finish_jobs
 from tests.support.control import TICK_SECONDS, ControlDriver
+from tests.support.recovery import collect_evidence, create_archive, execute_plan, plan_restore
 
 
 def configure_retention(driver, max_age_days):
@@ -71,11 +73,11 @@ def test_only_a_shortening_needs_a_confirmation(driver):
 
 
 def test_new_cluster_accepts_the_setting_but_not_for_a_restored_backup(driver):
-    assert load_old_state(driver.stored, 1, driver.config).retention.max_age_days == 100
+    assert RETENTION_KEY in create_recovery_commit(*plan_restore(collect_evidence(driver))).state
     driver.stored = {}
     configure_retention(driver, 10)
     assert (driver.run_iteration(protocol.OpenIngest())[0].cutoff_day, record_cutoff(driver)) == (990, 0)
-    assert load_old_state(driver.stored, 1, driver.config).retention is None
+    assert RETENTION_KEY not in create_recovery_commit(*plan_restore(collect_evidence(driver))).state
     driver.ingest_batch([0])
     assert record_cutoff(driver) == 990
 
@@ -92,6 +94,24 @@ def test_shards_take_turns_and_keep_voting_across_leaders(driver):
         driver.finish_jobs()
     assert shard_indexes == list(range(8))
     assert create_status(driver.machine, "", 0).is_settled
+
+
+@pytest.mark.parametrize("is_cutoff_in_snapshot", [False, True])
+def test_rollback_serves_no_expired_record(driver, is_cutoff_in_snapshot):
+    for _ in range(0 if is_cutoff_in_snapshot else 20):
+        driver.finish_jobs()
+    entries, head = dict(driver.entries), driver.machine.header.ledger_head
+    if not is_cutoff_in_snapshot:
+        entry = formats.LedgerEntry(1, head.sequence + 1, head.digest, 1000, b"", [], cutoff_day=930)
+        entries[head := compute_head(entry)] = entry
+    plan = execute_plan(
+        driver, collect_evidence(driver, archives=[create_archive(LedgerContents(entries, 1000, head))])
+    )
+    assert driver.list_dropped_shards() == list(range(8))
+    assert {job.snapshot.cutoff_day for job in driver.list_jobs()} == {plan.cutoff_day}
+    for _ in range(8):
+        driver.finish_jobs()
+    assert driver.list_dropped_shards() == []
 
 
 def test_wave_keeps_its_checkpoints_and_its_slots(driver):

@@ -3,7 +3,7 @@
 import pytest
 
 from expunge import protocol
-from expunge.control.recovery import RecoveryWork, compute_desired_slot_count
+from expunge.control.retrain_estimate import RecoveryWork, compute_desired_slot_count
 from expunge.control.trainers import TRAINER_TIMEOUT_SECONDS
 from tests.support.control import TICK_SECONDS, ControlDriver
 

@@ -2,12 +2,12 @@
 
 from collections import deque
 
-from msgspec import msgpack
-
-from expunge.control import events, rollback
+from expunge.control import events
 from expunge.control.machine import ControlMachine
-from expunge.control.versions import VERSION_RECORD_KEY
-from expunge.formats import EPOCH_SHIFT, LedgerHead, VersionHeader
+from expunge.formats import LedgerHead
+from expunge.recovery.commit import create_recovery_commit
+from expunge.recovery.evidence import ArchiveContents, Evidence, Inventory, LedgerContents, OldState
+from expunge.recovery.plan import plan_recovery
 from tests.simulation.checker import ViolationError
 from tests.simulation.kernel import Process
 
@@ -20,6 +20,7 @@ class ArchiveServer(Process):
         self._cluster = cluster
         self.is_enabled = self.random.random() < 0.5
         self.head, self.version, self.finished_erasures = LedgerHead(), 0, {}
+        self.change_number = 0
         # Until this time, a fault may make an acknowledgment give up on the archive.
         self.recovery_time = 0.0
         self._snapshots = deque(maxlen=SNAPSHOT_COUNT)
@@ -30,6 +31,7 @@ class ArchiveServer(Process):
             self.finished_erasures.update((details.status.id, details) for details in command.erasures)
         else:
             self.version = max(self.version, command.version)
+            self.change_number = max(self.change_number, command.change_number)
         if isinstance(command, events.AppendToArchive) and command.head.sequence > self.head.sequence:
             self.head = command.head
         if self.head.sequence > checker.ledger_head.sequence or self.version > checker.version:
@@ -55,14 +57,30 @@ class ArchiveServer(Process):
             if stale_users := cluster.catalog[model.reference.key].users & users:
                 raise ViolationError("P2", f"a rollback brings back the {erasure_state} users {sorted(stale_users)}")
 
+    def read_contents(self):
+        ledger = LedgerContents(
+            self._list_chain(self.head), self.version, self.head, [*self.finished_erasures.values()]
+        )
+        return ArchiveContents(ledger, self.version, self.change_number)
+
+    def _list_chain(self, head):
+        entries = {}
+        while head.sequence:
+            entries[head] = self._cluster.ledger.entries[head]
+            head = LedgerHead(head.sequence - 1, entries[head].parent_digest)
+        return entries
+
     def _recover_state(self, stored):
-        entries, head, snapshot_head = [], self.head, rollback.load_header(stored).ledger_head
-        while head.sequence > snapshot_head.sequence:
-            entries.insert(0, self._cluster.ledger.entries[head])
-            head = LedgerHead(head.sequence - 1, entries[0].parent_digest)
-        version = msgpack.decode(stored[VERSION_RECORD_KEY], type=VersionHeader).version
-        if rollback.classify_archive(entries, [], self.version, version) is not rollback.ArchiveRelation.AHEAD:
+        state = OldState(self._cluster.config, stored, 1)
+        evidence = Evidence(
+            config=self._cluster.config,
+            unix_time=0,
+            nodes=LedgerContents(self._list_chain(state.header.ledger_head)),
+            metadata=state,
+            inventory=Inventory(readable_keys=set(state.list_root_keys())),
+            archives=[self.read_contents()],
+        )
+        if not evidence.requires_new_epoch():
             return stored
         self._cluster.checker.counters["recovery from the archive"] += 1
-        lost = rollback.LostHistory(entries, self.head if entries else snapshot_head, self.finished_erasures)
-        return rollback.create_recovery_commit(stored, self._cluster.config, lost, 1 << EPOCH_SHIFT).state
+        return create_recovery_commit(evidence, plan_recovery(evidence)).state

@@ -8,7 +8,7 @@ from unittest import mock
 from msgspec.structs import replace
 
 from expunge.catalog import get_local_index
-from expunge.control import acknowledgment, leader_lease, restore_plan, rollback, scheduler
+from expunge.control import acknowledgment, leader_lease, scheduler
 from expunge.control.acknowledgment import PredictorRegistry
 from expunge.control.archive_progress import ArchiveProgress
 from expunge.control.erasures import ErasureTracker
@@ -19,6 +19,8 @@ from expunge.control.lease import Lease
 from expunge.control.purge import PurgeTracker
 from expunge.control.shard_table import ShardTable
 from expunge.control.shards import ShardTransitions
+from expunge.recovery import history
+from expunge.recovery.evidence import OldState
 from expunge.services.ledger.node import LedgerNode
 from expunge.services.store.references import GroupReferences, References
 from expunge.services.store.sweeper import Sweeper
@@ -27,12 +29,12 @@ from tests.simulation.ensembles import FIRST_ENSEMBLE_SEED
 from tests.simulation.trainer import Trainer
 
 acknowledge_erasures = ErasureTracker.acknowledge_erasures
-classify_archive = rollback.classify_archive
+is_behind = OldState.is_behind
 start_iteration = Leader._start_iteration
 handle_commit = Leader._handle_commit
 write_watermark = Leader._write_watermark
 sweep_objects = Sweeper.sweep
-merge_entries = restore_plan.merge_entries
+merge_entries = history.merge_entries
 finish_check = Lease.finish_check
 renew_lease = LeaderLease.renew_lease
 advance_filtered_sequence = IngestTracker._advance_filtered_sequence
@@ -144,8 +146,8 @@ PLANTED_BUGS = {
     "incomplete_sweep_confirmed": PlantedBug("P8", Sweeper, "sweep", confirm_incomplete_sweep),
     "sweep_ignores_manifests": PlantedBug("sweep", GroupReferences, "read_manifests", skip_manifests),
     "store_accepts_garbage": PlantedBug("P8", References, "is_known_live", lambda references, key: True),
-    "restore_stops_at_watermark": PlantedBug("I9", restore_plan, "merge_entries", merge_only_watermarked_entries),
-    "restore_reuses_epoch": PlantedBug("I9", restore_plan, "compute_epoch_start", lambda commit_numbers: 0),
+    "restore_stops_at_watermark": PlantedBug("I9 P2", history, "merge_entries", merge_only_watermarked_entries),
+    "restore_reuses_epoch": PlantedBug("I9", history.History, "epoch_start", 0),
     "batches_never_released": PlantedBug(
         "machine", IngestTracker, "advance_shard", lambda _, shard: shard.batches.clear()
     ),
@@ -197,7 +199,7 @@ PLANTED_BUGS = {
     ),
     "purge_ignores_archive": PlantedBug("P2 archive", PurgeTracker, "advance_erasures", purge_without_archive),
     "rollback_check_ignores_version": PlantedBug(
-        "P2", rollback, "classify_archive", lambda archived, local, *versions: classify_archive(archived, local, 0, 0)
+        "P2", OldState, "is_behind", lambda state, head, *numbers: is_behind(state, head, 0, None)
     ),
     "purge_ignores_pins": PlantedBug(
         "P8",

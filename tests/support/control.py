@@ -7,6 +7,7 @@ from expunge.config import ClusterConfig, Config, EnsembleConfig, ErasureConfig,
 from expunge.control.invariants import check_invariants
 from expunge.control.machine import ControlMachine
 from expunge.control.polls import answer_poll
+from expunge.recovery.ledger_merge import compute_head
 
 NODES = tuple(NodeConfig(f"node-{index}") for index in range(3))
 TICK_SECONDS = 0.11
@@ -40,6 +41,7 @@ class ControlDriver:
         self.trainer_ids = [f"trainer-{index}" for index in range(trainer_count)]
         self.node_names = {key: f"node-{index % (node_count or 1)}" for index, key in enumerate(self.trainer_ids)}
         self.stored, self.commit_number, self.now, self.writes_watermarks = {}, 0, 0.0, True
+        self.entries = {}
         self.replace_leader()
         self.ingest_batch(range(trained_shard_count or shard_count))
         while self.machine.versions.voter_count < (trained_shard_count or shard_count):
@@ -58,7 +60,8 @@ class ControlDriver:
         for trainer_id in self.trainer_ids:
             machine.handle_request(protocol.PollJobs(trainer_id, self.node_names.get(trainer_id, "node-0"), []))
         if entry:
-            machine.admit_entry(entry, formats.LedgerHead(entry.sequence, b"%d" % entry.sequence))
+            self.entries[compute_head(entry)] = entry
+            machine.admit_entry(entry, compute_head(entry))
         replies = [machine.handle_request(request) for request in requests]
         changes = machine.finish_iteration().state
         check_invariants(machine)

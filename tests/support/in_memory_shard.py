@@ -13,7 +13,6 @@ from blake3 import blake3
 from msgspec.structs import replace
 
 from expunge.config import EnsembleConfig, TrainingSpecification
-from expunge.control.ledger_merge import compute_head
 from expunge.data.batches import encode_batch
 from expunge.data.records import REVISION_FIELD, get_record_schema, validate_records
 from expunge.data.shard_manifest import ShardManifest
@@ -32,6 +31,7 @@ from expunge.formats import (
 from expunge.models.registry import load_model
 from expunge.models.weights import compute_weights_digest
 from expunge.protocol import AuditOutcome, FinishShardJob, Job, JobKind, ShardSnapshot
+from expunge.recovery.ledger_merge import compute_head
 from expunge.training.audit import train_records
 from expunge.training.audit_tombstones import AuditTombstones, list_erased_hashes
 from expunge.training.context import JobContext

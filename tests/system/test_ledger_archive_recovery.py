@@ -11,7 +11,7 @@ import pytest
 from msgspec.structs import replace
 
 from expunge import Client
-from expunge.errors import ExpungeError, NotFoundError
+from expunge.errors import ExpungeError
 from expunge.formats import EPOCH_SHIFT
 from tests.cluster.test_restore import CRASHING_COMMAND
 from tests.support.commands import get_json_output
@@ -69,14 +69,6 @@ def list_problem_codes(cluster):
             return [problem.code for problem in client.get_status().problems]
         except ExpungeError as error:
             return [error.code]
-
-
-def is_erasure_known(client, erasure_id):
-    try:
-        client.get_erasure(erasure_id)
-    except NotFoundError:
-        return False
-    return True
 
 
 def wait_for_refusal(cluster, expected_code):
@@ -267,8 +259,8 @@ def test_ledger_behind_the_metadata_is_refused_or_repaired_from_the_archive(star
     erasures.append(purge_user(cluster, "u2")[0])
     check_erased_users(cluster, ["u0", "u1", "u2"])
     with cluster.create_client() as client:
-        # The leader verifies the chain periodically, and a backup is refused until the repair that follows.
-        wait_until(lambda: is_erasure_known(client, erasures[0].id))
+        # The leader verifies the chain periodically. Until the repair that follows, the client gets 503 and retries.
+        assert client.get_erasure(erasures[0].id).info == erasures[0]
         get_json_output("backup", "--data-directory", cluster.data_directory, "--output", tmp_path / "backup")
         assert [client.get_erasure(erasure.id).info for erasure in erasures] == erasures
 
@@ -318,8 +310,7 @@ def test_recovery_outwaits_the_lease_of_a_worker_that_the_snapshot_does_not_list
     replace_directory(cluster.data_directory, tmp_path / "snapshot")
     if is_restored:
         get_json_output("restore", "--from-disks", "--data-directory", cluster.data_directory)
-    else:
-        cluster.start()
-        with cluster.create_client() as client:
-            client.erase(["u2"])
+    cluster.start()
+    with cluster.create_client() as client:
+        client.erase(["u2"])
     assert time.monotonic() > last_renewal_time + lease_seconds

@@ -4,7 +4,7 @@ import random
 
 import pytest
 
-from expunge.catalog import create_founding_catalog
+from expunge.catalog import Catalog, EnsembleDefinition, create_founding_catalog
 from expunge.cluster.backup.surviving_disks import SurvivingDisks
 from expunge.data.batches import find_shard_range
 from expunge.data.object_kinds import ObjectKind, get_object_kind
@@ -38,9 +38,15 @@ class InMemoryDisks(InMemoryObjects):
     def list_keys(self, group):
         return [key for key in self.data if key.startswith(f"{group}/")]
 
+    read_unrouted_records = SurvivingDisks.read_unrouted_records
+
     def iterate_copies(self, key):
         yield self.data[key][:-1]  # The first copy is truncated.
         yield self.data[key]
+
+
+def create_catalog(ensemble_id):
+    return Catalog(ensemble_id, ensemble_id, ensemble_id, (EnsembleDefinition(ensemble_id, "only", ONE_SHARD),))
 
 
 def create_backup(shard):
@@ -180,17 +186,25 @@ def test_damaged_checkpoints_are_left_out():
     assert shard.train().model.weights_digest == compute_expected_digest(records)
 
 
-def test_partial_copy_of_a_lost_batch_is_merged():
-    shard, records, catalog = InMemoryShard(), create_records(12), create_founding_catalog(ONE_SHARD)
+@pytest.mark.parametrize("ensemble_id", [0, 1], ids=["own ensemble", "deleted ensemble"])
+def test_partial_copy_of_a_lost_batch_is_merged(ensemble_id):
+    shard, records, catalog = InMemoryShard(), create_records(12), create_catalog(ensemble_id)
     shard.ingest(records)
     key, data = shard.objects.data.popitem()
     batch = read_stored_batch(InMemoryDisks({key: data}), key, catalog)
     ranges = [ByteRange(0, batch.index_size, batch.index_digest), find_shard_range(data[: batch.index_size], 0)]
     copy = encode_partial_copy(memoryview(data), ranges)
     for size in (0, 7, 20, 60, len(copy) - 1):
-        assert not SurvivingDisks.read_partial_copies(
-            InMemoryDisks({get_partial_copy_key(key): copy[:size]}), catalog, []
-        )
-    tables = SurvivingDisks.read_partial_copies(InMemoryDisks({get_partial_copy_key(key): copy}), catalog, [])
-    restore_shard(shard, partial_tables=tables[0])
+        assert not InMemoryDisks({get_partial_copy_key(key): copy[:size]}).read_unrouted_records(catalog, [])
+    tables = InMemoryDisks({get_partial_copy_key(key): copy}).read_unrouted_records(catalog, [])
+    restore_shard(shard, partial_tables=tables[catalog.ensembles[0].shard_indexes[0]])
     assert shard.train().model.weights_digest == compute_expected_digest(records)
+
+
+@pytest.mark.parametrize(("ensemble_id", "expected_count"), [(0, 0), (1, len(create_records(12)))])
+def test_records_of_a_batch_are_routed_again_only_if_all_its_ensembles_were_deleted(ensemble_id, expected_count):
+    shard, catalog = InMemoryShard(), create_catalog(ensemble_id)
+    shard.ingest(create_records(12))
+    disks = InMemoryDisks(shard.objects.data)
+    tables = disks.read_unrouted_records(catalog, [read_stored_batch(disks, key, catalog) for key in disks.data])
+    assert sum(table.num_rows for shard_tables in tables.values() for table in shard_tables) == expected_count

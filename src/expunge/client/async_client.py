@@ -21,6 +21,8 @@ from expunge.api import (
     Prediction,
     Promotion,
     QuorumStatus,
+    RecoveryAcceptance,
+    RecoveryReport,
     RetentionStatus,
     VersionInfo,
 )
@@ -456,6 +458,11 @@ class AsyncClient:
         body = encode_json({"max_age_days": max_age_days}, "max_age_days")
         reply = await self._gateways.call(HttpRequest("POST", "/v1/retention/confirmation", body))
         return decode_reply(reply, RetentionStatus)
+
+    async def accept_recovery(self) -> RecoveryReport | None:
+        """Return the report of the last recovery, and clear its health problem. None: there has been none."""
+        reply = await self._gateways.call(HttpRequest("POST", "/v1/recovery/acceptance"))
+        return decode_reply(reply, RecoveryAcceptance).report
 
     async def remove_node(self, name: str) -> None:
         """Declare the disk of the node `name` destroyed."""

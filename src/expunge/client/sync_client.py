@@ -233,6 +233,7 @@ class Client:
     wait_until_built = create_blocking_method(AsyncClient.wait_until_built)
     promote_ensemble = create_blocking_method(AsyncClient.promote_ensemble)
     delete_ensemble = create_blocking_method(AsyncClient.delete_ensemble)
+    accept_recovery = create_blocking_method(AsyncClient.accept_recovery)
     confirm_retention = create_blocking_method(AsyncClient.confirm_retention)
     remove_node = create_blocking_method(AsyncClient.remove_node)
     add_quorum_member = create_blocking_method(AsyncClient.add_quorum_member)

@@ -42,6 +42,7 @@ class ArchiveWriter:
         # term, or after a failure.
         self._needs_comparison, self._is_compared = True, False
         self._retry_time = self._version_write_time = self._erasure_write_time = -math.inf
+        self._sent_change_number = machine.header.change_number
         # Whether a write has finished since the last iteration.
         self.needs_iteration = False
         if self._progress.is_enabled:
@@ -86,9 +87,8 @@ class ArchiveWriter:
         head = self._machine.header.ledger_head
         if self._append is None and (self._needs_comparison or head.sequence > self._progress.sequence):
             self._needs_comparison = False
-            self._append = AppendToArchive(
-                head, self._machine.versions.header.version, [*self._progress.recent_entries]
-            )
+            version, change_number = self._machine.versions.header.version, self._machine.header.change_number
+            self._append = AppendToArchive(head, version, [*self._progress.recent_entries], change_number)
             self._commands.append(self._append)
 
     def _start_version_write(self, now: float) -> None:
@@ -101,13 +101,16 @@ class ArchiveWriter:
             scheduled_version = max(self._progress.version, self._append.version)
         else:
             scheduled_version = version  # The next append carries it.
+        change_number = self._machine.header.change_number
+        is_outdated = version > scheduled_version or change_number > self._sent_change_number
         if (
             self._machine.erasures.get_awaited_version() > scheduled_version
-            or (version > scheduled_version and elapsed_seconds >= WRITE_INTERVAL_SECONDS)
+            or (is_outdated and elapsed_seconds >= WRITE_INTERVAL_SECONDS)
             or elapsed_seconds >= PROBE_INTERVAL_SECONDS
         ):
             self._is_writing_version, self._version_write_time = True, now
-            self._commands.append(WriteArchiveVersion(version))
+            self._sent_change_number = change_number
+            self._commands.append(WriteArchiveVersion(version, change_number))
 
     def _start_erasure_write(self, now: float) -> None:
         pending_count = len(self._machine.purge.unarchived)

@@ -87,12 +87,14 @@ class AppendToArchive(Struct, frozen=True):
     version: int
     # The last entries through `head`. The driver reads any earlier ones from the ledger.
     recent_entries: list[LedgerEntry]
+    change_number: int = 0
 
 
 class WriteArchiveVersion(Struct, frozen=True):
-    """Make the committed `version` durable in the ledger archive."""
+    """Make the committed `version` and `change_number` durable in the ledger archive."""
 
     version: int
+    change_number: int = 0
 
 
 class ArchiveFinishedErasures(Struct, frozen=True):

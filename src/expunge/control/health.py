@@ -31,6 +31,7 @@ PROBLEM_SEVERITIES: dict[str, Severity] = {
     "trainers_down": "degraded",
     "predictors_down": "degraded",
     "objects_lost": "degraded",
+    "recovery_unaccepted": "degraded",
     "unread_data": "degraded",
     "copies_missing": "degraded",
     "unswept_directory": "degraded",

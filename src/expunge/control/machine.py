@@ -24,6 +24,7 @@ from expunge.control.loading import LoadedState, load_state
 from expunge.control.membership import Membership
 from expunge.control.publication import ModelPublisher
 from expunge.control.purge import PurgeTracker
+from expunge.control.recovery_report import RecoveryTracker
 from expunge.control.retention import RetentionManager
 from expunge.control.shards import ShardTransitions, create_snapshot
 from expunge.control.state import HEADER_KEY, UNREAD_DATA_KEY, Shard
@@ -75,6 +76,7 @@ class ControlMachine:
         self.membership = Membership(self.write_batch, stored, config.cluster, now)
         self.purge = PurgeTracker(self.membership, leader_term)
         self.unread_data = next(load_values(stored, UNREAD_DATA_KEY, protocol.UnreadData), None)
+        self.recovery = RecoveryTracker(self.write_batch, stored)
         self.archive = ArchiveProgress(has_archive, config.erasure.deadline_seconds)
         self.trainers = TrainerPool(are_segments_on_nodes=config.cluster.s3 is None)
         self.transitions = ShardTransitions(
@@ -185,7 +187,9 @@ class ControlMachine:
                     self.retention.compute_due_cutoff(self.unix_time),
                 )
             case protocol.CommitBatch():
-                return self._commit_batch(request, self.ingest.close_attempt(request.attempt_id))
+                batch_number = self._commit_batch(request, self.ingest.close_attempt(request.attempt_id))
+                self.header.change_number += request.object is not None
+                return batch_number
             case protocol.PinShard():
                 if request.needs_all_records and self.shards.pending_copy_counts[get_ensemble_id(request.shard_index)]:
                     raise EnsembleBusyError("records are still being copied to this ensemble: wait until it is settled")
@@ -203,11 +207,15 @@ class ControlMachine:
             case protocol.ConfirmRetention():
                 self.retention.confirm_setting(request.max_age_days, self.unix_time)
                 return msgspec.json.encode(self.retention.create_status(self.unix_time))
+            case protocol.AcceptRecovery():
+                return msgspec.json.encode(self.recovery.accept_report())
             case protocol.RemoveNode():
                 self.membership.remove_node(request.name, self.now)
                 self.purge.require_next_round()
             case protocol.CreateEnsemble() | protocol.PromoteEnsemble() | protocol.DeleteEnsemble():
+                catalog = self.shards.catalog
                 self._change_ensembles(request)
+                self.header.change_number += self.shards.catalog != catalog
                 return self.shards.catalog
         return None
 

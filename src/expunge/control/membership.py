@@ -60,20 +60,16 @@ def load_previous_directories(stored: Mapping[str, bytes]) -> list[MemberRecord]
     return list(load_values(stored, _PREVIOUS_DIRECTORY_PREFIX, MemberRecord))
 
 
-def save_restored_members(
-    write_batch: WriteBatch,
-    nodes: Iterable[NodeConfig],
-    old_members: Iterable[MemberRecord],
-    previous_directories: Iterable[MemberRecord],
-) -> None:
-    """Make `nodes` the members of a restored cluster, which still knows the old directories on its hosts."""
-    old_records = {record.node: record for record in old_members}
+def save_restored_members(write_batch: WriteBatch, nodes: Iterable[NodeConfig], stored: Mapping[str, bytes]) -> None:
+    """Make `nodes` and the members of the old state `stored` the members of a restored cluster."""
+    old_records = {record.node: record for record in load_members(stored)}
+    nodes = {node.name: node for node in (*old_records, *nodes)}.values()
     records = [old_records.get(node, MemberRecord(node)) for node in nodes]
     for record in records:
         write_batch.save(_MEMBER_PREFIX + record.node.name, record)
     # A node with another address belongs to a copy of the cluster, which is not responsible for these directories.
     unchanged_names = {record.node.name for record in records if record.node in old_records}
-    for record in previous_directories:
+    for record in load_previous_directories(stored):
         if record.node.name in unchanged_names:
             write_batch.save(_PREVIOUS_DIRECTORY_PREFIX + record.get_directory_id(), record)
 

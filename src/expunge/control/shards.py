@@ -68,9 +68,10 @@ def create_snapshot(shard: Shard, kind: JobKind, header: HeaderRecord) -> ShardS
     )
 
 
-def fence_stored_shard(record: ShardRecord, sequence: int) -> None:
+def fence_stored_shard(record: ShardRecord, sequence: int, cutoff_day: int = 0) -> None:
     """Fence a shard outside a leader's term. The caller saves `record`, and starts a version without its model."""
     record.required_sequence, record.model = max(record.required_sequence, sequence), None
+    record.cutoff_day = max(record.cutoff_day, cutoff_day)
 
 
 def _get_competing_attempt(shard: Shard, attempt: Attempt) -> Attempt | None:

@@ -44,6 +44,8 @@ class HeaderRecord(Struct, array_like=True):
     saved_at: float = 0
     # The highest `cutoff_day` in the ledger through `ledger_head`.
     cutoff_day: int = 0
+    # Rises with each ingest and each change of the ensembles, which the ledger archive cannot repeat after a rollback.
+    change_number: int = 0
 
 
 class ShardRecord(Struct, array_like=True):

@@ -21,7 +21,12 @@ from expunge.control.archive_progress import MAX_ACKNOWLEDGMENT_DELAY_SECONDS
 from expunge.control.ensemble_status import create_ensemble_status, list_ensemble_problems
 from expunge.control.health import CONTACT_TIMEOUT_SECONDS, add_verdict, create_problem
 from expunge.control.machine import ControlMachine
-from expunge.control.recovery import compute_desired_slot_count, estimate_recovery_seconds, estimate_recovery_work
+from expunge.control.recovery_report import describe_findings
+from expunge.control.retrain_estimate import (
+    compute_desired_slot_count,
+    estimate_recovery_seconds,
+    estimate_recovery_work,
+)
 from expunge.control.scheduler import get_job_priority, get_max_retrain_seconds, get_train_attempt
 from expunge.control.state import Shard
 from expunge.control.wave import WaveCounters
@@ -104,6 +109,12 @@ def _get_ensemble_fields(machine: ControlMachine, ensemble: EnsembleDefinition) 
 def _list_leader_problems(machine: ControlMachine) -> Iterator[Problem]:
     """Yield the problems that no field of the status implies."""
     yield from list_ensemble_problems(machine)
+    if recovery := machine.recovery.get_unseen_report():
+        yield create_problem(
+            "recovery_unaccepted",
+            f"The cluster has recovered at {recovery.recovered_at:%Y-%m-%d %H:%M:%S} UTC."
+            f" {' '.join(describe_findings(recovery))} Then run `expunge accept-recovery`.",
+        )
     if (retention := machine.retention.create_status(machine.unix_time)) and retention.unconfirmed_cutoff:
         yield create_problem(
             "retention_unconfirmed",

@@ -11,6 +11,7 @@ one range holds markers (`revisions.py`) for every shard that the batch is commi
 
 import functools
 from collections import Counter
+from collections.abc import Iterable
 from dataclasses import dataclass
 
 import numpy as np
@@ -188,15 +189,20 @@ def verify_batch(data: bytes | memoryview, key: str, layouts: Layouts, last_ense
     return BatchObject(ObjectReference(key, len(data), blake3(data).digest()), index_size, blake3(index).digest())
 
 
-def decode_listed_ranges(index: memoryview, ranges: list[memoryview], layouts: Layouts) -> dict[int, pa.RecordBatch]:
-    """Return, by shard index, the records of the `ranges` whose digest and shard the unverified `index` confirms."""
-    ranges_by_digest, records_by_shard = {blake3(data).digest(): data for data in ranges}, {}
-    for shard_index, _, _, digest in np.frombuffer(index, _INDEX_ENTRY, offset=len(_HEADER)).tolist():
-        if digest in ranges_by_digest and (layout := layouts.get(get_ensemble_id(shard_index))):
-            records = decode_shard_range(bytes(ranges_by_digest[digest]), layout, has_revision_format(index))
-            if (compute_shard_indexes(records["user_id"], layout) == get_local_index(shard_index)).all():
-                records_by_shard[shard_index] = records
-    return records_by_shard
+def list_ranges(index: bytes | memoryview) -> dict[int, ByteRange]:
+    """Return the ranges of records by shard index, given the first `index_size` bytes of a batch."""
+    entries = np.frombuffer(index, _INDEX_ENTRY, offset=len(_HEADER)).tolist()
+    return {shard_index: ByteRange(*fields) for shard_index, *fields in entries if shard_index != MARKER_RANGE_INDEX}
+
+
+def decode_listed_ranges(
+    index: bytes | memoryview, ranges: Iterable[bytes | memoryview], ensemble: EnsembleConfig
+) -> list[pa.RecordBatch]:
+    """Return the records of the `ranges` whose digest is in the unverified `index`. Any `ensemble` gives the schema."""
+    digests, has_revisions = {part.digest for part in list_ranges(index).values()}, has_revision_format(index)
+    return [
+        decode_shard_range(bytes(data), ensemble, has_revisions) for data in ranges if blake3(data).digest() in digests
+    ]
 
 
 def decode_shard_range(

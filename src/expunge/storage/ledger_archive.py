@@ -7,6 +7,7 @@ One location holds the archives of any number of clusters, and of their copies:
     CLUSTER/ID/settings/id-rules                                      the IdRules of the tombstones, as JSON
     CLUSTER/ID/settings/successor                                     after a move, the next ArchiveRecord, as JSON
     CLUSTER/ID/watermarks/GENERATION_SEQUENCE_VERSION                 empty; the search for the head starts here
+    CLUSTER/ID/changes/CHANGE_NUMBER                                  empty; see `HeaderRecord.change_number`
     CLUSTER/ID/GENERATION_entries_BLOCK/FIRST_LAST_DIGEST_VERSION     the entries with sequences FIRST to LAST
     CLUSTER/ID/GENERATION_erasures_BLOCK/DIGEST                       finished erasures
 
@@ -120,6 +121,8 @@ class LedgerArchive:
         # What is known to be durable. The archive holds more if another process has written since `load_position`.
         self.head = LedgerHead()
         self.version = 0
+        # None in an archive of release 0.2.0.
+        self.change_number: int | None = None
         # The sequence of the watermark that `load_position` found.
         self._watermark_sequence = 0
 
@@ -129,7 +132,7 @@ class LedgerArchive:
         return max(self.head.sequence, self._watermark_sequence)
 
     async def load_position(self) -> None:
-        """Set `head` and `version`, from file names alone."""
+        """Set `head`, `version` and `change_number`, from file names alone."""
         self._watermark_names = await self._files.list_names(f"{self.id}/watermarks")
         watermarks = []
         for name in self._watermark_names:
@@ -150,6 +153,8 @@ class LedgerArchive:
         self.head = max((file.head for file in entry_files), key=lambda head: head.sequence, default=LedgerHead())
         versions = [watermark.version for watermark in watermarks] + [file.version for file in entry_files]
         self.version = max(versions, default=0)
+        change_names = await self._files.list_names(f"{self.id}/changes")
+        self.change_number = max(map(int, filter(str.isdecimal, change_names)), default=None)
 
     # Identity
 
@@ -182,18 +187,6 @@ class LedgerArchive:
     async def read_first_version(self) -> int:
         """Return the lowest version that was archived with an entry, or `version` if there is no entry."""
         return min((file.version for file in await self._list_entry_files(0)), default=self.version)
-
-    async def iterate_entries(self, after_sequence: int, head: LedgerHead) -> AsyncIterator[list[LedgerItem]]:
-        """Yield pages of the chain that ends with `head`, in descending order, down to `after_sequence` + 1."""
-        while head.sequence > after_sequence:
-            items_by_head = await self._read_entries(get_block_index(head.sequence), after_sequence)
-            page = []
-            while head.sequence > after_sequence and (item := items_by_head.get(head)):
-                page.append(item)
-                head = get_parent_head(item)
-            if not page:
-                raise MissingEntryError(f"the archive {self.id} lacks the entry with sequence={head.sequence}")
-            yield page
 
     async def iterate_intact_entries(self) -> AsyncIterator[list[LedgerItem]]:
         """Yield pages of all entries in descending order. They skip those of missing or damaged files."""
@@ -286,6 +279,13 @@ class LedgerArchive:
             old_names, self._watermark_names = set(self._watermark_names) - {name}, [name]
         await self.delete_files(f"{directory}/{name}" for name in old_names)
 
+    async def write_change_number(self, change_number: int) -> None:
+        """Record the committed `change_number`, unless the archive has it or a higher one."""
+        if (old_number := self.change_number) is None or change_number > old_number:
+            await self._files.write_file(f"{self.id}/changes/{change_number}", b"")
+            self.change_number = max(self.change_number or 0, change_number)
+            await self.delete_files([] if old_number is None else [f"{self.id}/changes/{old_number}"])
+
     async def put_erasures(self, erasures: Iterable[ErasureDetails]) -> None:
         """Store finished erasures, whose receipts would otherwise be lost with the ledger."""
         erasures_by_block: dict[int, list[ErasureDetails]] = {}
@@ -372,10 +372,6 @@ class LedgerArchive:
                 else:
                     values += file_values
         return values, damaged_keys
-
-
-class MissingEntryError(UnavailableError):
-    """The archive answers, but does not hold the requested entry."""
 
 
 def _encode_file(values: Sequence[Message]) -> bytes:

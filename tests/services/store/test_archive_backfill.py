@@ -1,26 +1,30 @@
 """Copies between a real ledger and its archive that span several pages and blocks."""
 
+import dataclasses
 import shutil
 from pathlib import Path
 
 import pytest
 
-from expunge.control.rollback import ArchiveRelation
-from expunge.errors import LedgerRolledBackError
 from expunge.formats import ErasureDetails, ErasureStatus, LedgerHead
+from expunge.recovery.archive_relation import ArchiveRelation
+from expunge.recovery.evidence import Consent, LedgerContents
+from expunge.recovery.ledger_copies import LedgerCopies
+from expunge.recovery.plan import plan_recovery
 from expunge.services.controller.archive_client import backfill_archive, compare_archive
 from expunge.services.controller.archive_monitor import scrub_block
-from expunge.services.controller.ledger_check import find_missing_entry, repair_ledger
 from expunge.storage.archive_files import open_archive_files
 from expunge.storage.ledger import get_entry_head
 from expunge.storage.ledger_archive import SEQUENCES_PER_BLOCK, ArchiveLocation
+from expunge.storage.ledger_check import find_missing_entry
 from tests.storage.test_ledger_archive import OWNER, create_chain, read_chain, write_archive
+from tests.support.recovery import create_evidence
 from tests.support.store_cluster import run_store_cluster
 
 
 async def test_long_ledger_is_back_filled_and_a_gap_below_its_head_is_repaired(tmp_path):
     items = create_chain(2 * SEQUENCES_PER_BLOCK + 300)
-    head, details = get_entry_head(items[-1]), ErasureDetails(ErasureStatus("erasure-1500", 1500, 1, 0), [])
+    head, details = get_entry_head(items[-1]), ErasureDetails(ErasureStatus("erasure-1500", 1500, 1, 0, 1, 1, 1, 1), [])
     files = open_archive_files(str(tmp_path), "archive")
     archive = await write_archive(files, items[:7])
     foreign_archive = await write_archive(open_archive_files(str(tmp_path), "foreign"), create_chain(3, "other"))
@@ -33,16 +37,19 @@ async def test_long_ledger_is_back_filled_and_a_gap_below_its_head_is_repaired(t
         await backfill_archive(ledger, archive, head)
         assert await read_chain(files) == items
         comparison = await compare_archive(ledger, archive, get_entry_head(items[9]), 7)
-        assert (comparison.relation, comparison.archive_items) == (ArchiveRelation.AHEAD, items[10:])
+        assert comparison.relation is ArchiveRelation.AHEAD
 
     shutil.rmtree(tmp_path / "nodes")
     async with run_store_cluster(tmp_path / "nodes", 3) as cluster:
         ledger = cluster.open_ledger()
         await ledger.merge_items(items[-1:])
         assert await find_missing_entry(ledger, head, 1) == get_entry_head(items[-2])
-        with pytest.raises(LedgerRolledBackError):
-            await repair_ledger(ledger, head, 1, [foreign_archive], [])
-        await repair_ledger(ledger, head, 1, [foreign_archive, archive], [])
+        copies = LedgerCopies(key_fingerprint=b"")
+        nodes = await copies.read_nodes(ledger, reads_all_nodes=False)
+        evidence = dataclasses.replace(create_evidence(nodes, metadata=LedgerContents({}, 1, head)), consent=Consent())
+        assert plan_recovery(evidence).refusal
+        evidence = dataclasses.replace(evidence, archives=[await copies.read_archive(archive)])
+        await copies.write_chain(ledger, evidence, plan_recovery(evidence))
         assert len(await ledger.read_entries(LedgerHead(), head)) == len(items)
         assert await ledger.get_erasures([details.status.id]) == {details.status.id: details}
 
@@ -72,7 +79,7 @@ async def test_scrub_repairs_entries_and_finished_erasures_of_every_block(tmp_pa
     assert len(await anext(archive.iterate_erasures(1, 2))) == 2
 
 
-async def test_comparison_skips_gaps_and_lists_them(tmp_path):
+async def test_comparison_and_plan_skip_gaps(tmp_path):
     items, files = create_chain(6), open_archive_files(str(tmp_path), "archive")
     await (await write_archive(files, items)).write_watermark(6)
     entry_paths = sorted(tmp_path.glob("archive/*/*_entries_*/*"))
@@ -82,5 +89,9 @@ async def test_comparison_skips_gaps_and_lists_them(tmp_path):
     async with run_store_cluster(tmp_path / "nodes", 3) as cluster:
         await cluster.open_ledger().merge_items(items[:2])
         comparison = await compare_archive(cluster.open_ledger(), archive, get_entry_head(items[1]), 2)
-    assert (comparison.relation, comparison.missing_sequences) == (ArchiveRelation.AHEAD, [4, 6])
-    assert comparison.archive_items == [items[2], items[4]]
+        copies = LedgerCopies(key_fingerprint=b"")
+        nodes = await copies.read_nodes(cluster.open_ledger(), reads_all_nodes=False)
+    assert comparison.relation is ArchiveRelation.AHEAD
+    plan = plan_recovery(dataclasses.replace(create_evidence(nodes), archives=[await copies.read_archive(archive)]))
+    assert list(plan.erasures.erasures) == [f"erasure-{sequence}" for sequence in (1, 2, 3, 5)]
+    assert plan.refusal and plan.record.report.lost_sequence == 4

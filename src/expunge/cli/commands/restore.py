@@ -1,13 +1,14 @@
 """`expunge restore`."""
 
 import contextlib
+import sys
 from pathlib import Path
 from typing import Literal
 
 from expunge.cli.connection import DEFAULT_DATA_DIRECTORY
 from expunge.cli.output import create_progress, print_result
 from expunge.cluster.backup.directory import Backup
-from expunge.cluster.backup.restoration import RestoreOptions, RestoreResult
+from expunge.cluster.backup.restoration import RestoreObserver, RestoreOptions, RestoreResult
 from expunge.cluster.backup.restore_processes import restore_deployment
 from expunge.cluster.deployment import (
     SECRETS_FILE_NAME,
@@ -18,9 +19,8 @@ from expunge.cluster.deployment import (
 )
 from expunge.cluster.files import lock_data_directory
 from expunge.config import ClusterConfig
+from expunge.control.recovery_report import describe_findings, join_names
 from expunge.errors import InvalidInputError
-
-_MAX_LISTED_NAMES = 5
 
 
 def run_restore(
@@ -101,13 +101,17 @@ def run_restore(
             deployment = resolve_local_deployment(data_directory, config, nodes, metadata, base_port)
         progress = stack.enter_context(create_progress())
         task_id = progress.add_task("Restoring shards", total=None)
-        result = restore_deployment(
-            deployment,
-            Backup(backup) if backup else None,
-            options,
-            lambda count, total: progress.update(task_id, completed=count, total=total),
-        )
-    print_result(result, _describe_result(result), json)
+
+        def report_progress(count: int, total: int) -> None:
+            progress.update(task_id, completed=count, total=total)
+
+        def report_result(result: RestoreResult) -> None:
+            progress.stop()
+            print_result(result, _describe_result(result), json)
+            sys.stdout.flush()
+
+        observer = RestoreObserver(report_progress, report_result)
+        restore_deployment(deployment, Backup(backup) if backup else None, options, observer)
 
 
 def _describe_result(result: RestoreResult) -> str:
@@ -118,23 +122,12 @@ def _describe_result(result: RestoreResult) -> str:
     ]
     if result.renumbered_erasure_count:
         lines.append(f"Merged {result.renumbered_erasure_count:,} erasures from another history of the ledger.")
-    if result.lost_erasure_ids:
-        lines.append(
-            f"Warning: send these lost erasures again before any traffic: {_join_names(result.lost_erasure_ids)}."
-        )
-    if result.missing_keys:
-        lines.append(
-            f"Warning: no disk has a valid copy of {_join_names(result.missing_keys)}. Records that neither the backup"
-            " nor another object holds are missing, so ingest them again."
-        )
+    lines += (f"Warning: {finding}" for finding in describe_findings(result.report))
+    if result.report.has_unread_archive:
+        lines.append("Warning: a ledger archive could not be read, so its erasures may be lost.")
     if unread_names := [*result.unread_nodes, *result.unread_keys]:
         lines.append(
-            f"Warning: could not read {_join_names(unread_names)}. That data is kept, and blocks every purge until"
+            f"Warning: could not read {join_names(unread_names)}. That data is kept, and blocks every purge until"
             " `expunge restore --from-disks` merges it, or deletes it with --discard-unread."
         )
     return "\n".join(lines)
-
-
-def _join_names(names: list[str]) -> str:
-    omitted_count = len(names) - _MAX_LISTED_NAMES
-    return ", ".join(names[:_MAX_LISTED_NAMES]) + (f" and {omitted_count:,} more" if omitted_count > 0 else "")

@@ -10,9 +10,9 @@ from collections.abc import Iterable, Iterator
 
 from msgspec import msgpack
 
-from expunge.control.ledger_merge import find_missing_sequence
 from expunge.errors import InvalidInputError
 from expunge.formats import LedgerEntry, LedgerHead
+from expunge.recovery.ledger_merge import find_missing_sequence
 from expunge.storage.ledger import ENTRY_PREFIX, WATERMARK_KEY
 from expunge.storage.ledger_protocol import LedgerItem, create_item
 from expunge.storage.objects import compute_digest

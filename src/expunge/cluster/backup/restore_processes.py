@@ -7,28 +7,27 @@ from collections.abc import AsyncIterator
 
 from expunge.cluster.backup.directory import Backup
 from expunge.cluster.backup.metadata_recovery import connect_to_metadata, start_local_metadata
-from expunge.cluster.backup.record_merge import ReportProgress
-from expunge.cluster.backup.restoration import LedgerLoss, Restoration, RestoreOptions, RestoreResult
+from expunge.cluster.backup.restoration import LedgerLoss, Restoration, RestoreObserver, RestoreOptions, describe_disks
 from expunge.cluster.deployment import Deployment, read_stored_cluster, store_deployment
 from expunge.cluster.ports import is_listening
 from expunge.cluster.quorum_keeper import fetch_current_quorum
 from expunge.cluster.supervisor import Supervisor
 from expunge.cluster.validation import check_machine
-from expunge.config import ProcessSettings, Service
+from expunge.config import ProcessSettings, Service, TrainingSpecification
 from expunge.control.quorum import compute_majority_size
-from expunge.control.restore_plan import LOST_LEDGER_ADVICE
 from expunge.control.start_rule import count_tolerated_absences
 from expunge.data.keys import compute_key_fingerprint
 from expunge.errors import ConflictError, InvalidInputError, UnavailableError
 from expunge.formats import ClusterIdentity
 from expunge.models.registry import load_model
+from expunge.recovery.plan import LOST_LEDGER_ADVICE
 from expunge.storage.commit_log import LeadershipLostError, read_position
 from expunge.transport.rpc import RpcPool
 
 
 def restore_deployment(
-    deployment: Deployment, backup: Backup | None, options: RestoreOptions, report_progress: ReportProgress
-) -> RestoreResult:
+    deployment: Deployment, backup: Backup | None, options: RestoreOptions, observer: RestoreObserver
+) -> None:
     """Restore the cluster of `deployment`. For `expunge up`, the caller holds the lock of the data directory."""
     if backup is None and deployment.config.cluster.s3:
         # A copied directory must be refused here: its new prefix would be empty, and so would the restored cluster.
@@ -36,16 +35,31 @@ def restore_deployment(
     deployment = dataclasses.replace(deployment, is_restoring=True)
     if backup:
         deployment = deployment.inherit_specification(backup.ledger.identity.specification)
+    elif deployment.node_name:
+        deployment = deployment.inherit_specification(asyncio.run(_fetch_disk_specification(deployment)))
     specification = deployment.config.get_specification()
     key_fingerprint = compute_key_fingerprint(bytes.fromhex(deployment.secrets.tombstone_key))
     identity = ClusterIdentity(specification, load_model(specification).version, key_fingerprint)
     if backup:
         _check_backup_identity(backup.ledger.identity, identity)
     if deployment.node_name:
-        return asyncio.run(_restore_with_running_processes(deployment, identity, backup, options, report_progress))
+        asyncio.run(_restore_with_running_processes(deployment, identity, backup, options, observer))
+        return
     _check_ledger_directories(deployment, options.accepted_loss)
     check_machine(deployment.list_processes())
-    return asyncio.run(_restore_with_own_processes(deployment, identity, backup, options, report_progress))
+    asyncio.run(_restore_with_own_processes(deployment, identity, backup, options, observer))
+
+
+async def _fetch_disk_specification(deployment: Deployment) -> TrainingSpecification | None:
+    """Return the specification of the surviving disks. This machine's data directory may be another one, or empty."""
+    settings = deployment.list_processes()[0]
+    await _check_cluster_is_stopped(settings)
+    async with _open_pool(settings) as pool:
+        disks = (await describe_disks(pool, settings.config.cluster.nodes)).values()
+    # A node with an empty disk has the defaults of a new cluster. With s3, a surviving disk may hold no object either.
+    new_specification = deployment.inherit_specification(None).config.get_specification()
+    disk = max(disks, key=lambda disk: (bool(disk.groups), disk.specification != new_specification), default=None)
+    return disk.specification if disk else None
 
 
 def _check_backup_identity(backup: ClusterIdentity, cluster: ClusterIdentity) -> None:
@@ -94,8 +108,8 @@ async def _restore_with_running_processes(
     identity: ClusterIdentity,
     backup: Backup | None,
     options: RestoreOptions,
-    report_progress: ReportProgress,
-) -> RestoreResult:
+    observer: RestoreObserver,
+) -> None:
     settings = deployment.list_processes(await fetch_current_quorum(deployment))[0]
     await _check_cluster_is_stopped(settings)
     async with contextlib.AsyncExitStack() as stack:
@@ -111,7 +125,7 @@ async def _restore_with_running_processes(
                 " directory of each, and start them again with --restore"
             ) from error
         try:
-            return await restoration.restore_cluster(store, report_progress, holds_directory_lock=False)
+            await restoration.restore_cluster(store, observer)
         except LeadershipLostError as error:
             raise ConflictError(
                 f"this restore did not commit: {error}. If another restore is running, let it finish. Unless the"
@@ -124,8 +138,8 @@ async def _restore_with_own_processes(
     identity: ClusterIdentity,
     backup: Backup | None,
     options: RestoreOptions,
-    report_progress: ReportProgress,
-) -> RestoreResult:
+    observer: RestoreObserver,
+) -> None:
     settings, stored = deployment.list_processes()[0], read_stored_cluster(deployment.data_directory)
     if stored is None and deployment.config.cluster.etcd_endpoints:
         await _check_etcd_prefix_is_unused(settings)
@@ -140,7 +154,7 @@ async def _restore_with_own_processes(
         store = await stack.enter_async_context(
             start_local_metadata(deployment, replaces_metadata=options.replaces_metadata)
         )
-        return await restoration.restore_cluster(store, report_progress, holds_directory_lock=True)
+        await restoration.restore_cluster(store, observer)
 
 
 @contextlib.asynccontextmanager

@@ -4,23 +4,22 @@ import asyncio
 import contextlib
 import itertools
 from collections import defaultdict
-from collections.abc import Coroutine, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Coroutine, Iterator, Mapping, Sequence
 from concurrent.futures import Future
 from typing import Any, TypeVar
 
 import pyarrow as pa
 
-from expunge.catalog import Catalog, get_ensemble_id, get_layouts
+from expunge.catalog import Catalog, get_ensemble_id
 from expunge.config import NodeConfig
-from expunge.control.restore_plan import DiskEvidence
-from expunge.data.batches import decode_listed_ranges
-from expunge.data.object_kinds import PARTIAL_COPY_GROUP, get_object_kind
+from expunge.data.batches import decode_listed_ranges, list_ranges
+from expunge.data.object_kinds import PARTIAL_COPY_GROUP, ObjectKind, get_object_kind
 from expunge.data.parallel import map_in_threads
+from expunge.data.placement import compute_shard_indexes, group_rows
 from expunge.data.shard_manifest import ShardManifest
 from expunge.errors import InvariantError, NotFoundError, ObjectUnavailableError
 from expunge.formats import (
     BATCH_GROUP,
-    EPOCH_SHIFT,
     BatchObject,
     ByteRange,
     ObjectReference,
@@ -29,6 +28,8 @@ from expunge.formats import (
     parse_shard_group,
 )
 from expunge.protocol import Request
+from expunge.recovery.evidence import Inventory, StoredManifest
+from expunge.recovery.history import get_attempt_id
 from expunge.services.store.catalog_copy import read_bucket_catalog
 from expunge.storage.bucket import Bucket
 from expunge.storage.object_files import KEY_PATTERN
@@ -85,41 +86,52 @@ class SurvivingDisks:
         groups = [get_shard_group(index) for index in self.manifests if get_ensemble_id(index) > catalog.last_id]
         return [key for group in groups for key in self.list_keys(group) if get_object_kind(key).holds_records]
 
-    def collect_evidence(self) -> DiskEvidence:
-        sequences: dict[int, int] = defaultdict(int)
-        for manifests in self.manifests.values():
-            for key, manifest in manifests.items():
-                epoch = _get_attempt_id(key) >> EPOCH_SHIFT
-                sequences[epoch] = max(sequences[epoch], manifest.erasure_sequence)
-        attempt_ids = (_get_attempt_id(key) for holders in self._holders.values() for key in holders)
-        return DiskEvidence(max(attempt_ids, default=0), sequences)
-
-    def list_latest_manifest_keys(self, catalog: Catalog) -> list[str]:
-        return [
-            max(manifests, key=_get_attempt_id)
-            for index, manifests in self.manifests.items()
-            if manifests and catalog.find_ensemble(get_ensemble_id(index))
-        ]
-
-    def list_segments(self, manifest_keys: Sequence[str]) -> dict[str, list[ObjectReference]]:
-        """Return the segments and marker runs of each of `manifest_keys` that is readable."""
-        manifests = {key: manifest for stored in self.manifests.values() for key, manifest in stored.items()}
-        return {key: manifests[key].list_irreplaceable_objects() for key in manifest_keys if key in manifests}
+    def create_inventory(self) -> Inventory:
+        keys = [key for holders in self._holders.values() for key in holders]
+        manifests = {
+            shard_index: {
+                key: StoredManifest(item.erasure_sequence, [part.key for part in item.list_irreplaceable_objects()])
+                for key, item in stored.items()
+            }
+            for shard_index, stored in self.manifests.items()
+        }
+        readable_keys = {key for key in keys if get_object_kind(key) is not ObjectKind.MANIFEST}
+        return Inventory(
+            last_attempt_id=max(map(get_attempt_id, keys), default=0),
+            readable_keys=readable_keys.union(*manifests.values()),
+            disk_ids=frozenset(description.disk_id for description in self.descriptions.values()),
+            manifests=manifests,
+            catalogs=self.catalogs,
+        )
 
     def verify_batches(self, catalog: Catalog) -> dict[str, BatchObject | None]:
         """Return every batch by key, or None for one without a valid copy."""
         keys = self.list_keys(BATCH_GROUP)
         return dict(zip(keys, map_in_threads(lambda key: read_stored_batch(self, key, catalog), keys), strict=True))
 
-    def read_partial_copies(self, catalog: Catalog, batch_keys: Iterable[str]) -> dict[int, list[pa.Table]]:
-        """Return, by shard index, the records in the partial copies of all batches other than `batch_keys`."""
-        tables, layouts = defaultdict(list), get_layouts(catalog.ensembles)
-        keys = set(self.list_keys(PARTIAL_COPY_GROUP)) - set(map(get_partial_copy_key, batch_keys))
+    def read_unrouted_records(self, catalog: Catalog, batches: Sequence[BatchObject]) -> dict[int, list[pa.Table]]:
+        """Return, by shard index, the records that no range of the verified `batches` gives to a shard of `catalog`.
+
+        They are in the partial copies of lost batches, and in the batches that were written only for ensembles which
+        have since been deleted. Whichever ensemble a range was written for, its records go to all.
+        """
+        layout, ranges = catalog.get_ensemble(None).specification.ensemble, []
+        keys = set(self.list_keys(PARTIAL_COPY_GROUP)) - {get_partial_copy_key(item.reference.key) for item in batches}
         for data in itertools.chain.from_iterable(map(self.iterate_copies, sorted(keys))):
             with contextlib.suppress(InvariantError, ValueError):  # A partial copy has no fsync, so it may be torn.
-                index, *ranges = split_partial_copy(data)
-                for shard_index, records in decode_listed_ranges(index, ranges, layouts).items():
-                    tables[shard_index].append(pa.table(records))
+                index, *parts = split_partial_copy(data)
+                ranges += decode_listed_ranges(index, parts, layout)
+        index_ranges = [(batch.reference, ByteRange(0, batch.index_size, batch.index_digest)) for batch in batches]
+        for batch, batch_index in zip(batches, self.start_get_ranges(index_ranges).result(), strict=True):
+            byte_ranges = list_ranges(batch_index)
+            if not any(catalog.find_ensemble(get_ensemble_id(shard_index)) for shard_index in byte_ranges):
+                reads = self.start_get_ranges([(batch.reference, part) for part in byte_ranges.values()])
+                ranges += decode_listed_ranges(batch_index, reads.result(), layout)
+        tables = defaultdict(list)
+        for records, ensemble in itertools.product(map(pa.table, ranges), catalog.ensembles):
+            local_indexes = compute_shard_indexes(records["user_id"], ensemble.specification.ensemble)
+            for local_index, rows in group_rows(local_indexes):
+                tables[ensemble.shard_indexes[local_index]].append(records.take(rows))
         return tables
 
     def list_keys(self, group: str) -> list[str]:
@@ -168,8 +180,3 @@ class SurvivingDisks:
 
     async def _call_store(self, node: NodeConfig, request: Request[Result]) -> Result:
         return await self._pool.call(node.host, node.get_port("store"), request, _TIMEOUT_SECONDS)
-
-
-def _get_attempt_id(key: str) -> int:
-    _, attempt_id = parse_object_key(key)
-    return attempt_id

@@ -6,7 +6,7 @@ from collections import deque
 from expunge.control.machine import ControlMachine
 from expunge.control.planning.trainers import SimulatedTrainers
 from expunge.control.planning.workload import Layout
-from expunge.control.recovery import compute_desired_slot_count, estimate_recovery_work
+from expunge.control.retrain_estimate import compute_desired_slot_count, estimate_recovery_work
 from expunge.protocol import WORKER_NAME_PREFIX, PollJobs
 
 # The metric is read at the longer of these shares of the deadline and of the elapsed time.

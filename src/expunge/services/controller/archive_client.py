@@ -11,9 +11,9 @@ from msgspec.structs import replace
 
 from expunge.config import ProcessSettings
 from expunge.control import events
-from expunge.control.rollback import ArchiveRelation, classify_archive
 from expunge.errors import ArchiveForkedError, UnavailableError
 from expunge.formats import EPOCH_SHIFT, LedgerHead
+from expunge.recovery.archive_relation import ArchiveRelation, classify_archive
 from expunge.storage.archive_search import (
     NO_LOCATION,
     ArchiveSearch,
@@ -40,12 +40,8 @@ class RollbackSuspectedError(LeadershipLostError):
 @dataclass(frozen=True)
 class ArchiveComparison:
     relation: ArchiveRelation
-    # The archive's intact entries after the last one that both chains have, in ascending order.
-    archive_items: list[LedgerItem]
     # After a fork, the digest of the first entry of the cluster's branch.
     branch_digest: bytes
-    # The sequences after that common entry whose files the archive has lost.
-    missing_sequences: list[int]
 
 
 async def compare_archive(ledger: Ledger, archive: LedgerArchive, head: LedgerHead, version: int) -> ArchiveComparison:
@@ -70,9 +66,7 @@ async def compare_archive(ledger: Ledger, archive: LedgerArchive, head: LedgerHe
     # The cluster may be ahead by its whole ledger, so its entries are kept in memory only after a fork.
     local_entries = await ledger.read_entries(common_head, head) if archive_items else []
     relation = classify_archive(list(map(decode_entry, archive_items)), local_entries, archive.version, version)
-    intact_sequences = {get_entry_head(item).sequence for item in archive_items}
-    missing_sequences = sorted(set(range(common_head.sequence + 1, archive.last_sequence + 1)) - intact_sequences)
-    return ArchiveComparison(relation, archive_items, branch_digest, missing_sequences)
+    return ArchiveComparison(relation, branch_digest)
 
 
 async def _iterate_ledger(ledger: Ledger, head: LedgerHead) -> AsyncIterator[LedgerItem]:
@@ -229,6 +223,7 @@ class ArchiveSession:
             elif isinstance(command, events.WriteArchiveVersion):
                 # A write succeeds even after the archive was deleted or replaced.
                 await archive.check_marker(self.record.marker)
+                await archive.write_change_number(command.change_number)
                 if command.version > archive.version:
                     await archive.write_watermark(command.version)
             else:
@@ -249,6 +244,7 @@ class ArchiveSession:
         if comparison.relation is not ArchiveRelation.BEHIND_OR_EQUAL:
             raise RollbackSuspectedError(f"the ledger archive is {comparison.relation.name.lower()}")
         # This proves that the archive is writable, and records the version before a back-fill, which may take long.
+        await archive.write_change_number(command.change_number)
         await archive.write_watermark(command.version)
         await self._append_entries(archive, command)
         self.record = await self.client.record_archive(archive)
@@ -259,4 +255,7 @@ class ArchiveSession:
         items = [create_entry_item(entry) for entry in entries]
         await backfill_archive(self.client.ledger, archive, get_parent_head(items[0]) if items else command.head)
         if items:
-            await archive.append_entries(items, command.version)
+            # An acknowledgment waits for both, so they run in parallel.
+            await asyncio.gather(
+                archive.append_entries(items, command.version), archive.write_change_number(command.change_number)
+            )

@@ -2,10 +2,12 @@
 
 from expunge.catalog import Catalog, EnsembleDefinition, resolve_catalog
 from expunge.config import ProcessSettings
-from expunge.protocol import GetCatalog
+from expunge.errors import UnavailableError
+from expunge.protocol import GetCatalog, GetLedgerHead
 from expunge.services.leader_client import LeaderClient
 from expunge.services.node_ledger import NodeLedger
 from expunge.services.tombstone_follower import TombstoneFollower
+from expunge.storage.ledger_check import find_missing_entry
 from expunge.storage.object_backends import open_object_store
 from expunge.storage.quorum_view import open_quorum_view
 from expunge.transport.rpc import RpcPool
@@ -36,6 +38,11 @@ class GatewayContext:
     async def fetch_ensemble(self, name: str | None = None) -> EnsembleDefinition:
         """Return the ensemble `name`, or the promoted one. Raises NotFoundError."""
         return (await self.fetch_catalog()).get_ensemble(name)
+
+    async def check_ledger(self) -> None:
+        """Raise UnavailableError if the ledger awaits a repair. It may then lack finished erasures."""
+        if head := await find_missing_entry(self.ledger, await self.leader.call(GetLedgerHead())):
+            raise UnavailableError(f"the ledger lacks the entry with sequence={head.sequence}, and awaits its repair")
 
     async def close(self) -> None:
         await self.objects.close()

@@ -145,6 +145,9 @@ class ErasureService:
         statuses = await self._context.leader.call(GetErasures(erasure_ids))
         finished_ids = set(erasure_ids) - {status.id for status in statuses}
         finished = await self._context.ledger.get_erasures(list(finished_ids))
+        if missing_ids := finished_ids - finished.keys():
+            await self._context.check_ledger()
+            finished |= await self._context.ledger.get_erasures(list(missing_ids))  # A repair may have just ended.
         self._publish_statuses(statuses + [details.status for details in finished.values()])
         return [None] * len(erasure_ids)
 

@@ -179,6 +179,7 @@ class PrivacyRoutes:
         # An erasure moves from the leader to the ledger, so this order cannot miss it.
         unfinished = await context.leader.call(protocol.GetErasures(None))
         unix_time = time.time()
+        await context.check_ledger()
         finished = await context.ledger.list_erasure_statuses(start_time, end_time)
         cluster = await self._fetch_status(None)
         others = [await self._fetch_status(item.name) for item in cluster.ensembles if item.name != cluster.ensemble]

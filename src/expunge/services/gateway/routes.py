@@ -108,6 +108,9 @@ class CoreRoutes:
                 self.confirm_retention,
                 Contract(api.RetentionStatus, [api.RetentionConfirmation]),
             ),
+            Endpoint(
+                "POST", "/v1/recovery/acceptance", "admin", self.accept_recovery, Contract(api.RecoveryAcceptance)
+            ),
             *EnsembleRoutes(self._context).list_endpoints(),
             *QuorumRoutes(self._context.leader).list_endpoints(),
             *PrivacyRoutes(self._context, self.shards).list_endpoints(),
@@ -187,6 +190,10 @@ class CoreRoutes:
         body = decode_body(await read_body(request, MAX_BODY_BYTES), api.RetentionConfirmation)
         status = await self._context.leader.call(protocol.ConfirmRetention(body.max_age_days))
         return Response(status, media_type="application/json")
+
+    async def accept_recovery(self, request: Request) -> Response:
+        """Return the report of the last recovery, and clear its health problem."""
+        return Response(await self._context.leader.call(protocol.AcceptRecovery()), media_type="application/json")
 
     async def remove_node(self, request: Request) -> Response:
         """Declare a node's disk destroyed."""

@@ -4,9 +4,9 @@ import random
 
 import pytest
 
-from expunge.control.ledger_merge import compute_head, find_missing_sequence, merge_entries
 from expunge.errors import InvariantError
 from expunge.formats import TOMBSTONE_BYTES, LedgerEntry, LedgerErasure, LedgerHead
+from expunge.recovery.ledger_merge import compute_head, find_missing_sequence, merge_entries
 
 MERGE_COMMIT_NUMBER = 1000
 

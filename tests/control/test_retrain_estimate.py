@@ -3,7 +3,7 @@
 import pytest
 
 from expunge.api import WaveProgress
-from expunge.control.recovery import RecoveryWork, estimate_recovery_seconds
+from expunge.control.retrain_estimate import RecoveryWork, estimate_recovery_seconds
 from expunge.control.status import create_status
 from tests.support.control import ControlDriver
 

@@ -1,14 +1,11 @@
 """A recovery changes nothing that was reported of a purged erasure, and no receipt states a count that it has lost."""
 
-from dataclasses import replace as replace_fields
+import dataclasses
 
 import pytest
 from msgspec.structs import replace
 
 from expunge.api import create_erasure_info
-from expunge.control import restore, rollback
-from expunge.control.machine import ControlMachine
-from expunge.control.restore_plan import DiskEvidence, LedgerContents, plan_restore
 from expunge.formats import (
     EPOCH_SHIFT,
     TOMBSTONE_BYTES,
@@ -16,27 +13,37 @@ from expunge.formats import (
     ErasureStatus,
     LedgerEntry,
     LedgerErasure,
-    LedgerHead,
     ShardResult,
 )
 from expunge.privacy.receipts import ErasureOutcome
+from expunge.recovery.evidence import LedgerContents, OldState
+from expunge.recovery.ledger_merge import compute_head
 from expunge.storage.ledger import compute_erasure_rank
-from tests.control.test_restore_plan import OLD
+from tests.recovery.test_history import OLD, create_plan
 from tests.support.control import TICK_SECONDS, ControlDriver
+from tests.support.recovery import collect_evidence, create_archive, create_backup, execute_plan, plan_restore
 
 FIRST_NUMBER = (1 << EPOCH_SHIFT) + 1
 ERASURE = LedgerErasure("erasure", 0, bytes(TOMBSTONE_BYTES), bytes(2))
-ENTRY, HEAD = LedgerEntry(1, 1, b"", 1, b"", [ERASURE]), LedgerHead(1, b"digest")
+ENTRY = LedgerEntry(1, 1, b"", 1000, b"", [ERASURE])
+HEAD = compute_head(ENTRY)
 
 
 def create_result(matched_count):
     return ShardResult(ERASURE.id, 0, matched_count, matched_count.to_bytes(4, "little"), int(not matched_count), b"m")
 
 
-def retrain_without_matches(driver, state):
-    """Lead from `state`, in which no record of ERASURE remains, and return its receipt once it is retrained."""
-    driver.stored = state
-    driver.replace_leader()
+def create_purged_details(matched_count):
+    status = ErasureStatus(ERASURE.id, 1, 1, 0, 5, 1, 2, 3, matched_records=matched_count)
+    return ErasureDetails(status, [create_result(matched_count)])
+
+
+def create_later_archive(erasures):
+    return create_archive(LedgerContents({HEAD: ENTRY}, 1000, HEAD, erasures))
+
+
+def retrain_without_matches(driver):
+    """No record of ERASURE remains. Return its receipt once it is retrained."""
     for _ in range(20):
         reports = map(driver.create_result, driver.list_jobs())
         driver.run_iteration(*(replace(report, results=(create_result(0),)) for report in reports))
@@ -64,20 +71,27 @@ def test_erasure_is_purged_only_once_the_archive_has_its_final_record():
 @pytest.mark.parametrize(("is_finished", "expected_count"), [(True, 3), (False, None)])
 def test_rollback_to_before_the_ingest_does_not_report_that_nothing_matched(is_finished, expected_count):
     driver = ControlDriver()
-    finished = ErasureDetails(ErasureStatus(ERASURE.id, 1, 1, 0, 5, 1, 2, 3, matched_records=3), [create_result(3)])
-    lost = rollback.LostHistory([ENTRY], HEAD, {ERASURE.id: finished} if is_finished else {})
-    state = rollback.create_recovery_commit(driver.stored, driver.config, lost, FIRST_NUMBER).state
-    receipt = retrain_without_matches(driver, state)
+    execute_plan(
+        driver, collect_evidence(driver, archives=[create_later_archive([create_purged_details(3)] * is_finished)])
+    )
+    assert driver.list_dropped_shards() == [0]
+    receipt = retrain_without_matches(driver)
     assert (receipt.matched_records, receipt.shards[0].matched_records) == (expected_count, expected_count)
 
 
-@pytest.mark.parametrize("is_counted", [False, True])
-def test_restore_marks_the_counts_that_were_lost_with_the_metadata(is_counted):
-    state = restore.RestoredState(FIRST_NUMBER, HEAD, 0)
-    state.add_erasures([ENTRY], set(), {}, [create_result(0)], [ERASURE.id] * is_counted)
-    machine = ControlMachine(ControlDriver().config, state.take_changes().state, FIRST_NUMBER + 1, 0, 0)
-    info = create_erasure_info(replace(machine.erasures.get_details(ERASURE.id).status, retrained_at=1))
-    assert (info.matched_records, info.unmatched_count) == ((0, 0) if is_counted else (None, None))
+@pytest.mark.parametrize("has_metadata", [False, True])
+def test_restore_acknowledges_nothing_and_marks_the_counts_that_were_lost_with_the_metadata(has_metadata):
+    driver = ControlDriver()
+    driver.writes_watermarks = False
+    driver.run_iteration(entry=ENTRY)
+    evidence = collect_evidence(driver, **({} if has_metadata else {"metadata": OldState(driver.config, {}, 0)}))
+    execute_plan(driver, plan_restore(evidence, results=[create_result(0)])[0])
+    assert driver.get_state(ERASURE.id) == "queued"
+    driver.writes_watermarks = True
+    driver.advance_time(TICK_SECONDS)
+    info = create_erasure_info(replace(driver.machine.erasures.get_details(ERASURE.id).status, retrained_at=1))
+    assert info.first_clean_version == FIRST_NUMBER
+    assert (info.matched_records, info.unmatched_count) == ((0, 0) if has_metadata else (None, None))
 
 
 @pytest.mark.parametrize("step", [1, -1])
@@ -85,8 +99,7 @@ def test_restore_keeps_the_later_of_two_purges(step):
     (first,) = OLD.erasures
     second = replace(first, status=replace(first.status, retrained_at=8, purged_at=9))
     copies = [LedgerContents(erasures=[details]) for details in (first, second)][::step]
-    plan = plan_restore(OLD, copies, DiskEvidence(1), accepts_lost_ledger=False)
-    assert list(plan.erasures.values()) == [second]
+    assert list(create_plan(OLD, copies).erasures.erasures.values()) == [second]
 
 
 def test_rollback_to_between_the_retrain_and_the_acknowledgment_keeps_the_counts():
@@ -96,33 +109,32 @@ def test_rollback_to_between_the_retrain_and_the_acknowledgment_keeps_the_counts
     for _ in range(10):
         driver.finish_jobs()
     assert driver.get_state(ERASURE.id) == "queued" and not driver.machine.erasures.untrained_shards
-    finished = ErasureDetails(ErasureStatus(ERASURE.id, 1, 1, 0, 5, 1, 2, 3, matched_records=3), [create_result(3)])
-    lost = rollback.LostHistory([], driver.machine.header.ledger_head, {ERASURE.id: finished})
-    state = rollback.create_recovery_commit(driver.stored, driver.config, lost, FIRST_NUMBER).state
-    driver.stored = state
-    driver.replace_leader()
+    execute_plan(driver, collect_evidence(driver, archives=[create_later_archive([create_purged_details(3)])]))
     status = driver.machine.erasures.get_details(ERASURE.id).status
     assert (status.get_state(), status.matched_records) == ("retrained", 3)
 
 
 @pytest.mark.parametrize("is_ledger_rolled_back", [False, True])
 def test_restore_reopens_the_purges_that_follow_a_snapshot_of_every_disk(is_ledger_rolled_back):
-    (purged,) = OLD.erasures
-    nodes = LedgerContents() if is_ledger_rolled_back else replace_fields(OLD, erasures=[])
-    plan = plan_restore(nodes, [OLD], DiskEvidence(1), accepts_lost_ledger=False)
-    plan.reopen_erasures(plan.find_rolled_back_ids(nodes, restore.OldState(1, manifest_keys=["manifest"])))
-    status = plan.erasures[purged.status.id].status
+    purged = create_purged_details(3)
+    evidence = collect_evidence(ControlDriver(), archives=[create_later_archive([purged])])
+    if not is_ledger_rolled_back:
+        evidence = dataclasses.replace(evidence, nodes=LedgerContents({HEAD: ENTRY}, 1001, HEAD))
+    status = plan_restore(evidence)[1].erasures.erasures[ERASURE.id].status
     assert status.get_state() == ("retrained" if is_ledger_rolled_back else "purged")
     # The ledger must prefer the record of the second purge to that of the first.
     ranks = compute_erasure_rank(replace(status, purged_at=9)), compute_erasure_rank(purged.status)
     assert (ranks[0] > ranks[1]) == is_ledger_rolled_back
 
 
-def test_restore_adds_no_result_to_a_retrained_erasure():
-    known = ErasureDetails(ErasureStatus(ERASURE.id, 1, 1, 0, 5, 1, 2, matched_records=3), [create_result(3)])
-    state = restore.RestoredState(FIRST_NUMBER, HEAD, 0)
-    state.add_erasures([ENTRY], set(), {ERASURE.id: known}, [replace(create_result(3), shard_index=-1)], [])
-    assert restore.load_erasures(state.take_changes().state) == [known]
+@pytest.mark.parametrize(("matched_count", "is_partial"), [(3, False), (0, True)])
+def test_restore_changes_a_final_count_only_if_the_backup_has_more_records(matched_count, is_partial):
+    driver, purged = ControlDriver(), create_purged_details(matched_count)
+    nodes, metadata = LedgerContents({HEAD: ENTRY}, 1001, HEAD, [purged]), OldState(driver.config, {}, 0)
+    evidence = collect_evidence(driver, nodes=nodes, metadata=metadata, backup=create_backup(driver))
+    details = plan_restore(evidence, results=[create_result(3)])[1].erasures.erasures[ERASURE.id]
+    assert (details != purged, details.status.has_partial_counts) == (is_partial, is_partial)
+    assert details.results == purged.results
 
 
 @pytest.mark.parametrize(
@@ -131,5 +143,4 @@ def test_restore_adds_no_result_to_a_retrained_erasure():
 )
 def test_snapshot_between_an_append_and_its_commit_revokes_nothing(has_archive, commit_number, is_revoked):
     nodes = LedgerContents(OLD.entries, commit_number, has_archive=has_archive)
-    plan = plan_restore(nodes, [OLD], DiskEvidence(1), accepts_lost_ledger=False)
-    assert bool(plan.revoked_statuses) == is_revoked
+    assert bool(create_plan(nodes, [OLD]).erasures.revoked_statuses) == is_revoked

@@ -1,0 +1,147 @@
+"""The first commit of a recovered cluster, which replaces the whole control state.
+
+A start keeps the shards and batches of the old state, and fences those that are out of date. A restore replaces them
+with the shards that it has written.
+"""
+
+from msgspec.structs import replace
+
+from expunge.catalog import FOUNDING_ENSEMBLE_ID, Routes, get_ensemble_id
+from expunge.control.membership import save_restored_members
+from expunge.control.recovery_report import RECOVERY_KEY
+from expunge.control.retention import RETENTION_KEY
+from expunge.control.shard_table import CATALOG_KEY, ShardTable
+from expunge.control.shards import fence_stored_shard, load_shards
+from expunge.control.state import (
+    ERASURE_PREFIX,
+    HEADER_KEY,
+    RESULT_PREFIX,
+    UNREAD_DATA_KEY,
+    ErasureRecord,
+    HeaderRecord,
+    Shard,
+    ShardRecord,
+    create_erasure_record,
+    get_erasure_key,
+    get_result_key,
+    get_shard_key,
+)
+from expunge.control.versions import VersionTracker
+from expunge.control.write_batch import Changes, WriteBatch
+from expunge.formats import ShardCopy
+from expunge.recovery.evidence import Evidence
+from expunge.recovery.plan import RecoveryPlan
+
+
+def create_recovery_commit(evidence: Evidence, plan: RecoveryPlan) -> Changes:
+    """The caller has moved the old state's history of versions to the ledger."""
+    old_state, write_batch = evidence.metadata, WriteBatch()
+    records = _create_erasure_records(evidence, plan)
+    if evidence.consent.is_restore:
+        # A cluster without records accepts any retention setting, which must not count for the records of a backup.
+        kept_keys = [RETENTION_KEY] if old_state.header.last_batch_number else []
+        header = HeaderRecord(last_batch_number=plan.first_number, change_number=plan.first_number)
+        shards = _create_restored_shards(evidence, plan)
+        save_restored_members(write_batch, evidence.config.cluster.nodes, old_state.stored)
+    else:
+        kept_keys = [key for key in old_state.stored if not key.startswith((ERASURE_PREFIX, RESULT_PREFIX))]
+        # The report covers the lost changes, so a later rollback to this commit has not lost them again.
+        change_number = max([old_state.header.change_number, *(item.change_number or 0 for item in evidence.archives)])
+        header = replace(old_state.header, change_number=change_number)
+        shards = _fence_old_shards(evidence, plan, records)
+    kept_values = {key: old_state.stored[key] for key in kept_keys if key in old_state.stored}
+
+    header.ledger_head, header.cutoff_day = plan.history.ledger.head, plan.cutoff_day
+    # The lost history used the attempt ids that follow the old state's, and object keys are never reused.
+    header.reserved_attempt_id, header.saved_at = plan.first_number, evidence.unix_time
+    write_batch.save(HEADER_KEY, header)
+    write_batch.save(CATALOG_KEY, shards.stored_catalog)
+    write_batch.save(UNREAD_DATA_KEY, plan.unread_data)
+    write_batch.save(RECOVERY_KEY, plan.record)
+    for shard in shards:
+        write_batch.save(get_shard_key(shard.record.index), shard.record)
+    for record in records:
+        write_batch.save(get_erasure_key(record.status.id), record)
+        for result in plan.erasures.erasures[record.status.id].results:
+            write_batch.save(get_result_key(result), result)
+    versions = VersionTracker(write_batch, kept_values, shards, evidence.config.serving.threshold)
+    versions.forget_history(versions.header.version)
+    versions.start_version(plan.first_number, set(range(len(versions.header.page_versions))))
+    changes = write_batch.take_changes()
+    state: dict[str, bytes | None] = {**kept_values, **changes.state}
+    return Changes({key: value for key, value in state.items() if value is not None}, changes.serving)
+
+
+def _create_erasure_records(evidence: Evidence, plan: RecoveryPlan) -> list[ErasureRecord]:
+    """Return the unfinished erasures, in the order of the chain."""
+    # The shards of a restore have no history that routes could refer to.
+    old_records = {} if evidence.consent.is_restore else evidence.metadata.erasure_records
+    records = []
+    for entry in plan.history.ledger.chain.values():
+        for erasure in entry.erasures:
+            if (status := plan.erasures.erasures[erasure.id].status).purged_at is None:
+                record = old_records.get(erasure.id) or create_erasure_record(erasure, entry.sequence)
+                records.append(replace(record, status=status))
+    return records
+
+
+def _fence_old_shards(evidence: Evidence, plan: RecoveryPlan, records: list[ErasureRecord]) -> ShardTable:
+    """The lost history may have acknowledged any queued erasure, and may have finished any expiry."""
+    shards = load_shards(evidence.metadata.stored, evidence.config, 0)
+    old_records = evidence.metadata.erasure_records
+    enforced_ids = {key for key, record in old_records.items() if record.status.acknowledged_at is not None}
+    # In descending order, each shard is fenced once. The routes of the lost entries are unknown, so the first erasure
+    # fences every shard outside the founding ensemble, and the others need not visit those again.
+    routes: Routes = {}
+    for record in reversed([record for record in records if record.status.id not in enforced_ids]):
+        for shard in shards.select_shards(record.shard_indexes, routes, record.status.sequence):
+            if shard.record.required_sequence < record.status.sequence:
+                fence_stored_shard(shard.record, record.status.sequence)
+        routes = dict.fromkeys(shards.by_ensemble, b"")
+    cutoff_day = plan.cutoff_day
+    for shard in shards:
+        if shard.record.trained_cutoff_day < cutoff_day:
+            fence_stored_shard(shard.record, shard.record.required_sequence, cutoff_day)
+    return shards
+
+
+def _create_restored_shards(evidence: Evidence, plan: RecoveryPlan) -> ShardTable:
+    catalog, cutoff_day = plan.shards.catalog, plan.cutoff_day
+    shards: list[Shard] = []
+    for ensemble in catalog.ensembles:
+        target_ids = plan.shards.list_copy_target_ids(ensemble.id)
+        copies = map(evidence.inventory.copies.__getitem__, ensemble.shard_indexes)
+        shards += (
+            Shard(_create_shard_record(copy, target_ids, plan.first_number, cutoff_day, evidence.unix_time))
+            for copy in copies
+        )
+    return ShardTable(catalog, shards)
+
+
+def _create_shard_record(
+    copy: ShardCopy, copy_target_ids: tuple[int, ...], first_number: int, cutoff_day: int, unix_time: float
+) -> ShardRecord:
+    """A copy without a model is fenced."""
+    model = copy.model
+    if model and get_ensemble_id(copy.shard_index) != FOUNDING_ENSEMBLE_ID:
+        # The restored erasures have no routes, and so cover this shard. The copy has kept its model only because no
+        # tombstone names one of its users, so the model already enforces all of them.
+        model = replace(model, erasure_sequence=copy.ledger_head.sequence)
+    has_untrained_records = model is not None and model.record_count != copy.record_count
+    return ShardRecord(
+        copy.shard_index,
+        manifest=copy.manifest,
+        model=model,
+        required_sequence=model.erasure_sequence if model else copy.ledger_head.sequence,
+        trained_sequence=copy.trained_sequence,
+        clean_sequence=copy.trained_sequence,
+        compacted_batch_number=first_number,
+        untrained_batch_number=model.batch_number + 1 if model and has_untrained_records else None,
+        record_count=copy.record_count,
+        slice_count=copy.slice_count,
+        audited_at=unix_time,
+        copy_target_ids=copy_target_ids if copy.record_count or copy.has_markers else (),
+        cutoff_day=cutoff_day,
+        trained_cutoff_day=cutoff_day,
+        undated_count=copy.undated_count,
+    )

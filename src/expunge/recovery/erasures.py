@@ -1,0 +1,183 @@
+"""The status of each erasure after a recovery. It is the latest one that any source has, less what is no longer true.
+
+| Evidence                                                     | Consequence                                    |
+|--------------------------------------------------------------|------------------------------------------------|
+| A version after the acknowledgment may have lacked the entry | Revoked: `queued` again                        |
+| The disks may hold data of a purged erasure                  | Reopened: `retrained` until the next sweep     |
+| Records were removed that no surviving result counts         | `has_partial_counts`                           |
+
+A recovery acknowledges nothing. Its commit enforces every erasure, and the next leader acknowledges the queued ones.
+"""
+
+from collections import Counter
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from expunge.control.state import create_erasure_record
+from expunge.formats import EPOCH_SHIFT, ErasureDetails, ErasureStatus, LedgerEntry, ShardResult
+from expunge.recovery.evidence import Evidence, LedgerContents
+from expunge.recovery.history import History
+from expunge.recovery.shards import ShardPlan
+
+
+@dataclass(frozen=True)
+class ErasurePlan:
+    # By id, every erasure of the chain.
+    erasures: dict[str, ErasureDetails]
+    # The stored statuses that must not return from an old copy.
+    revoked_statuses: list[ErasureStatus]
+    # Erasures that were accepted, and whose entries no copy of the ledger holds. Nothing enforces them.
+    lost_ids: set[str]
+
+    def list_finished(self) -> list[ErasureDetails]:
+        return [details for details in self.erasures.values() if details.status.purged_at is not None]
+
+    def list_unfinished(self) -> list[ErasureDetails]:
+        return [details for details in self.erasures.values() if details.status.purged_at is None]
+
+
+def plan_erasures(evidence: Evidence, history: History, shards: ShardPlan) -> ErasurePlan:
+    copies, old_state = evidence.list_ledgers(), evidence.metadata
+    chain_entries = {erasure.id: entry for entry in history.ledger.chain.values() for erasure in entry.erasures}
+    known = _select_latest_erasures(copies)
+    statuses = [details.status for details in known.values()]
+    revoked_ids = _find_invalid_status_ids(statuses, chain_entries, history)
+    reopened_ids = _find_rolled_back_ids(evidence, statuses) | evidence.inventory.erasure_ids
+    new_results = _group_results(evidence, shards)
+
+    def plan_details(details: ErasureDetails) -> ErasureDetails:
+        status, results = details.status, new_results.get(details.status.id, [])
+        if status.id in revoked_ids or status.acknowledged_at is None:
+            status = _reset_status(status)
+        if status.retrained_at is None:
+            is_uncounted = shards.has_lost_results or status.id not in old_state.erasure_records
+            # A result that has survived is the original one, and replaces the restore's.
+            results = list({result.shard_index: result for result in (*results, *details.results)}.values())
+        else:
+            # The erasure ran while the cluster lacked records that the backup has.
+            is_uncounted = not shards.is_backup_covered and _count_records(results) > status.matched_records
+            results = details.results
+        is_newly_partial = is_uncounted and not status.has_partial_counts
+        if is_newly_partial:
+            status = replace(status, has_partial_counts=True)
+        # Only a second purge replaces the final record in the ledger and in its archive.
+        if status.purged_at is not None and (status.id in reopened_ids or is_newly_partial):
+            status = replace(status, purged_at=None, reopened_epoch=history.epoch)
+        return ErasureDetails(status, results)
+
+    erasures = {}
+    for entry in history.ledger.chain.values():
+        for erasure in entry.erasures:
+            details = known.get(erasure.id) or ErasureDetails(create_erasure_record(erasure, entry.sequence).status, [])
+            erasures[erasure.id] = plan_details(
+                replace(details, status=replace(details.status, sequence=entry.sequence))
+            )
+    # An interrupted restore has revoked these, and its report was never committed.
+    old_epoch = old_state.commit_number >> EPOCH_SHIFT
+    unreported_ids = {key for key, epoch in evidence.nodes.revocation_epochs.items() if epoch > old_epoch}
+    return ErasurePlan(
+        erasures,
+        [details.status for copy in copies for details in copy.erasures if details.status.id in revoked_ids],
+        (known.keys() | unreported_ids) - erasures.keys(),
+    )
+
+
+def _get_epoch(status: ErasureStatus) -> int:
+    return (status.first_clean_version or 0) >> EPOCH_SHIFT
+
+
+def _reset_status(status: ErasureStatus) -> ErasureStatus:
+    return replace(status, first_clean_version=None, acknowledged_at=None, retrained_at=None, purged_at=None)
+
+
+def _select_latest_erasures(copies: list[LedgerContents]) -> dict[str, ErasureDetails]:
+    """Within an epoch an erasure's state only advances, so a status from an old copy is a valid lower bound."""
+    revocation_epochs = dict(sorted(item for copy in copies for item in copy.revocation_epochs.items()))
+
+    def get_progress(details: ErasureDetails) -> tuple[int, int, float, int]:
+        status = details.status
+        return *status.get_precedence(), status.purged_at or 0, len(details.results)
+
+    erasures = {}
+    for details in sorted((details for copy in copies for details in copy.erasures), key=get_progress):
+        # The counts of removed records stay, because those records may be in no source of the recovery.
+        is_revoked = _get_epoch(details.status) < revocation_epochs.get(details.status.id, 0)
+        erasures[details.status.id] = replace(details, status=_reset_status(details.status)) if is_revoked else details
+    return erasures
+
+
+def _find_invalid_status_ids(
+    statuses: Iterable[ErasureStatus], chain_entries: Mapping[str, LedgerEntry], history: History
+) -> set[str]:
+    """Return the ids of the acknowledged `statuses` after which a version may have been served without the erasure."""
+    nodes, statuses = history.served_ledger, [status for status in statuses if status.acknowledged_at is not None]
+    # A leader keeps committing while an append is in flight. A snapshot of that time has the entry and a later
+    # watermark without it, and is still a prefix of the same history.
+    pending_entries = [
+        entry
+        for head, entry in nodes.entries.items()
+        if nodes.has_archive
+        and head.sequence == nodes.head.sequence + 1
+        and entry.commit_number >> EPOCH_SHIFT == nodes.commit_number >> EPOCH_SHIFT
+    ]
+
+    def is_missing_from_chain(status: ErasureStatus) -> bool:
+        entry = chain_entries.get(status.id)
+        if entry is None or entry.commit_number == history.epoch_start or entry.sequence != status.sequence:
+            return True
+        if entry in pending_entries:
+            return False
+        # The nodes lost the entry, and committed on without it.
+        return nodes.head.sequence < entry.sequence and nodes.commit_number > entry.commit_number
+
+    # Two branches of one epoch reuse the same versions, so the erasures of each are missing from those of the other.
+    fork_sequences: dict[int, int] = {}
+    for status in sorted(filter(is_missing_from_chain, statuses), key=lambda status: status.sequence):
+        fork_sequences.setdefault(_get_epoch(status), status.sequence)
+    return {
+        status.id
+        for status in statuses
+        if _get_epoch(status) in fork_sequences and status.sequence >= fork_sequences[_get_epoch(status)]
+    }
+
+
+def _find_rolled_back_ids(evidence: Evidence, statuses: Iterable[ErasureStatus]) -> set[str]:
+    """Return the ids of the purged `statuses` whose purge is later than the disks."""
+    nodes, old_state = evidence.nodes, evidence.metadata
+    purged_statuses = [status for status in statuses if status.purged_at is not None]
+    if not old_state.list_root_keys():
+        return set()
+    unpurged_ids = {key for key, record in old_state.erasure_records.items() if record.status.purged_at is None}
+    later_ids = {
+        status.id
+        for status in purged_statuses
+        if status.id in unpurged_ids or status.sequence > old_state.header.ledger_head.sequence
+    }
+    if nodes.commit_number <= old_state.commit_number:
+        return later_ids
+    # The ledger is newer than the metadata, and so shows the age of the disks. Its watermark covers every acknowledged
+    # erasure, unless it was rolled back too.
+    if all(status.sequence <= nodes.head.sequence for status in purged_statuses):
+        return set()
+    return later_ids - {details.status.id for details in nodes.erasures}
+
+
+def _group_results(evidence: Evidence, shards: ShardPlan) -> dict[str, list[ShardResult]]:
+    """Return, by erasure id, what the restore and the backup have removed from the ensembles that answer."""
+    # For an erasure that both have applied, the backup has the count, so it comes last.
+    copies = [*evidence.inventory.copies.values(), *(evidence.backup.shards if evidence.backup else ())]
+    built_ids = {ensemble.id for ensemble in shards.catalog.ensembles if ensemble.is_ready}
+    results: dict[str, dict[int, ShardResult]] = {}
+    for result in (result for copy in copies for result in copy.results if result.ensemble_id in built_ids):
+        results.setdefault(result.erasure_id, {})[result.shard_index] = result
+    return {erasure_id: list(by_shard.values()) for erasure_id, by_shard in results.items()}
+
+
+def _count_records(results: Iterable[ShardResult]) -> int:
+    """Each ensemble counts the same records, so the highest count holds."""
+    counts: Counter[int] = Counter()
+    for result in results:
+        counts[result.ensemble_id] += result.matched_records
+    return max(counts.values(), default=0)

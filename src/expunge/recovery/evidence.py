@@ -1,0 +1,174 @@
+"""The input of `plan_recovery`: everything that has survived of a cluster. Any part may be empty or rolled back."""
+
+from collections.abc import Mapping, Sequence, Set
+from dataclasses import dataclass, field
+from functools import cached_property
+from typing import NamedTuple
+
+from expunge.catalog import Catalog
+from expunge.config import Config
+from expunge.control.recovery_report import RECOVERY_KEY, RecoveryRecord
+from expunge.control.shard_table import ShardTable
+from expunge.control.shards import load_shards
+from expunge.control.state import (
+    BATCH_PREFIX,
+    ERASURE_PREFIX,
+    HEADER_KEY,
+    RESULT_PREFIX,
+    UNREAD_DATA_KEY,
+    BatchRecord,
+    ErasureRecord,
+    HeaderRecord,
+)
+from expunge.control.versions import VersionTracker
+from expunge.control.write_batch import WriteBatch, load_values
+from expunge.formats import Batch, ErasureDetails, LedgerEntry, LedgerHead, ShardCopy, ShardResult, VersionHistory
+from expunge.protocol import UnreadData
+
+
+@dataclass
+class LedgerContents:
+    """What the nodes, a backup, an archive or the control state hold of the ledger."""
+
+    entries: dict[LedgerHead, LedgerEntry] = field(default_factory=dict)
+    # The commit watermark: the last commit that is known here, and the head of the ledger in that commit.
+    commit_number: int = 0
+    head: LedgerHead = field(default_factory=LedgerHead)
+    erasures: list[ErasureDetails] = field(default_factory=list)
+    # By erasure id, the epoch of the recovery that revoked its earlier statuses.
+    revocation_epochs: dict[str, int] = field(default_factory=dict)
+    # Whether this copy names a ledger archive. After a rollback, its cluster then leads only in a new epoch.
+    has_archive: bool = False
+    # The watermark at which a majority last started with empty ledgers. A later one shows that the loss was dealt with.
+    lost_majority_watermark: int | None = None
+
+
+@dataclass(frozen=True)
+class ArchiveContents:
+    # Its `commit_number` is `version`, which is at most the number of its commit and is in the same epoch.
+    ledger: LedgerContents
+    version: int
+    # See `HeaderRecord.change_number`. None if release 0.2.0 wrote the archive.
+    change_number: int | None
+    # Above the sequence of `ledger.head` if the last entries of the archive are damaged.
+    last_sequence: int = 0
+
+
+@dataclass(frozen=True)
+class BackupContents:
+    ledger: LedgerContents
+    catalog: Catalog
+    shards: Sequence[ShardCopy]
+    started_at: float
+    # Whether the nodes' ledger has the backup's marker.
+    is_known: bool
+
+
+class OldState:
+    """The control state that a recovery replaces."""
+
+    def __init__(self, config: Config, stored: Mapping[str, bytes], commit_number: int) -> None:
+        self.stored = stored
+        self.commit_number = commit_number
+        self.header = next(load_values(stored, HEADER_KEY, HeaderRecord), HeaderRecord())
+        self.shards: ShardTable = load_shards(stored, config, 0)
+        self.batches: list[Batch] = [record.batch for record in load_values(stored, BATCH_PREFIX, BatchRecord)]
+        self.version_history: VersionHistory = VersionTracker(WriteBatch(), stored, self.shards).get_history()
+        self.unread_data = next(load_values(stored, UNREAD_DATA_KEY, UnreadData), None)
+        self.recovery = next(load_values(stored, RECOVERY_KEY, RecoveryRecord), None)
+
+    @cached_property
+    def erasure_records(self) -> dict[str, ErasureRecord]:
+        """The erasures that had not yet moved to the ledger, by id. A start that needs no recovery skips them."""
+        return {record.status.id: record for record in load_values(self.stored, ERASURE_PREFIX, ErasureRecord)}
+
+    @cached_property
+    def ledger(self) -> LedgerContents:
+        erasures = {key: ErasureDetails(record.status, []) for key, record in self.erasure_records.items()}
+        for result in load_values(self.stored, RESULT_PREFIX, ShardResult):
+            erasures[result.erasure_id].results.append(result)
+        return LedgerContents({}, self.commit_number, self.header.ledger_head, list(erasures.values()))
+
+    def list_root_keys(self) -> list[str]:
+        """Return the keys of the manifests and batches, through which the state reaches every record."""
+        keys = [shard.record.manifest.key for shard in self.shards if shard.record.manifest]
+        return keys + [batch.object.reference.key for batch in self.batches]
+
+    def is_behind(self, head: LedgerHead, version: int, change_number: int | None) -> bool:
+        """Return whether a commit with these values, and with a `head` on this state's chain, is a later one."""
+        return (
+            head.sequence > self.header.ledger_head.sequence
+            or version > self.version_history.version
+            or (change_number or 0) > self.header.change_number
+        )
+
+
+class StoredManifest(NamedTuple):
+    erasure_sequence: int
+    # Its segments and marker runs. Checkpoints and models can be recomputed, so their absence is evidence of nothing.
+    record_keys: list[str]
+
+
+@dataclass(frozen=True, kw_only=True)
+class Inventory:
+    """The objects on the disks and in the bucket. A start asks only for those of `OldState.list_root_keys`."""
+
+    # 0 if there is no object.
+    last_attempt_id: int = 0
+    # The objects of which a copy exists. Once a restore has read them: those whose records it has merged.
+    readable_keys: Set[str] = frozenset()
+    # The members whose stores do not answer, and the disks of those that do.
+    absent_names: Sequence[str] = ()
+    disk_ids: frozenset[str] = frozenset()
+    # By shard index and key, the readable manifests of each shard that has any object.
+    manifests: Mapping[int, Mapping[str, StoredManifest]] = field(default_factory=dict)
+    catalogs: Sequence[Catalog] = ()
+
+    # A restore adds the following as it rewrites the shards.
+    copies: Mapping[int, ShardCopy] = field(default_factory=dict)
+    # The segments and batches that exist, and have no valid copy.
+    damaged_keys: Set[str] = frozenset()
+    # The erasures of which the disks hold a record.
+    erasure_ids: Set[str] = frozenset()
+
+
+@dataclass(frozen=True, kw_only=True)
+class Consent:
+    """What the operator has allowed."""
+
+    # `expunge restore` rewrites every shard and merges forks. A start keeps the objects and the chain of the old state.
+    is_restore: bool = False
+    # Continue although an erasure may be missing.
+    accepts_lost_ledger: bool = False
+    # Restore only the records of the backup.
+    discards_newer_records: bool = False
+    # Let the stores delete the objects that the restore cannot read.
+    discards_unread_data: bool = False
+
+
+@dataclass(frozen=True, kw_only=True)
+class Evidence:
+    config: Config
+    unix_time: float
+    nodes: LedgerContents
+    metadata: OldState
+    inventory: Inventory
+    archives: Sequence[ArchiveContents] = ()
+    # An archive that must exist could not be read, and the operator continues without it.
+    has_unread_archive: bool = False
+    backup: BackupContents | None = None
+    consent: Consent = field(default_factory=Consent)
+
+    def list_ledgers(self) -> list[LedgerContents]:
+        backups = [self.backup.ledger] if self.backup else []
+        return [self.nodes, *(archive.ledger for archive in self.archives), *backups, self.metadata.ledger]
+
+    def is_archive_ahead(self) -> bool:
+        """Return whether an archive knows a later commit than the old state."""
+        return any(
+            self.metadata.is_behind(item.ledger.head, item.version, item.change_number) for item in self.archives
+        )
+
+    def requires_new_epoch(self) -> bool:
+        """Return whether the old state must be replaced. Behind an unread archive, the disks may be rolled back."""
+        return self.consent.is_restore or self.has_unread_archive or self.is_archive_ahead()

@@ -1,0 +1,63 @@
+"""The ledger after a recovery: the new epoch, the merged chain, and the evidence that an entry is lost."""
+
+from dataclasses import dataclass
+
+from expunge.errors import InvalidInputError
+from expunge.formats import EPOCH_SHIFT, LedgerEntry, LedgerHead, parse_object_key
+from expunge.recovery.evidence import Evidence, LedgerContents
+from expunge.recovery.ledger_merge import MergedLedger, find_missing_sequence, is_chain_complete, merge_entries
+
+# Versions stay below 2^53.
+MAX_EPOCH = 2 ** (53 - EPOCH_SHIFT) - 1
+# A lost ledger may have seen recoveries that no surviving copy has. Their versions and object keys must not be reused.
+SKIPPED_EPOCH_COUNT = 32
+
+
+@dataclass(frozen=True)
+class History:
+    epoch: int
+    ledger: MergedLedger
+    # The nodes' copy if they may have served predictions, and otherwise an empty one.
+    served_ledger: LedgerContents
+    # The lowest sequence of an entry that is known to have existed, and that no copy holds.
+    lost_sequence: int | None
+
+    @property
+    def epoch_start(self) -> int:
+        return self.epoch << EPOCH_SHIFT
+
+
+def plan_history(evidence: Evidence) -> History:
+    nodes, copies = evidence.nodes, evidence.list_ledgers()
+    entries = {head: entry for copy in copies for head, entry in copy.entries.items()}
+    numbers = [evidence.inventory.last_attempt_id, *(copy.commit_number for copy in copies)]
+    numbers += (entry.commit_number for entry in entries.values())
+    epoch = (max(numbers) >> EPOCH_SHIFT) + 1 + SKIPPED_EPOCH_COUNT * evidence.consent.accepts_lost_ledger
+    if epoch > MAX_EPOCH:
+        raise InvalidInputError(f"the cluster has been restored too often: {epoch=}, {MAX_EPOCH=}")
+    # A cluster that was founded only to be restored has served nothing, so its own history does not count.
+    has_served = evidence.inventory.last_attempt_id > 0 or nodes.commit_number >> EPOCH_SHIFT > 0
+    # The sequences that the cluster has last committed keep their meaning.
+    base_head = max(evidence.metadata.ledger, nodes, key=lambda copy: copy.commit_number).head
+    keeps_base = (has_served or not evidence.consent.is_restore) and is_chain_complete(entries, base_head)
+    ledger = merge_entries(entries, epoch << EPOCH_SHIFT, base_head if keeps_base else None)
+    served_ledger = nodes if has_served else LedgerContents()
+    return History(epoch, ledger, served_ledger, _find_lost_sequence(evidence, entries, ledger))
+
+
+def _find_lost_sequence(evidence: Evidence, entries: dict[LedgerHead, LedgerEntry], ledger: MergedLedger) -> int | None:
+    # The recovery that started the nodes' epoch has dealt with the losses of the earlier epochs.
+    first_number = evidence.nodes.commit_number >> EPOCH_SHIFT << EPOCH_SHIFT
+    required_heads = [copy.head for copy in evidence.list_ledgers() if copy.commit_number >= first_number]
+    if (sequence := find_missing_sequence(entries, required_heads)) is not None:
+        return sequence
+    # These sources name a sequence without its digest.
+    sequences = [archive.last_sequence for archive in evidence.archives if archive.version >= first_number]
+    for manifests in evidence.inventory.manifests.values():
+        sequences += (item.erasure_sequence for key, item in manifests.items() if get_attempt_id(key) >= first_number)
+    return ledger.head.sequence + 1 if max(sequences, default=0) > ledger.head.sequence else None
+
+
+def get_attempt_id(key: str) -> int:
+    _, attempt_id = parse_object_key(key)
+    return attempt_id

@@ -1,0 +1,139 @@
+"""`plan_recovery`: every decision of a recovery, as a pure function of its evidence.
+
+After the plan's commit:
+- The chain has every erasure and the latest retention cutoff of every copy of the ledger.
+- No version, commit number or object key of the old history is used again.
+- Every stored status of an erasure is true (`erasures.py`).
+- No model votes that may have seen an erased or expired record, and no unread record is deleted.
+"""
+
+from dataclasses import dataclass
+
+from expunge.control.recovery_report import RecoveryRecord
+from expunge.errors import ArchiveForkedError, LedgerRolledBackError, RolledBackError
+from expunge.formats import EPOCH_SHIFT, find_cutoff_day
+from expunge.protocol import UnreadData
+from expunge.recovery.erasures import ErasurePlan, plan_erasures
+from expunge.recovery.evidence import Evidence
+from expunge.recovery.history import History, get_attempt_id, plan_history
+from expunge.recovery.report import plan_report
+from expunge.recovery.shards import ShardPlan, plan_shards
+
+LOST_LEDGER_ADVICE = (
+    "erased users could return. Recover the `ledger` directories, or run `expunge restore` with --allow-lost-ledger,"
+    " which keeps every erasure that a node, the backup or the ledger archive still has"
+)
+_RESTORE_ADVICE = "Stop the cluster and run `expunge restore --from-disks`."
+
+
+@dataclass(frozen=True)
+class RecoveryPlan:
+    # Why the plan needs a consent that the evidence lacks. Nothing of such a plan may be executed.
+    refusal: RolledBackError | None
+    # False if the control state is current, and only the ledger lacks items.
+    replaces_state: bool
+    history: History
+    shards: ShardPlan
+    erasures: ErasurePlan
+    # What the stores must keep.
+    unread_data: UnreadData | None
+    record: RecoveryRecord
+
+    @property
+    def first_number(self) -> int:
+        """The number and the version of the plan's commit, and the attempt id of the objects that a restore writes."""
+        return self.history.epoch_start + 1
+
+    @property
+    def cutoff_day(self) -> int:
+        return find_cutoff_day(self.history.ledger.chain.values())
+
+    def find_finished_sequence(self) -> int:
+        """Return the sequence through which every erasure is purged."""
+        sequences = (details.status.sequence - 1 for details in self.erasures.list_unfinished())
+        return min(sequences, default=self.history.ledger.head.sequence)
+
+
+def plan_recovery(evidence: Evidence) -> RecoveryPlan:
+    """A restore calls this again once it has rewritten the shards. The history stays the same."""
+    history = plan_history(evidence)
+    shards = plan_shards(evidence, history)
+    erasures = plan_erasures(evidence, history, shards)
+    refusal: RolledBackError | None = None
+    if not evidence.consent.accepts_lost_ledger and (loss := _describe_ledger_loss(evidence, history)):
+        refusal = LedgerRolledBackError(f"{loss}, so {LOST_LEDGER_ADVICE}")
+    elif not evidence.consent.is_restore:
+        refusal = _find_fork(evidence, history) or _find_later_objects(evidence, shards)
+    return RecoveryPlan(
+        refusal,
+        evidence.requires_new_epoch(),
+        history,
+        shards,
+        erasures,
+        _select_unread_data(evidence, history, shards),
+        plan_report(evidence, history, shards, erasures),
+    )
+
+
+def _describe_ledger_loss(evidence: Evidence, history: History) -> str | None:
+    nodes, backup = evidence.nodes, evidence.backup
+    # At a start, the old state shows which entries the ledger needs.
+    if nodes.lost_majority_watermark == nodes.commit_number and evidence.consent.is_restore:
+        return "a majority of the members has lost its ledger"
+    # A recovery since the backup has dealt with the rollback that removed its marker.
+    epoch_start = nodes.commit_number >> EPOCH_SHIFT << EPOCH_SHIFT
+    if backup and not backup.is_known and backup.ledger.commit_number >= epoch_start:
+        return "the ledger has no record of this backup, and was lost or rolled back"
+    if history.lost_sequence is not None:
+        return (
+            f"the ledger was lost or rolled back, and has a gap: the entry with sequence {history.lost_sequence} is in"
+            " no copy"
+        )
+    return None
+
+
+def _find_fork(evidence: Evidence, history: History) -> RolledBackError | None:
+    moved_ids = {erasure.id for entry in history.ledger.new_entries for erasure in entry.erasures}
+    old_entries = (entry for entry in history.ledger.chain.values() if entry.commit_number < history.epoch_start)
+    archived_entries = [entry for archive in evidence.archives for entry in archive.ledger.entries.values()]
+    archived_ids = {erasure.id for entry in archived_entries for erasure in entry.erasures}
+    if moved_ids.isdisjoint(archived_ids) and find_cutoff_day(archived_entries) <= find_cutoff_day(old_entries):
+        return None
+    return ArchiveForkedError(
+        "the cluster and its ledger archive each have entries that the other lacks. A restore confirms that both belong"
+        f" to this cluster, and merges them. {_RESTORE_ADVICE}"
+    )
+
+
+def _find_later_objects(evidence: Evidence, shards: ShardPlan) -> RolledBackError | None:
+    """A leader with a rolled-back state would sweep later objects, and with them the only copies of their records."""
+    inventory = evidence.inventory
+    if not evidence.is_archive_ahead():
+        return None
+    if inventory.absent_names:
+        reason = f"the stores of {inventory.absent_names} may hold later objects, and do not answer; start them"
+    elif inventory.last_attempt_id > evidence.metadata.header.reserved_attempt_id:
+        reason = "a node or the bucket has kept later objects"
+    elif shards.missing_keys:
+        reason = f"{len(shards.missing_keys)} objects of that time are gone, such as {min(shards.missing_keys)}"
+    else:
+        return None
+    return RolledBackError(f"the ledger archive shows that the disks were rolled back, but {reason}. {_RESTORE_ADVICE}")
+
+
+def _select_unread_data(evidence: Evidence, history: History, shards: ShardPlan) -> UnreadData | None:
+    previous, inventory, consent = evidence.metadata.unread_data, evidence.inventory, evidence.consent
+    if not consent.is_restore:
+        return previous
+    if consent.discards_newer_records or consent.discards_unread_data:
+        return None
+    if not shards.is_metadata_current or shards.missing_keys:
+        return UnreadData(history.epoch_start, inventory.disk_ids, frozenset(inventory.damaged_keys))
+    # The restore has merged every record of the last commit, so the other objects of that epoch are duplicates or were
+    # never acknowledged. Only what the previous restore could not read is still missing.
+    if previous is None:
+        return None
+    damaged_keys = {key for key in inventory.damaged_keys if get_attempt_id(key) < previous.epoch_start}
+    if not previous.read_disk_ids <= inventory.disk_ids:
+        damaged_keys |= previous.damaged_keys  # They may be on a disk that is absent now.
+    return UnreadData(previous.epoch_start, previous.read_disk_ids | inventory.disk_ids, frozenset(damaged_keys))

@@ -1,0 +1,91 @@
+"""What a recovery has lost or changed. The report includes the previous one, unless the operator has dealt with it."""
+
+from datetime import UTC, datetime
+
+from msgspec.structs import replace
+
+from expunge.api import RecoveryReport
+from expunge.control.recovery_report import RecoveryRecord, describe_findings
+from expunge.formats import EPOCH_SHIFT
+from expunge.recovery.erasures import ErasurePlan
+from expunge.recovery.evidence import Evidence
+from expunge.recovery.history import History
+from expunge.recovery.shards import ShardPlan, get_complete_epoch
+
+# Control states of an earlier format have no `change_number`, so any later commit may have been a change.
+_FIRST_COUNTING_FORMAT = 3
+
+
+def plan_report(evidence: Evidence, history: History, shards: ShardPlan, erasures: ErasurePlan) -> RecoveryRecord:
+    old_state, catalog, newest = evidence.metadata, shards.catalog, shards.newest_catalog
+    served = (old_state.shards.catalog if old_state.stored else newest).get_ensemble(None)
+    lost_since = _find_start_of_lost_changes(evidence)
+    report = RecoveryReport(
+        version=history.epoch_start + 1,
+        recovered_at=datetime.fromtimestamp(evidence.unix_time, UTC),
+        ensemble=catalog.get_ensemble(None).name,
+        lost_erasure_ids=sorted(erasures.lost_ids),
+        lost_sequence=history.lost_sequence,
+        changes_lost_since=None if lost_since is None else datetime.fromtimestamp(lost_since, UTC),
+        missing_keys=sorted(shards.missing_keys),
+        previous_ensemble=None if served.id == catalog.promoted_id else served.name,
+        rebuilt_ensembles=[
+            item.name
+            for item in catalog.ensembles
+            if not item.is_ready and (previous := newest.find_ensemble(item.id)) and previous.is_ready
+        ],
+        undeleted_ensembles=[item.name for item in catalog.ensembles if not newest.find_ensemble(item.id)],
+        has_unread_archive=evidence.has_unread_archive,
+    )
+    has_all_records = shards.is_metadata_current and not shards.missing_keys and lost_since is None
+    has_all_records &= not evidence.consent.discards_newer_records
+    record = RecoveryRecord(
+        report,
+        "new" if any(describe_findings(report)) else "accepted",
+        complete_epoch=get_complete_epoch(evidence) if has_all_records else history.epoch,
+    )
+    if (previous_record := old_state.recovery) is None or previous_record.state == "accepted":
+        return record
+    report = _add_previous_findings(report, previous_record, evidence, erasures)
+    has_findings = record.state == "accepted" and any(describe_findings(report))
+    return replace(record, report=report, state=previous_record.state if has_findings else record.state)
+
+
+def _find_start_of_lost_changes(evidence: Evidence) -> float | None:
+    """Return the time of the latest source of records, if an archive knows of later ingests or changes of ensembles."""
+    old_state, backup = evidence.metadata, evidence.backup
+    if evidence.inventory.last_attempt_id > old_state.header.reserved_attempt_id:
+        return None  # The disks are newer than the metadata, and nothing shows by how much.
+    has_lost_changes = any(
+        old_state.is_behind(item.ledger.head, item.version, None)
+        if item.change_number is None or old_state.header.format_version < _FIRST_COUNTING_FORMAT
+        else item.change_number > old_state.header.change_number
+        for item in evidence.archives
+    )
+    # A state without records may be that of a cluster which has just been started on empty disks.
+    saved_at = old_state.header.saved_at if old_state.list_root_keys() else 0
+    return max(saved_at, backup.started_at if backup else 0) if has_lost_changes else None
+
+
+def _add_previous_findings(
+    report: RecoveryReport, record: RecoveryRecord, evidence: Evidence, erasures: ErasurePlan
+) -> RecoveryReport:
+    previous, backup = record.report, evidence.backup
+    # An erasure stays lost until it is sent again.
+    lost_ids = {*report.lost_erasure_ids, *previous.lost_erasure_ids} - erasures.erasures.keys()
+    report = replace(report, lost_erasure_ids=sorted(lost_ids))
+    if record.state == "printed" and evidence.metadata.header.change_number > previous.version:
+        return report  # The operator has seen the rest, and has used the cluster since.
+    lost_since = previous.changes_lost_since
+    if lost_since and backup and backup.ledger.commit_number >> EPOCH_SHIFT < previous.version >> EPOCH_SHIFT:
+        lost_since = max(lost_since, datetime.fromtimestamp(backup.started_at, UTC))
+    previous_name = previous.previous_ensemble or report.previous_ensemble
+    return replace(
+        report,
+        lost_sequence=previous.lost_sequence or report.lost_sequence,
+        changes_lost_since=min(filter(None, [lost_since, report.changes_lost_since]), default=None),
+        missing_keys=sorted({*report.missing_keys, *(set(previous.missing_keys) - evidence.inventory.readable_keys)}),
+        previous_ensemble=None if previous_name == report.ensemble else previous_name,
+        rebuilt_ensembles=sorted({*report.rebuilt_ensembles, *previous.rebuilt_ensembles}),
+        undeleted_ensembles=sorted({*report.undeleted_ensembles, *previous.undeleted_ensembles}),
+    )

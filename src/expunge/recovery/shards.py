@@ -1,0 +1,226 @@
+"""The ensembles after a recovery, and the condition of each shard.
+
+Every ensemble has the same records. An ensemble with a lost shard therefore gets the records of the others, from copy
+jobs, and no other ensemble does. A deleted ensemble returns only as the source of such copies, and is never promoted.
+"""
+
+import enum
+from collections.abc import Iterable
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from expunge.catalog import Catalog, EnsembleDefinition, get_ensemble_id, resolve_catalog
+from expunge.formats import EPOCH_SHIFT
+from expunge.recovery.evidence import Evidence
+from expunge.recovery.history import History, get_attempt_id
+
+# Of the largest ensemble's records. Complete ensembles differ slightly, as a backup copies shards at different times.
+MIN_RECORD_SHARE = 0.95
+
+
+class ShardCondition(enum.Enum):
+    # It has all its records.
+    INTACT = enum.auto()
+    # It has no records, and lacks none.
+    EMPTY = enum.auto()
+    # It lacks records, or no evidence shows that it has them all.
+    LOST = enum.auto()
+
+
+@dataclass(frozen=True)
+class ShardPlan:
+    catalog: Catalog
+    # The newest catalog of any source, before the recovery changed it.
+    newest_catalog: Catalog
+    # By shard index, for every shard of `catalog`.
+    conditions: dict[int, ShardCondition]
+    # Manifests, segments and batches that the cluster referred to, and of which no disk has a valid copy.
+    missing_keys: set[str]
+    # Whether the old state is the last commit of the cluster whose objects the disks hold.
+    is_metadata_current: bool
+    # Whether the cluster has lost no records since the backup, which then adds none.
+    is_backup_covered: bool
+    # An object of the old state is gone. A job has rewritten it, and the old state lacks the results of that job.
+    has_lost_results: bool
+
+    def find_incomplete_ids(self) -> set[int]:
+        """Return the ids of the ensembles that have a lost shard."""
+        return {get_ensemble_id(index) for index, item in self.conditions.items() if item is ShardCondition.LOST}
+
+    def list_copy_target_ids(self, ensemble_id: int) -> tuple[int, ...]:
+        """Return the ensembles that get the records of `ensemble_id`. One complete source is enough."""
+        incomplete_ids = self.find_incomplete_ids()
+        complete_ids = {ensemble.id for ensemble in self.catalog.ensembles} - incomplete_ids
+        if complete_ids and ensemble_id != min(complete_ids):
+            return ()
+        return tuple(sorted(incomplete_ids - {ensemble_id}))
+
+
+def plan_shards(evidence: Evidence, history: History) -> ShardPlan:
+    old_state, inventory, consent = evidence.metadata, evidence.inventory, evidence.consent
+    # A disk without a catalog has the founding one.
+    catalogs = [old_state.shards.catalog, resolve_catalog(None, evidence.config), *inventory.catalogs]
+    catalogs += [evidence.backup.catalog] if evidence.backup else []
+    newest = max(catalogs, key=lambda catalog: catalog.revision)
+    assessor = _ShardAssessor(evidence)
+    catalog = newest
+    if consent.is_restore:
+        if not any(map(assessor.is_complete, newest.ensembles)):
+            catalog = _add_deleted_sources(newest, catalogs, evidence)
+        catalog = _renumber_catalog(catalog, catalogs, history.epoch_start + 1)
+    conditions = assessor.assess_shards(catalog)
+    if all(index in inventory.copies for index in conditions):
+        catalog = _rebuild_small_ensembles(catalog, newest, assessor)
+    missing_keys = {key for index in conditions for key in assessor.find_missing_keys(index)}
+    manifests = ((shard.record.index, shard.record.manifest) for shard in old_state.shards)
+    old_keys = [key for index, item in manifests if item for key in assessor.list_record_keys(index, item.key)]
+    return ShardPlan(
+        catalog,
+        newest,
+        conditions,
+        missing_keys=set() if consent.discards_newer_records else missing_keys,
+        is_metadata_current=assessor.is_metadata_current,
+        is_backup_covered=assessor.is_backup_covered,
+        has_lost_results=not all(key in inventory.readable_keys for key in (*old_state.list_root_keys(), *old_keys)),
+    )
+
+
+def get_complete_epoch(evidence: Evidence) -> int:
+    """See `RecoveryRecord.complete_epoch`. Release 0.2.0 stored no such record."""
+    old_state = evidence.metadata
+    return old_state.recovery.complete_epoch if old_state.recovery else old_state.commit_number >> EPOCH_SHIFT
+
+
+class _ShardAssessor:
+    def __init__(self, evidence: Evidence) -> None:
+        self._evidence = evidence
+        old_state, consent, backup = evidence.metadata, evidence.consent, evidence.backup
+        self._missing_batches = [
+            batch for batch in old_state.batches if batch.object.reference.key not in evidence.inventory.readable_keys
+        ]
+        # A start continues only if the disks are as old as the metadata.
+        self.is_metadata_current = not consent.is_restore or (
+            bool(old_state.stored)
+            and not consent.accepts_lost_ledger
+            and not evidence.is_archive_ahead()
+            and old_state.commit_number >= max(copy.commit_number for copy in evidence.list_ledgers())
+            and old_state.header.ledger_head.sequence >= max(copy.head.sequence for copy in evidence.list_ledgers())
+        )
+        self.is_backup_covered = backup is None or (
+            self.is_metadata_current
+            and backup.is_known
+            and backup.ledger.commit_number >> EPOCH_SHIFT >= get_complete_epoch(evidence)
+        )
+
+    def assess_shards(self, catalog: Catalog) -> dict[int, ShardCondition]:
+        max_count = max(map(self.count_records, catalog.ensembles))
+        conditions = {}
+        for ensemble in catalog.ensembles:
+            # No evidence says which of its shards lack the records.
+            lacks_records = self._may_lack_records(ensemble) or (
+                self.is_complete(ensemble) and self.count_records(ensemble) < max_count
+            )
+            for index in ensemble.shard_indexes:
+                if lacks_records or self._is_lost(index):
+                    conditions[index] = ShardCondition.LOST
+                else:
+                    conditions[index] = ShardCondition.INTACT if self._has_records(index) else ShardCondition.EMPTY
+        return conditions
+
+    def is_complete(self, ensemble: EnsembleDefinition) -> bool:
+        return not self._may_lack_records(ensemble) and not any(map(self._is_lost, ensemble.shard_indexes))
+
+    def count_records(self, ensemble: EnsembleDefinition) -> int:
+        """Return the records that the restore has written, which is 0 before it has."""
+        copies = self._evidence.inventory.copies
+        return sum(copies[index].record_count for index in ensemble.shard_indexes if index in copies)
+
+    def list_record_keys(self, shard_index: int, manifest_key: str) -> list[str]:
+        manifest = self._evidence.inventory.manifests.get(shard_index, {}).get(manifest_key)
+        return [manifest_key, *(manifest.record_keys if manifest else ())]
+
+    def find_missing_keys(self, shard_index: int) -> set[str]:
+        """Return the unreadable objects of the shard's last known state."""
+        inventory, keys = self._evidence.inventory, []
+        if not self.is_metadata_current:
+            manifest_key = max(inventory.manifests.get(shard_index, ()), key=get_attempt_id, default=None)
+        elif shard := self._evidence.metadata.shards.find_shard(shard_index):
+            manifest_key = shard.record.manifest.key if shard.record.manifest else None
+            batches = (batch for batch in self._missing_batches if batch.number > shard.record.compacted_batch_number)
+            keys = [batch.object.reference.key for batch in batches]
+        else:
+            manifest_key = None
+        keys += self.list_record_keys(shard_index, manifest_key) if manifest_key else ()
+        return {key for key in keys if key not in inventory.readable_keys}
+
+    def _is_lost(self, shard_index: int) -> bool:
+        # Only the metadata can tell a shard that never had a record from one whose objects are gone.
+        if self.is_metadata_current:
+            is_known = self._evidence.metadata.shards.find_shard(shard_index) is not None
+        else:
+            is_known = bool(self._evidence.inventory.manifests.get(shard_index))
+        return not is_known or bool(self.find_missing_keys(shard_index))
+
+    def _may_lack_records(self, ensemble: EnsembleDefinition) -> bool:
+        """Return whether another ensemble may have records that `ensemble` never got."""
+        evidence, backup = self._evidence, self._evidence.backup
+        backup_ensemble = backup.catalog.find_ensemble(ensemble.id) if backup else None
+        return (
+            not ensemble.is_ready
+            or evidence.metadata.shards.pending_copy_counts[ensemble.id] > 0
+            or evidence.metadata.unread_data is not None
+            or evidence.consent.discards_newer_records
+            or not (self.is_backup_covered or (backup_ensemble and backup_ensemble.is_ready))
+        )
+
+    def _has_records(self, shard_index: int) -> bool:
+        if copy := self._evidence.inventory.copies.get(shard_index):
+            return copy.record_count > 0
+        shard = self._evidence.metadata.shards.find_shard(shard_index)
+        return shard is None or shard.record.record_count > 0 or bool(self._evidence.metadata.batches)
+
+
+def _add_deleted_sources(newest: Catalog, catalogs: Iterable[Catalog], evidence: Evidence) -> Catalog:
+    """Add the promoted ensemble of each of `catalogs` that has records, and none of whose ensembles remains."""
+    shard_indexes = [copy.shard_index for copy in evidence.backup.shards] if evidence.backup else []
+    shard_indexes += () if evidence.consent.discards_newer_records else evidence.inventory.manifests
+    stored_ids = set(map(get_ensemble_id, shard_indexes))
+    ensembles = {ensemble.id: ensemble for ensemble in newest.ensembles}
+    for catalog in catalogs:
+        is_covered = any(ensemble.is_ready and ensemble.id in ensembles for ensemble in catalog.ensembles)
+        if not is_covered and catalog.promoted_id in stored_ids:
+            ensemble = catalog.get_ensemble(None)
+            is_name_taken = any(other.name == ensemble.name for other in ensembles.values())
+            ensembles[ensemble.id] = replace(ensemble, name=f"restored-{ensemble.id}") if is_name_taken else ensemble
+    return replace(newest, ensembles=tuple(ensembles.values()))
+
+
+def _renumber_catalog(catalog: Catalog, catalogs: list[Catalog], first_number: int) -> Catalog:
+    # A restore can renumber the ledger, so every unfinished erasure counts as later than every ensemble.
+    ensembles = (
+        replace(ensemble, created_sequence=0, ready_sequence=0 if ensemble.is_ready else None)
+        for ensemble in catalog.ensembles
+    )
+    # The new revision supersedes every copy of an earlier catalog. The founding catalog keeps revision 0.
+    revision = first_number if catalog.revision else 0
+    last_id = max(item.last_id for item in catalogs)
+    return replace(catalog, revision=revision, last_id=last_id, ensembles=tuple(ensembles))
+
+
+def _rebuild_small_ensembles(catalog: Catalog, newest: Catalog, assessor: _ShardAssessor) -> Catalog:
+    """Return to `building` each ensemble that lacks many records, so that it answers nothing until it has all.
+
+    The promoted one does so only if another can replace it, which a deleted one never does.
+    """
+    counts = {ensemble.id: assessor.count_records(ensemble) for ensemble in catalog.ensembles}
+    min_count = MIN_RECORD_SHARE * max(counts[item.id] for item in catalog.ensembles if item.is_ready)
+    large_ids = [item.id for item in newest.ensembles if item.is_ready and counts[item.id] >= min_count]
+    promoted_id = catalog.promoted_id
+    if large_ids and promoted_id not in large_ids:
+        promoted_id = max(large_ids, key=counts.__getitem__)
+    ensembles = (
+        item if item.id == promoted_id or counts[item.id] >= min_count else replace(item, ready_sequence=None)
+        for item in catalog.ensembles
+    )
+    return replace(catalog, promoted_id=promoted_id, ensembles=tuple(ensembles))
