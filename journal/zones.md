@@ -54,3 +54,13 @@ the repair adds a third after a minute.
 order, whichever they believed to be members. Two stores with different layouts can each take the other for the owner. A store now
 marks a copy before it asks, and confirms no marked copy, so the store that marks last always leaves three.
 `tests/services/store/test_zone_placement.py` fails with either rule removed; without the mark, two of four copies remain.
+
+## A wave with a zone down
+
+`PYTHONPATH=. python journal/experiments/zone_wave.py ZONES` runs nine nodes with 256 shards on etcd, freezes nodes 2, 5 and 8, and
+erases a third of 6,000 users. One run each, on one machine at a load average of 60 to 80 on 32 cores:
+
+| Zones | Result |
+|---|---|
+| None | Not retrained after 90 s: one shard had all three copies on the frozen nodes. |
+| 3 | Retrained in 7.8 s, which includes the timeouts of the frozen processes. All 256 shards vote. |
