@@ -28,7 +28,11 @@ from expunge.transport.rpc import RpcPool
 from tests.support.waiting import wait_until_async
 
 FAST_OPTIONS = StoreOptions(
-    reserve_bytes=0, repair_interval_seconds=0.02, scrub_pause_seconds=3600, late_upload_seconds=0
+    reserve_bytes=0,
+    repair_interval_seconds=0.02,
+    scrub_pause_seconds=3600,
+    late_upload_seconds=0,
+    write_delay_seconds=0,
 )
 
 

@@ -67,6 +67,11 @@ class BlockingObjectAccess(ObjectAccess):
             store.put_group(objects, self._io_class) if isinstance(store, ReplicatedObjectStore) else put_in_stages()
         )
 
+    def start_put_model(self, reference: ObjectReference, data: Data) -> Future[None]:
+        if not isinstance(self._object_store, ReplicatedObjectStore):
+            return super().start_put_model(reference, data)
+        return self.start_operation(self._object_store.put_group([(reference, data)], IoClass.MODEL))
+
     def start_operation(self, coroutine: Coroutine[Any, Any, Result]) -> Future[Result]:
         """Run `coroutine` on the loop until it ends or `cancel_operations` is called."""
         with self._lock:

@@ -2,11 +2,15 @@
 
 A durable object has REPLICA_COUNT owners and is confirmed by a majority of that number, in different zones. If an owner
 fails, the next node in rank takes its copy; the stores later move copies to their owners.
+
+A write of the class MODEL goes to only that majority, which confirms it from memory. If the model is still in use
+after the stores' write delay, they write it, and repair adds the third copy.
 """
 
 import asyncio
 import contextlib
 import functools
+import time
 from collections.abc import Sequence
 from typing import Any
 
@@ -20,9 +24,8 @@ from expunge.storage.object_protocol import ObjectGroup, ObjectPatch, ObjectRang
 from expunge.transport.quorum import QuorumError, gather_quorum
 from expunge.transport.rpc import RpcPool
 
-_WRITE_HEDGE_SECONDS = 0.5
-# The I/O scheduler makes these classes wait, and a further copy would only add to the load on the disks.
-_PACED_HEDGE_SECONDS = dict.fromkeys([IoClass.REPAIR, IoClass.PURGE, IoClass.BACKGROUND], 5.0)
+# The I/O scheduler makes the last three classes wait, and a further copy would only add to the load on the disks.
+_HEDGE_SECONDS = {IoClass.INGEST: 0.5, IoClass.MODEL: 0.25, IoClass.REPAIR: 5, IoClass.PURGE: 5, IoClass.BACKGROUND: 5}
 # Third copies continue after `put` returns. Beyond this total they are left to repair.
 _MAX_BACKGROUND_BYTES = 256 * 1024**2
 
@@ -55,7 +58,10 @@ class ReplicatedObjectStore(ObjectClient):
                 with contextlib.suppress(NotFoundError):
                     await self._call(node, WriteObjects(references, io_class, list(patches), memoryview(b"")), size)
                     return
+            start_time = time.monotonic()
             await self._call(node, get_request(), size)
+            if io_class is IoClass.MODEL and time.monotonic() - start_time > hedge_seconds:
+                self._pool.peers.report_degraded(node, "store")  # No disk was involved, so its link is slow.
 
         key = references[0].key
         layout, failed_nodes = self._layout, list(filter(self._has_failed, self._rank_nodes(key)))
@@ -63,6 +69,11 @@ class ReplicatedObjectStore(ObjectClient):
         nodes = [self._nodes[name] for name in layout.rank_nodes(get_placement_group(key), live_names)]
         healthy_count = len({layout.get_write_domain(node.name) for node in nodes})
         required_count, written_domains = compute_quorum_size(len(self._nodes)), set[str]()
+        initial_count = max(required_count, min(healthy_count, REPLICA_COUNT))
+        hedge_seconds = _HEDGE_SECONDS[io_class] + size / EXPECTED_BYTES_PER_SECOND
+        if io_class is IoClass.MODEL:
+            owners = self._prefer_own_node(nodes)[:REPLICA_COUNT]
+            nodes, initial_count = self._pool.peers.sort_nodes(owners, "store") + nodes[REPLICA_COUNT:], required_count
 
         async def write_counted_copy(node: NodeConfig) -> None:
             """Two copies in one zone would be lost together, so only the first counts towards the quorum."""
@@ -83,9 +94,8 @@ class ReplicatedObjectStore(ObjectClient):
                 write_counted_copy,
                 nodes + failed_nodes,
                 required_count=required_count,
-                initial_count=max(required_count, min(healthy_count, REPLICA_COUNT)),
-                hedge_seconds=_PACED_HEDGE_SECONDS.get(io_class, _WRITE_HEDGE_SECONDS)
-                + size / EXPECTED_BYTES_PER_SECOND,
+                initial_count=initial_count,
+                hedge_seconds=hedge_seconds,
                 detach_task=detach_write,
             )
         except QuorumError as quorum_error:

@@ -41,7 +41,7 @@ class CheckpointChain:
         self._encoder = DeltaEncoder({})
         # The deltas since the last full checkpoint, and whether they and that checkpoint are all durable.
         self._delta_sizes: list[int] = []
-        self._is_durable = True
+        self.is_durable = True
         self._failure_count = 0
         # The number of slices that the last loaded or written checkpoint covers.
         self.position = 0
@@ -61,7 +61,7 @@ class CheckpointChain:
         prefix = [self._entries[key] for key in self._keys[: self.position] if key in self._entries]
         self._entries = {entry.chain_key: entry for entry in self._writer.copy_stale_entries(prefix, SMALL_PACK_BYTES)}
         self._delta_sizes = [entry.size for entry in loaded_entries if not entry.is_full]
-        self._is_durable = all(entry.is_durable for entry in loaded_entries)
+        self.is_durable = all(entry.is_durable for entry in loaded_entries)
         self._encoder = self._create_encoder(state)
         return state
 
@@ -80,10 +80,10 @@ class CheckpointChain:
         max_size_ratio = _MAX_DELTA_SIZE_RATIO_BEFORE_LAST_SLICE if precedes_last_slice else _MAX_DELTA_SIZE_RATIO
         delta = self._encode_delta(state, max_size_ratio)
         has_gap, self._failure_count = self._writer.failure_count > self._failure_count, self._writer.failure_count
-        is_full = delta is None or (is_durable and (has_gap or not self._is_durable))
+        is_full = delta is None or (is_durable and (has_gap or not self.is_durable))
         data = encode_weights(state) if delta is None or is_full else delta
         self._delta_sizes = [] if is_full else [*self._delta_sizes, len(data)]
-        self._is_durable = is_durable
+        self.is_durable = is_durable
         self._writer.append(self._keys[self.position], data, is_full=is_full, is_durable=is_durable)
         self.position += 1
         if precedes_last_slice and self._writer.pack_size > SMALL_PACK_BYTES:

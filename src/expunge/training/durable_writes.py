@@ -23,6 +23,7 @@ class DurableWrites:
         self._max_pending_count = 1 if is_background else _MAX_PENDING_GROUPS
         self._group: list[tuple[ObjectReference, Data]] = []
         self._pending_writes: deque[Future[None]] = deque()
+        self._model_write: Future[None] | None = None
 
     def add_object(self, name: str, data: Data, known_digest: bytes = b"") -> ObjectReference:
         """Return the reference of an object that is durable after the next `flush` or `write_manifest`."""
@@ -31,6 +32,12 @@ class DurableWrites:
             self._start_group()
         reference = ObjectReference(self._context.create_key(name), len(data), known_digest or blake3(data).digest())
         self._group.append((reference, data))
+        return reference
+
+    def add_fast_model(self, data: Data) -> ObjectReference:
+        """Like `add_object`, but the stores may confirm the model from memory."""
+        reference = ObjectReference(self._context.create_key("model"), len(data), blake3(data).digest())
+        self._model_write = self._context.objects.start_put_model(reference, data)
         return reference
 
     def write_manifest(self, name: str, manifest: ShardManifest) -> ObjectReference:
@@ -46,6 +53,8 @@ class DurableWrites:
     def flush(self) -> None:
         self._start_group()
         self._wait_for_writes(0)
+        if self._model_write is not None:
+            self._model_write.result()
 
     def _start_group(self) -> None:
         if self._group:

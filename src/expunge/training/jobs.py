@@ -87,7 +87,9 @@ def _train_shard(context: JobContext, manifest: ShardManifest) -> FinishShardJob
             training_seconds = _train_slices(context, manifest, update, chain, state)
     context.announce_end()
 
-    model = _write_model(context, manifest, writes, state, sum(record_counts)) if record_counts else None
+    model = (
+        _write_model(context, manifest, writes, state, sum(record_counts), chain.is_durable) if record_counts else None
+    )
     weights_digest = model.weights_digest if model else b""
     results = context.tombstones.create_results(
         snapshot.shard_index, manifest.erasure_sequence, snapshot.erasure_sequence, update.matches, weights_digest
@@ -139,8 +141,9 @@ def _train_slices(
 
 
 def _write_model(
-    context: JobContext, manifest: ShardManifest, writes: DurableWrites, state: State, record_count: int
+    context: JobContext, manifest: ShardManifest, writes: DurableWrites, state: State, record_count: int, is_slow: bool
 ) -> ModelReference:
+    """`is_slow` means that the last checkpoint was worth replicating, and so the model is worth a durable write."""
     snapshot, model = context.job.snapshot, context.model
     weights = model.export_weights(state)
     if error := find_weights_error(model, weights, context.specification.ensemble.feature_count):
@@ -150,8 +153,9 @@ def _write_model(
     checksum = compute_voter_checksum(context.specification, model, weights)
     # Predictors share a mapping of each model that is not fused, and a sparse array would need a copy in each.
     encode = encode_sparse_weights if checksum is not None else encode_weights
+    data = encode(weights, describe_environment(model))
     return ModelReference(
-        writes.add_object("model", encode(weights, describe_environment(model))),
+        writes.add_object("model", data) if is_slow or checksum is None else writes.add_fast_model(data),
         compute_weights_digest(weights),
         snapshot.erasure_sequence,
         snapshot.batch_number,

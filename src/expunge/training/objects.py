@@ -45,6 +45,10 @@ class ObjectAccess(Protocol):
                 write.result()
         return create_completed_future(None)
 
+    def start_put_model(self, reference: ObjectReference, data: Data) -> Future[None]:
+        """Write a model that is quickly recomputed. It survives the loss of one machine, but perhaps not of power."""
+        return self.start_put_group([(reference, data)])
+
     def open_pack(self, key: str, is_droppable: bool = False) -> PackWriter:
         """With `is_droppable`, the write fails if memory is short, instead of waiting for the disk."""
         return BufferedPackWriter(self, key)

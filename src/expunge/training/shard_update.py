@@ -24,7 +24,7 @@ from expunge.training.slice_training import SlicePart, get_labels, split_slices
 
 # A train job keeps the records that it has read up to this size. Beyond it, training reads the segments again.
 MAX_CACHED_BYTES = 128 * 1024**2
-# A delta segment is merged into its base segment once it exceeds this share of the base's rows.
+# A delta segment is merged into its base segment at the latest when it exceeds this share of the base's rows.
 _MAX_DELTA_SHARE = 0.25
 
 
@@ -201,7 +201,9 @@ class ShardUpdate:
             return not record_range.is_whole_partition
         base, *deltas = record_range.segments
         delta_row_count = new_records.num_rows + sum(delta.reader.row_count for delta in deltas)
-        return bool(delta_row_count > _MAX_DELTA_SHARE * base.reader.row_count)
+        # Each job writes the whole delta again. At this size, those writes have cost as much as one of the base.
+        has_cost_of_base = delta_row_count**2 > 2 * base.reader.row_count * new_records.num_rows
+        return bool(has_cost_of_base or delta_row_count > _MAX_DELTA_SHARE * base.reader.row_count)
 
     def _read_training_records(self, record_range: RecordRange) -> _TrainingRecords:
         """Read a whole partition that gains no records. Without a delta segment, its inputs are not copied."""

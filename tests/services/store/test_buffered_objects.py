@@ -11,10 +11,12 @@ import pytest
 
 from expunge.errors import AttemptClosedError, InvalidInputError, ObjectUnavailableError, OverloadedError
 from expunge.formats import ByteRange, ObjectReference
+from expunge.protocol import ShardReferences
 from expunge.services.object_access import LocalObjectAccess
 from expunge.services.store import directory
 from expunge.services.store.buffer_pool import BLOCK_BYTES, BufferPool
 from expunge.storage import durability
+from expunge.storage.io_classes import IoClass
 from expunge.storage.local_objects import LocalObjects, SharedBuffer
 from expunge.storage.object_protocol import CopySharedBuffer
 from expunge.storage.objects import compute_digest
@@ -22,6 +24,7 @@ from tests.support.store_cluster import FAST_OPTIONS, StoreCluster, put_shard, r
 from tests.support.waiting import wait_until_async
 
 KEY = "shard-0/1-checkpoints-0"
+MODEL_KEY = "shard-0/1-model"
 DATA = random.Random(0).randbytes(1_000_003)
 BUFFER_BYTES = 16 * 1024**2
 NEVER_SECONDS = 3600
@@ -151,6 +154,38 @@ async def test_reused_descriptor_is_not_copied(tmp_path, pools) -> None:
         with pytest.raises(InvalidInputError):
             await cluster.pool.call(cluster.nodes[0].host, cluster.nodes[0].get_port("store"), request, 60)
         assert has_only_zeros(pools) and pools[0].get_used_share() == 0
+
+
+async def put_model(cluster: StoreCluster, node_index: int) -> ObjectReference:
+    reference = ObjectReference(MODEL_KEY, len(DATA), compute_digest(DATA))
+    await cluster.open_objects(node_index).put_group([(reference, DATA)], IoClass.MODEL)
+    await cluster.sweep(last_attempt_id=1, shards=[ShardReferences(0, None, reference)])
+    return reference
+
+
+async def test_fast_model_is_in_two_memories_and_leaves_no_trace_once_replaced(tmp_path, pools) -> None:
+    async with run_buffering_cluster(tmp_path, node_count=4) as cluster:
+        first_owner, _, third_owner, _ = cluster.rank_indexes(MODEL_KEY)
+        reference = await put_model(cluster, third_owner)
+        await cluster.sweep()
+        assert {index for index, pool in enumerate(pools) if pool._blocks.any()} == {first_owner, third_owner}
+        for index in range(4):
+            assert bytes(await cluster.open_objects(index).get(reference)) == DATA
+        assert not any(poll.missing_copy_count for poll in cluster.last_polls.values())
+        await cluster.sweep(shards=[])
+        assert has_only_zeros(pools) and cluster.list_holders(MODEL_KEY) == set()
+
+
+async def test_fast_model_that_stays_in_use_reaches_three_disks(tmp_path, pools) -> None:
+    async with run_buffering_cluster(tmp_path, write_delay_seconds=0.1, node_count=4) as cluster:
+        await put_model(cluster, 0)
+        await wait_until_async(lambda: cluster.list_holders(MODEL_KEY) == set(cluster.rank_indexes(MODEL_KEY)[:3]))
+        await wait_until_async(lambda: has_only_zeros(pools))
+
+
+async def test_buffered_model_can_be_mapped(tmp_path) -> None:
+    async with run_buffering_cluster(tmp_path) as cluster:
+        assert bytes(await cluster.open_objects(0).map(await put_model(cluster, 0))) == DATA
 
 
 def test_pool_reuses_blocks_before_it_touches_new_ones() -> None:

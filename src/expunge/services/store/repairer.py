@@ -8,6 +8,7 @@ that it is about to drop, so nodes that disagree about the owners can never all 
 import asyncio
 import contextlib
 import logging
+import math
 import random
 import time
 from collections import defaultdict
@@ -63,6 +64,8 @@ class Repairer:
         # The references, the change count, the layout and the live nodes with which each group last needed no repair.
         self._complete_states: dict[str, tuple[GroupReferences, int, ReplicaLayout, frozenset[str]]] = {}
         self._missing_keys: set[str] = set()
+        # Since when each model has been missing. None before the first pass.
+        self._missing_model_times: dict[str, float] | None = None
         # For each key of which no member had a valid copy, the view count at which that was first seen.
         self._lost_view_counts: dict[str, int] = {}
 
@@ -139,6 +142,7 @@ class Repairer:
             await asyncio.sleep(0)  # Object calls share this event loop.
 
         await run_for_each(inspect_group, list(self._references.groups), _WORKER_COUNT)
+        missing = self._exclude_new_models(missing)
         overdue = [reference for reference in missing if reference.key in self._missing_keys]
         self._missing_keys = {reference.key for reference in missing}
         self._lost_view_counts = {
@@ -148,6 +152,19 @@ class Repairer:
         deadline = time.monotonic() + _PASS_SECONDS
         await run_for_each(self._pull_copy, (item for item in overdue if time.monotonic() < deadline), _WORKER_COUNT)
         await self._drop_surplus(surplus)
+
+    def _exclude_new_models(self, missing: list[ObjectReference]) -> list[ObjectReference]:
+        """A new model has two copies, and is usually replaced before it needs a third.
+
+        None counts as new in the first pass, since a power loss may have destroyed both copies.
+        """
+        now, known_times = time.monotonic(), self._missing_model_times
+        times = self._missing_model_times = {
+            reference.key: -math.inf if known_times is None else known_times.get(reference.key, now)
+            for reference in missing
+            if is_model_key(reference.key)
+        }
+        return [item for item in missing if times.get(item.key, -math.inf) <= now - self._options.write_delay_seconds]
 
     def _compare_copies(self, group: GroupReferences) -> tuple[list[ObjectReference], list[ObjectReference]]:
         """Return the durable objects that this node owns and lacks, and those that it holds and does not own."""
