@@ -89,6 +89,8 @@ class PollJobs(Request["JobAssignment"], frozen=True):
     trainer_id: str
     node_name: str
     known_attempt_ids: list[int]
+    # For a new leader to adopt. With None, the trainer sends them only after `JobAssignment.requests_offers`.
+    offers: "tuple[OfferedJob, ...] | None" = ()
 
 
 class JobAssignment(Message, frozen=True):
@@ -99,6 +101,7 @@ class JobAssignment(Message, frozen=True):
     attempt_ids: list[int]
     new_jobs: list[Job]
     nodes: list[NodeConfig]
+    requests_offers: bool = False
 
 
 class AnnounceJobEnd(Request[None], frozen=True):
@@ -132,6 +135,13 @@ class FinishShardJob(Request[None], frozen=True):
     full_training_seconds: float = 0
     # The records without a date. A rewrite job reports it too.
     undated_count: int = 0
+
+
+class OfferedJob(Message, frozen=True):
+    """A train job that is running, or has recently finished with `result`. See `control/adoption.py`."""
+
+    job: Job
+    result: FinishShardJob | None = None
 
 
 class AuditOutcome(Message, frozen=True):
@@ -308,6 +318,8 @@ class PollSweep(Request[SweepView], frozen=True):
     # A view that the store holds, from which the reply may be a delta.
     known_term: int = 0
     known_round: int = 0
+    # The disk's throughput when it was last busy.
+    disk_bytes_per_second: float | None = None
 
 
 # Gateways

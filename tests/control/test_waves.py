@@ -37,7 +37,9 @@ class CheckedSimulation(Simulation):
         if machine.versions.voter_count < min(previous_voter_count, FLOOR_COUNT):
             assert self.now >= oldest_time + FENCE_SECONDS
         if machine.trainers.count_free_slots("train"):
-            assert not any(scheduler.is_ready(shard, self.now) for shard in machine.erasures.untrained_shards.values())
+            assert not any(
+                scheduler.can_start_job(shard, self.now) for shard in machine.erasures.untrained_shards.values()
+            )
 
     def run_until_recovered(self, timeout_seconds):
         super().run_until_recovered(timeout_seconds)

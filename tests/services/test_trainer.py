@@ -12,7 +12,7 @@ from expunge.config import Config, NodeConfig, ProcessSettings, TrainingConfig
 from expunge.data.tombstone_runs import create_run
 from expunge.errors import AttemptClosedError, UnavailableError
 from expunge.formats import ByteRange
-from expunge.protocol import AnnounceJobEnd, FailJob, FinishShardJob, Job, JobAssignment, PollJobs
+from expunge.protocol import AnnounceJobEnd, FailJob, FinishShardJob, Job, JobAssignment, OfferedJob, PollJobs
 from expunge.services.tombstone_follower import TombstoneFollower
 from expunge.services.trainer.audit_ledger import AuditLedger
 from expunge.services.trainer.server import Trainer
@@ -31,6 +31,8 @@ class ScriptedCluster:
         self.jobs: list[Job] = []
         self.reports: asyncio.Queue = asyncio.Queue()
         self.report_errors: list[Exception] = []
+        self.requests_offers = False
+        self.offers: asyncio.Queue = asyncio.Queue()
         self.frozen_keys: set[str] = set()
         self.has_frozen_read = asyncio.Event()
         self._known_attempt_ids: asyncio.Queue[list[int]] = asyncio.Queue()
@@ -39,7 +41,10 @@ class ScriptedCluster:
         if isinstance(request, PollJobs):
             self._known_attempt_ids.put_nowait(request.known_attempt_ids)
             await asyncio.sleep(0.005)
-            return JobAssignment([job.attempt_id for job in self.jobs], list(self.jobs), [])
+            if request.offers:
+                self.requests_offers = False
+                self.offers.put_nowait(request.offers)
+            return JobAssignment([job.attempt_id for job in self.jobs], list(self.jobs), [], self.requests_offers)
         if isinstance(request, AnnounceJobEnd):
             return None
         if self.report_errors:
@@ -114,6 +119,26 @@ async def test_audit_does_not_share_a_wrong_cache_with_the_job() -> None:
         outcome = (await cluster.reports.get()).outcome
         assert outcome.served_digest == compute_expected_digest(RECORDS)
         assert outcome.computed_digest == compute_expected_digest(RECORDS[1:])
+
+
+async def test_new_leader_is_offered_a_finished_and_a_running_job_and_gets_the_report_that_it_had_refused() -> None:
+    async with run_trainer() as cluster:
+        finished_job, running_job = (cluster.shard.create_job("train") for _ in range(2))
+        await cluster.assign_jobs(finished_job)
+        result = await cluster.reports.get()
+        may_read, get_range = asyncio.Event(), cluster.get_range
+
+        async def read_later(*arguments):
+            await may_read.wait()
+            return await get_range(*arguments)
+
+        cluster.get_range = read_later
+        await cluster.assign_jobs(running_job)
+        cluster.requests_offers, cluster.report_errors = True, [AttemptClosedError("not yet adopted")]
+        assert await cluster.offers.get() == (OfferedJob(finished_job, result), OfferedJob(running_job))
+        may_read.set()
+        assert (await cluster.reports.get()).attempt_id == running_job.attempt_id
+        assert not cluster.report_errors
 
 
 async def test_refused_report_is_dropped() -> None:

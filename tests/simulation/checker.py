@@ -96,7 +96,9 @@ class Checker:
             self._check_no_takeover_is_possible()
         if term is not None and term.is_unchecked:
             term.is_unchecked = False
-            self.counters["backup attempt"] += len(term.leader.machine.trainers.backup_shards)
+            self.counters["speculative attempt"] += len(term.leader.machine.trainers.speculative_shards)
+            open_shards = term.leader.machine.trainers.open_shards.values()
+            self.counters["adopted job"] += sum(shard.attempt.is_adopted for shard in open_shards)
             try:
                 invariants.check_invariants(term.leader.machine)
             except InvariantError as error:

@@ -21,9 +21,9 @@ ENSEMBLE_SEED_COUNT = 30
 MAX_DETECTION_SEEDS = 2000
 EXPECTED_PATHS = {
     "acknowledged",
+    "adopted job",
     "answer with a token",
     "answer without a token",
-    "backup attempt",
     "deadline fence",
     "dropped after an audit",
     "early fence",
@@ -36,6 +36,7 @@ EXPECTED_PATHS = {
     "recovery from the archive",
     "retrained",
     "rollback",
+    "speculative attempt",
     "stale predictor",
     "takeover",
     "vanished worker",

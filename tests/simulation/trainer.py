@@ -17,14 +17,22 @@ class Trainer(LeaderCaller):
         self._id = self.create_id()
         self._attempt_ids = []
         self._started_attempt_ids = set()
+        # Unlike a real trainer, this one also offers the jobs that were cancelled or have failed.
+        self._offers = {}
+        self._reports = {}
         self.start_task(self._poll_assignments)
 
     def get_node_name(self):
         return self.name
 
     async def _poll_assignments(self):
+        offers = ()
         while True:
-            assignment = await self.call_leader(protocol.PollJobs(self._id, self.get_node_name(), self._attempt_ids))
+            request = protocol.PollJobs(self._id, self.get_node_name(), self._attempt_ids, offers)
+            assignment = await self.call_leader(request)
+            offers = tuple(self._offers.values())[-16:] if assignment.requests_offers else None
+            for attempt_id in self._reports.keys() & self._attempt_ids & set(assignment.attempt_ids):
+                self.start_task(self.call_leader, self._reports[attempt_id])
             self._attempt_ids = [key for key in self._attempt_ids if key in assignment.attempt_ids]
             for job in assignment.new_jobs:
                 if job.attempt_id not in self._attempt_ids:
@@ -37,10 +45,14 @@ class Trainer(LeaderCaller):
             if job.attempt_id in self._started_attempt_ids:
                 raise JobError("the trainer had already ended this attempt")
             self._started_attempt_ids.add(job.attempt_id)
+            self._offers[job.attempt_id] = protocol.OfferedJob(job)
             report = await self._run_job(job)
+            if isinstance(report, protocol.FinishShardJob):
+                self._offers[job.attempt_id] = protocol.OfferedJob(job, report)
         except JobError as error:
             report = protocol.FailJob(job.attempt_id, str(error))
         await self.call_leader(report)
+        self._reports[job.attempt_id] = report
 
     async def _run_job(self, job):
         if self.name == self.cluster.failing_trainer_name or job.kind == self.cluster.failing_job_kind:

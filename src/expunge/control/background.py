@@ -198,7 +198,7 @@ class BackgroundDispatcher:
             bool(shard.record.copy_target_ids)
             # Erasures that never stop would starve the copy of an unpromoted shard, whose retrains get few slots.
             and not (shard.untrained and shard.is_promoted)
-            and scheduler.is_ready(shard, self._now)
+            and scheduler.can_start_job(shard, self._now)
             and self._now >= shard.copy_retry_time
             and len(self._ingest.batches) < MAX_COPY_BATCH_COUNT
         )
@@ -214,7 +214,7 @@ class BackgroundDispatcher:
             self._awaits_copies(shard) and self._is_purge_deferred(shard.untrained[0].received_time)
         ):
             return False
-        return scheduler.is_ready(shard, self._now) and not self._is_rewrite_due(shard)
+        return scheduler.can_start_job(shard, self._now) and not self._is_rewrite_due(shard)
 
     def _is_purge_deferred(self, start_time: float) -> bool:
         return self._now < start_time + MAX_BUILD_PURGE_DELAY_SECONDS

@@ -117,7 +117,7 @@ class Dispatcher:
             self._background.release_slots(self._conditions, len(self._erasure_jobs), has_other_jobs)
         self._start_jobs()
         if is_review_due:
-            self._start_backup_attempts()
+            self._start_speculative_attempts()
         if self._background is not None:
             self._background.start_jobs(is_purge_waiting=bool(self._wave_rewrite_jobs))
         self._fences.update_countdown()
@@ -283,7 +283,10 @@ class Dispatcher:
                 if not self._trainers.count_free_slots("train"):
                     # An erasure takes the slot of the audit that started last, which loses the least work.
                     self._transitions.close_attempt(next(reversed(self._trainers.audited_shards)))
-                self._start_job(shard, "train")
+                if self._trainers.count_free_slots("train"):
+                    self._start_job(shard, "train")
+                else:  # The audit's trainer is suspended.
+                    self._queue_erasure_job(shard)
 
     def _can_start_rewrite(self, shard: Shard) -> bool:
         """A train job compacts batches too, so only erased records in segments justify a rewrite before it."""
@@ -302,16 +305,19 @@ class Dispatcher:
             job = replace(job, should_announce_end=False)
         self._transitions.open_attempt(shard, job, self._now)
 
-    def _start_backup_attempts(self) -> None:
-        """Use the slots that no other job needs to repeat late erasure jobs on another node."""
+    def _start_speculative_attempts(self) -> None:
+        """Use the slots that no other job needs to repeat late erasure jobs, and a slow node's, on another node."""
         for shard in self._trainers.open_shards.values():
             if not self._trainers.count_free_slots("train"):
                 return
-            if not shard.untrained or (attempt := scheduler.get_train_attempt(shard)) is None:
+            if (attempt := scheduler.get_train_attempt(shard)) is None or attempt.result is not None:
                 continue
-            is_due = scheduler.is_backup_due(shard, attempt, self._trainers.estimate_job_seconds(shard), self._now)
-            if is_due and (trainer := self._trainers.select_backup_trainer(shard, attempt, self._now)):
+            node_name = self._trainers.trainers[attempt.trainer_id].node_name
+            if not shard.untrained and not (shard.is_promoted and node_name in self._trainers.slow_node_names):
+                continue
+            is_due = scheduler.is_speculation_due(shard, attempt, self._trainers.estimate_job_seconds(shard), self._now)
+            if is_due and (trainer := self._trainers.select_speculative_trainer(shard, attempt, self._now)):
                 # The first attempt may have committed checkpoints, and its original manifest is then garbage.
                 snapshot = replace(attempt.job.snapshot, manifest=shard.record.manifest)
                 job = replace(self._create_job(shard, "train"), snapshot=snapshot)
-                self._transitions.open_backup_attempt(shard, job, trainer, self._now)
+                self._transitions.open_speculative_attempt(shard, job, trainer, self._now)

@@ -51,6 +51,8 @@ PROBLEM_SEVERITIES: dict[str, Severity] = {
     "earlier_deadline_miss": "notice",
     "archive_repaired": "notice",
     "archive_moving": "notice",
+    "node_slow": "notice",
+    "disk_slow": "notice",
     "node_draining": "notice",
     "quorum_changing": "notice",
     "no_records": "notice",

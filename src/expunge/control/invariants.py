@@ -91,13 +91,15 @@ def _check_attempts(machine: ControlMachine) -> None:
     attempts = {shard: shard.attempt for shard in machine.shards if shard.attempt is not None}
     if pool.open_shards != {attempt.job.attempt_id: shard for shard, attempt in attempts.items()}:
         raise InvariantError(f"the open attempts {list(pool.open_shards)} are not those of the shards")
-    backups = {shard: shard.backup_attempt for shard in machine.shards if shard.backup_attempt is not None}
-    if pool.backup_shards != {attempt.job.attempt_id: shard for shard, attempt in backups.items()}:
-        raise InvariantError(f"the backup attempts {list(pool.backup_shards)} are not those of the shards")
-    for shard, backup in backups.items():
-        if shard not in attempts or attempts[shard].result or backup.job.snapshot.manifest != shard.record.manifest:
-            raise InvariantError(f"shard {shard.record.index} has changed, and {backup.job.attempt_id=} is still open")
-    open_attempts = [*attempts.values(), *backups.values()]
+    speculations = {
+        shard: shard.speculative_attempt for shard in machine.shards if shard.speculative_attempt is not None
+    }
+    if pool.speculative_shards != {attempt.job.attempt_id: shard for shard, attempt in speculations.items()}:
+        raise InvariantError(f"the speculative attempts {list(pool.speculative_shards)} are not those of the shards")
+    for shard, attempt in speculations.items():
+        if shard not in attempts or attempts[shard].result or attempt.job.snapshot.manifest != shard.record.manifest:
+            raise InvariantError(f"shard {shard.record.index} has changed, and {attempt.job.attempt_id=} is still open")
+    open_attempts = [*attempts.values(), *speculations.values()]
     assigned_jobs = {(trainer.id, job.attempt_id) for trainer in pool.trainers.values() for job in trainer.list_jobs()}
     running_jobs = {(item.trainer_id, item.job.attempt_id) for item in open_attempts if item.result is None}
     if assigned_jobs != running_jobs:

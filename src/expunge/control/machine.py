@@ -16,6 +16,7 @@ from expunge import protocol
 from expunge.catalog import Routes, get_ensemble_id
 from expunge.config import Config
 from expunge.control.acknowledgment import PredictorRegistry
+from expunge.control.adoption import JobAdopter
 from expunge.control.archive_progress import ArchiveProgress
 from expunge.control.dispatcher import Dispatcher
 from expunge.control.ensembles import EnsembleManager
@@ -84,6 +85,9 @@ class ControlMachine:
         )
         self.transitions.record_new_records([shard for shard in self.shards if shard.batches], now)
         self.publisher = ModelPublisher(self.write_batch, self.trainers, self.predictors, self.transitions, leader_term)
+        self.adopter = JobAdopter(
+            self.write_batch, stored, self.header, self.shards, self.trainers, self.transitions, now
+        )
         self.dispatcher = self._create_dispatcher()
         self.ensembles = EnsembleManager(
             config, state, self.versions, self.ingest, self.predictors, self.transitions, self._handle_catalog_change
@@ -151,10 +155,12 @@ class ControlMachine:
             case protocol.PollVersion():
                 self.predictors.record_poll(request, self.now)
             case protocol.PollJobs():
-                self.trainers.record_poll(request, self.now)
+                self._handle_trainer_poll(request)
             case protocol.PollSweep():
                 self.purge.record_sweep(self.membership.record_poll(request, self.now), request)
                 self._handle_lost_objects(request.lost_keys)
+                if not request.known_term:  # The store has just started, and serves nothing until it has a view.
+                    self.adopter.end_period()
             case protocol.RegisterPredictor():
                 self.predictors.register_predictor(request, self.now)
             case protocol.ReleasePredictor():
@@ -162,6 +168,7 @@ class ControlMachine:
             case protocol.AnnounceJobEnd():
                 self.trainers.release_slot_early(*self.trainers.get_attempt(request.attempt_id))
             case protocol.CommitCheckpoints():
+                self.adopter.delay_early_commit(request.attempt_id)
                 shard, attempt = self.trainers.get_attempt(request.attempt_id)
                 self.transitions.commit_checkpoints(shard, attempt, request.manifest, self.now)
             case protocol.FinishShardJob():
@@ -223,6 +230,14 @@ class ControlMachine:
         if (shard := self.shards.find_shard(shard_index)) is None:
             raise NotFoundError(f"no ensemble has {shard_index=}; its ensemble may have been deleted")
         return shard
+
+    def _handle_trainer_poll(self, request: protocol.PollJobs) -> None:
+        """An unknown trainer gets no job before it has made its offers, since its slot may be in use."""
+        is_known = request.trainer_id in self.trainers.trainers
+        if is_known or request.offers is not None:
+            self.trainers.record_poll(request, self.now)
+        for offer in () if is_known else request.offers or ():
+            self.adopter.adopt_job(offer, request.trainer_id, self.now, self.unix_time)
 
     def _change_ensembles(self, request: protocol.Request[Any]) -> None:
         self._save_header()  # A request that changes nothing commits too, so that a deposed leader cannot answer it.
@@ -305,7 +320,7 @@ class ControlMachine:
         self.predictors.handle_commit(now)
         self.archive.record_commit(self.header.ledger_head.sequence, self.versions.header.version, now)
         is_watermark_needed = self.erasures.handle_commit(commit_number, now)
-        if self.purge.start_round(now):
+        if not self.adopter.is_adopting and self.purge.start_round(now):
             self.purge.stage_view(commit_number, self._create_sweep_view())
             self.purge.release_view(self.commit_watermark)
             is_watermark_needed = True
@@ -316,6 +331,8 @@ class ControlMachine:
         self._timeout_check_time = self.now
         self.transitions.remove_timed_out_trainers(self.now)
         self.transitions.fail_hung_jobs(self.now)
+        self.trainers.review_trainers(self.now)
+        self.adopter.end_expired_period(self.now)
         self.predictors.remove_timed_out_predictors(self.now)
         if self.erasures.unacknowledged:
             self.predictors.suspend_unresponsive_predictors()

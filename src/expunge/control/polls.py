@@ -54,6 +54,9 @@ def _answer_trainer(
     machine: ControlMachine, request: protocol.PollJobs, is_expired: bool, now: float
 ) -> protocol.JobAssignment | None:
     trainer = machine.trainers.trainers.get(request.trainer_id)
+    if trainer is None and request.offers is None:
+        nodes = machine.membership.list_storage_nodes()
+        return protocol.JobAssignment(request.known_attempt_ids, [], nodes, requests_offers=True)
     jobs = trainer.list_jobs() if trainer else []
     attempt_ids = [job.attempt_id for job in jobs]
     running_ids = set(request.known_attempt_ids).difference(trainer.finished_attempt_ids if trainer else ())

@@ -38,8 +38,8 @@ MAX_PIPELINED_TRAINING_SECONDS = 0.03
 # A job up to this long may be repeated: on another node if it is late, or for an individual erasure.
 MAX_SHORT_JOB_SECONDS = 5
 # A job is late after this multiple of its expected duration.
-BACKUP_DELAY_FACTOR = 1.25
-MIN_BACKUP_DELAY_SECONDS = 0.25
+SPECULATION_DELAY_FACTOR = 1.25
+MIN_SPECULATION_DELAY_SECONDS = 0.25
 # Reading a record from another node takes about this long.
 REMOTE_READ_SECONDS_PER_RECORD = 2e-6
 # A remote read is worth avoiding from this duration on, which is about the fixed cost of a job.
@@ -247,7 +247,7 @@ def select_early_fences(erasure: Erasure, max_count: int) -> list[Fence]:
 # Jobs
 
 
-def is_ready(shard: Shard, now: float) -> bool:
+def can_start_job(shard: Shard, now: float) -> bool:
     return shard.attempt is None and now >= shard.retry_time
 
 
@@ -273,11 +273,11 @@ def is_shorter_than_dispatch(shard: Shard) -> bool:
     return is_small and 0 < shard.full_training_seconds <= MAX_PIPELINED_TRAINING_SECONDS
 
 
-def is_backup_due(shard: Shard, attempt: Attempt, expected_seconds: float, now: float) -> bool:
-    """A long job gets no backup: the timeout of a dead trainer costs it little, and a second run much."""
-    if attempt.result is not None or shard.backup_attempt is not None or expected_seconds > MAX_SHORT_JOB_SECONDS:
+def is_speculation_due(shard: Shard, attempt: Attempt, expected_seconds: float, now: float) -> bool:
+    """A long job gets no speculative attempt: the timeout of a dead trainer costs it little, and a second run much."""
+    if shard.speculative_attempt is not None or expected_seconds > MAX_SHORT_JOB_SECONDS:
         return False
-    delay_seconds = max(MIN_BACKUP_DELAY_SECONDS, BACKUP_DELAY_FACTOR * expected_seconds)
+    delay_seconds = max(MIN_SPECULATION_DELAY_SECONDS, SPECULATION_DELAY_FACTOR * expected_seconds)
     return now >= max(attempt.start_time, attempt.progress_time) + delay_seconds
 
 
@@ -313,9 +313,9 @@ def is_ingest_job_due(
     shard: Shard, shard_count: int, conditions: ClusterConditions, bulk_end_time: float, now: float
 ) -> bool:
     """Return whether `shard` should train on new records, replace a missing model or apply a cutoff."""
-    if shard.untrained or not is_ready(shard, now):
+    if shard.untrained or not can_start_job(shard, now):
         return False
-    if shard.untrained_time is None:
+    if shard.untrained_time is None or shard.is_model_lost:
         return shard.needs_model or shard.is_expiring
     if now < bulk_end_time + BULK_PAUSE_SECONDS:
         return now >= shard.untrained_time + MAX_BULK_DELAY_SECONDS
@@ -339,7 +339,7 @@ def is_ingest_job_urgent(shard: Shard, bulk_end_time: float) -> bool:
 
 
 def is_audit_possible(shard: Shard, now: float) -> bool:
-    return shard.is_voting and not shard.untrained and is_ready(shard, now) and now >= shard.audit_retry_time
+    return shard.is_voting and not shard.untrained and can_start_job(shard, now) and now >= shard.audit_retry_time
 
 
 def is_audit_requested(shard: Shard) -> bool:
@@ -372,7 +372,7 @@ def is_wave_rewrite(shard: Shard) -> bool:
 
 
 def is_rewrite_due(shard: Shard, conditions: ClusterConditions, now: float) -> bool:
-    if not is_ready(shard, now) or now < shard.rewrite_retry_time:
+    if not can_start_job(shard, now) or now < shard.rewrite_retry_time:
         return False
     delay_seconds = MAX_REWRITE_DELAY_SECONDS if conditions.is_wave_running or shard.untrained else 0
     if shard.unclean_time is not None and now >= shard.unclean_time + delay_seconds:

@@ -3,9 +3,9 @@
 Invariants, which `invariants.py` checks:
 - `clean_sequence` <= `trained_sequence` <= `required_sequence`, and none of them ever falls.
 - I3: a shard votes only with a model whose `erasure_sequence` is at least `required_sequence`.
-- Only a shard's `attempt` can change its manifest or its model. A `backup_attempt` has the same records and tombstones.
-  Whichever of the two reports first becomes the `attempt`, and the other is closed before anything changes, because
-  its result could reference objects that the change makes garbage.
+- Only a shard's `attempt` can change its manifest or its model. A `speculative_attempt` has the same records and
+  tombstones. Whichever of the two reports first becomes the `attempt`, and the other is closed before anything changes,
+  because its result could reference objects that the change makes garbage.
 """
 
 from collections.abc import Collection, Iterable, Mapping
@@ -75,7 +75,7 @@ def fence_stored_shard(record: ShardRecord, sequence: int, cutoff_day: int = 0) 
 
 
 def _get_competing_attempt(shard: Shard, attempt: Attempt) -> Attempt | None:
-    return shard.backup_attempt if attempt is shard.attempt else shard.attempt
+    return shard.speculative_attempt if attempt is shard.attempt else shard.attempt
 
 
 class ShardTransitions:
@@ -129,15 +129,24 @@ class ShardTransitions:
             shard.record.needs_migration, shard.unclean_time = True, now
             self._save_shard(shard)
 
-    def open_backup_attempt(self, shard: Shard, job: Job, trainer: Trainer, now: float) -> None:
-        self._trainers.assign_job(shard, job, trainer, is_backup=True)
-        shard.backup_attempt = Attempt(job, trainer.id, now)
+    def open_speculative_attempt(self, shard: Shard, job: Job, trainer: Trainer, now: float) -> None:
+        self._trainers.assign_job(shard, job, trainer, is_speculative=True)
+        shard.speculative_attempt = Attempt(job, trainer.id, now)
+
+    def adopt_attempt(self, shard: Shard, job: Job, trainer_id: str, now: float) -> None:
+        self._trainers.adopt_job(shard, job, self._trainers.trainers[trainer_id])
+        shard.attempt = Attempt(job, trainer_id, now, is_adopted=True)
+
+    def _record_closed_attempt(self, shard: Shard, attempt: Attempt) -> None:
+        shard.record.closed_attempt_id = max(shard.record.closed_attempt_id, attempt.job.attempt_id)
+        self._save_shard(shard)
 
     def _keep_only_attempt(self, shard: Shard, attempt: Attempt) -> None:
         """Make `attempt` the shard's only one."""
         if competing_attempt := _get_competing_attempt(shard, attempt):
             self._trainers.release_competing_attempt(shard, attempt, competing_attempt)
-            shard.attempt, shard.backup_attempt = attempt, None
+            self._record_closed_attempt(shard, competing_attempt)
+            shard.attempt, shard.speculative_attempt = attempt, None
 
     def _abandon_attempt(self, shard: Shard, attempt: Attempt) -> None:
         """Close `attempt`. If the shard has another, that one continues."""
@@ -151,6 +160,7 @@ class ShardTransitions:
         if shard.attempt is not None:
             self._keep_only_attempt(shard, shard.attempt)
             self._trainers.release_attempt(shard, shard.attempt)
+            self._record_closed_attempt(shard, shard.attempt)
             shard.attempt = None
 
     def cancel_job(self, shard: Shard, now: float) -> None:
@@ -175,12 +185,12 @@ class ShardTransitions:
         if attempt.job.kind == "rewrite":
             self._commit_rewrite(shard, attempt, result, now, unix_time)
         elif attempt.result is None:
-            if shard.attempt is not None and attempt is shard.backup_attempt:
+            if shard.attempt is not None and attempt is shard.speculative_attempt:
                 # The late trainer may be dead. Until that is known, its free slot must not attract the next job.
                 self._trainers.penalize_trainer(shard.attempt.trainer_id, now, TRAINER_TIMEOUT_SECONDS)
+                self._trainers.record_outcome(shard, shard.attempt, now, was_overdue=True)
             self._keep_only_attempt(shard, attempt)
-            if shard.untrained and shard.is_promoted:
-                self._trainers.record_job_duration(now - attempt.start_time)
+            self._trainers.record_job_duration(shard, attempt, now)
             if not shard.last_node_name or result.trained_slice_count >= result.slice_count / 2:
                 shard.last_node_name = self._trainers.trainers[attempt.trainer_id].node_name
             self._trainers.release_slot(attempt)

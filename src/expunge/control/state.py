@@ -82,6 +82,8 @@ class ShardRecord(Struct, array_like=True):
     undated_count: int = 0
     # An earlier release stored the shard's objects, and no rewrite job has been committed since.
     needs_migration: bool = False
+    # No leader may adopt an attempt on this shard through this id.
+    closed_attempt_id: int = 0
 
 
 class ErasureRecord(Struct, array_like=True, gc=False):
@@ -141,6 +143,10 @@ class Attempt:
     finish_time: float = math.inf
     # The announcement that told the predictors to load the model, or 0 before that.
     prefetch_number: int = 0
+    # An earlier leader started the job, so `start_time` is too late.
+    is_adopted: bool = False
+    # The job has counted towards the speed of its node.
+    has_outcome: bool = False
 
 
 @dataclass(slots=True, eq=False)
@@ -156,7 +162,7 @@ class Shard:
     batches: deque[UncompactedBatch] = field(default_factory=deque)
     attempt: Attempt | None = None
     # Repeats a late `attempt` on another node. The first of the two to report progress closes the other.
-    backup_attempt: Attempt | None = None
+    speculative_attempt: Attempt | None = None
     # What `min_slice_seconds` implied when this leader took over. It is not stored, because the setting may fall again.
     paced_training_seconds: float = 0
     # The highest sequences of its individual erasures and of its other ones.

@@ -28,6 +28,7 @@ from expunge.control.retrain_estimate import (
     estimate_recovery_work,
 )
 from expunge.control.scheduler import get_job_priority, get_max_retrain_seconds, get_train_attempt
+from expunge.control.slow_nodes import list_slow_disks
 from expunge.control.state import Shard
 from expunge.control.wave import WaveCounters
 from expunge.protocol import is_worker_name
@@ -76,7 +77,7 @@ def create_status(
         estimated_recovery_seconds=estimate_recovery_seconds(work, len(machine.trainers.trainers)),
         workers=_list_workers(machine),
         desired_trainer_slots=compute_desired_slot_count(work, machine.config.erasure.deadline_seconds),
-        busy_trainer_slots=machine.trainers.count_slots("train") - machine.trainers.count_free_slots("train"),
+        busy_trainer_slots=machine.trainers.count_busy_slots(),
         ensembles=[create_ensemble_status(machine, item) for item in catalog.ensembles],
         retention=machine.retention.create_status(machine.unix_time),
         **_get_ensemble_fields(machine, catalog.get_ensemble(None)),
@@ -122,6 +123,10 @@ def _list_leader_problems(machine: ControlMachine) -> Iterator[Problem]:
             f" dated before {retention.unconfirmed_cutoff}, run `expunge confirm-retention DAYS`.",
         )
     reports = [member.report for member in machine.membership.members.values() if member.report]
+    if names := sorted(machine.trainers.slow_node_names):
+        yield create_problem("node_slow", f"Jobs take far longer on {', '.join(names)} than on the other nodes.")
+    if names := list_slow_disks(reports):
+        yield create_problem("disk_slow", f"The disk is far slower on {', '.join(names)} than on the other nodes.")
     if lost_keys := sorted({key for report in reports for key in report.lost_keys}):
         yield create_problem("objects_lost", f"{len(lost_keys)} object(s) have no valid copy, such as {lost_keys[0]}.")
     if errors := [f"On {report.node.name}, {report.model_error}." for report in reports if report.model_error]:

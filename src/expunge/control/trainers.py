@@ -10,13 +10,16 @@ from itertools import chain
 
 from expunge.config import NodeConfig
 from expunge.control.replicas import get_layout, rank_nodes
-from expunge.control.scheduler import is_bound_by_reads
+from expunge.control.scheduler import MAX_SHORT_JOB_SECONDS, is_bound_by_reads
+from expunge.control.slow_nodes import JobOutcomes, is_overdue
 from expunge.control.state import Attempt, Shard
 from expunge.errors import AttemptClosedError
 from expunge.formats import get_shard_group
 from expunge.protocol import MAX_ENDING_JOBS, Job, JobKind, PollJobs, is_worker_name
 
 TRAINER_TIMEOUT_SECONDS = 3
+# A poll is held for half of this at most. A trainer that is silent for longer is probably dead, and gets no job.
+UNRESPONSIVE_SECONDS = 1
 # A trainer whose job failed is chosen last for this long. One that fails every job is otherwise always free.
 FAILURE_PENALTY_SECONDS = 10
 DURATION_SAMPLE_COUNT = 63
@@ -48,6 +51,8 @@ class Trainer:
     slots: dict[SlotKind, Job] = field(default_factory=dict)
     penalty_end_time: float = -math.inf
     was_last_job_ingest: bool = False
+    # It gets no job, because it is unresponsive or its node is slow.
+    is_suspended: bool = False
     # By attempt id, the jobs that have left their slot and are not yet reported.
     ending_jobs: dict[int, Job] = field(default_factory=dict)
     # The jobs that it has finished since its last assignment. It need not be told to cancel them.
@@ -70,9 +75,9 @@ class TrainerPool:
         # The workers' part of `trainers` and of `_free_slot_counts`.
         self._worker_trainer_count = 0
         self._free_worker_slot_counts = dict.fromkeys(SlotKind, 0)
-        # The shards that have an `attempt`, and those that also have a `backup_attempt`, by the id of that attempt.
+        # The shards that have an `attempt`, and those that also have a `speculative_attempt`, by that attempt's id.
         self.open_shards: dict[int, Shard] = {}
-        self.backup_shards: dict[int, Shard] = {}
+        self.speculative_shards: dict[int, Shard] = {}
         # Ordered sets: the shards whose audit holds a slot, those in a rewrite, and those whose attempt has closed.
         self.audited_shards: dict[Shard, None] = {}
         self.rewritten_shards: dict[Shard, None] = {}
@@ -80,6 +85,8 @@ class TrainerPool:
         self._job_durations: deque[float] = deque(maxlen=DURATION_SAMPLE_COUNT)
         # None if `_job_durations` has changed since it was computed.
         self._median_job_seconds: float | None = 0
+        self._outcomes = JobOutcomes()
+        self.slow_node_names: frozenset[str] = frozenset()
 
     # Trainers
 
@@ -88,8 +95,7 @@ class TrainerPool:
             trainer = self.trainers[request.trainer_id] = Trainer(request.trainer_id, request.node_name, now)
             self._trainer_counts[request.node_name] += 1
             self._worker_trainer_count += is_worker_name(request.node_name)
-            for slot_kind in SlotKind:
-                self._add_free_slot(trainer, slot_kind)
+            self._update_free_slots(trainer)
         self.trainers[request.trainer_id].contact_time = now
 
     def list_timed_out_trainers(self, now: float) -> list[Trainer]:
@@ -100,8 +106,22 @@ class TrainerPool:
         del self.trainers[trainer.id]
         self._trainer_counts -= Counter([trainer.node_name])
         self._worker_trainer_count -= is_worker_name(trainer.node_name)
-        for slot_kind in SlotKind:
-            self._remove_free_slot(trainer, slot_kind)
+        trainer.is_suspended = True
+        self._update_free_slots(trainer)
+
+    def review_trainers(self, now: float) -> None:
+        """Suspend the unresponsive trainers, and all but one of each slow node, whose jobs show when it recovers."""
+        for shard in self.open_shards.values():
+            if (attempt := shard.attempt) and is_overdue(now - attempt.start_time, self.estimate_job_seconds(shard)):
+                self.record_outcome(shard, attempt, now, was_overdue=True)
+        self.slow_node_names, active_slow_names = frozenset(self._outcomes.list_slow_nodes(now)), set()
+        for trainer in self.trainers.values():
+            is_suspended = now > trainer.contact_time + UNRESPONSIVE_SECONDS or trainer.node_name in active_slow_names
+            if not is_suspended and trainer.node_name in self.slow_node_names:
+                active_slow_names.add(trainer.node_name)
+            if is_suspended != trainer.is_suspended:
+                trainer.is_suspended = is_suspended
+                self._update_free_slots(trainer)
 
     def penalize_trainer(self, trainer_id: str, now: float, seconds: float = FAILURE_PENALTY_SECONDS) -> None:
         if trainer := self.trainers.get(trainer_id):
@@ -129,6 +149,9 @@ class TrainerPool:
         excluded_count = self._free_worker_slot_counts[slot_kind] if self._are_workers_excluded(kind) else 0
         return self._free_slot_counts[slot_kind] - excluded_count
 
+    def count_busy_slots(self) -> int:
+        return sum(SlotKind.TRAINING in trainer.slots for trainer in self.trainers.values())
+
     def list_free_trainers(self, kind: JobKind) -> list[Trainer]:
         return [trainer for by_id in self._get_free_trainers(kind).values() for trainer in by_id.values()]
 
@@ -142,18 +165,20 @@ class TrainerPool:
             return dict.fromkeys(free_trainers, 0)
         return {name: self._trainer_counts[name] - len(by_id) for name, by_id in free_trainers.items()}
 
-    def _add_free_slot(self, trainer: Trainer, slot_kind: SlotKind) -> None:
-        self._free_trainers[slot_kind].setdefault(trainer.node_name, {})[trainer.id] = trainer
-        self._free_slot_counts[slot_kind] += 1
-        self._free_worker_slot_counts[slot_kind] += is_worker_name(trainer.node_name)
-
-    def _remove_free_slot(self, trainer: Trainer, slot_kind: SlotKind) -> None:
-        free_trainers = self._free_trainers[slot_kind]
-        del free_trainers[trainer.node_name][trainer.id]
-        if not free_trainers[trainer.node_name]:
-            del free_trainers[trainer.node_name]
-        self._free_slot_counts[slot_kind] -= 1
-        self._free_worker_slot_counts[slot_kind] -= is_worker_name(trainer.node_name)
+    def _update_free_slots(self, trainer: Trainer) -> None:
+        for slot_kind, free_trainers in self._free_trainers.items():
+            is_free = slot_kind not in trainer.slots and not trainer.is_suspended
+            if is_free == (trainer.id in free_trainers.get(trainer.node_name, ())):
+                continue
+            if is_free:
+                free_trainers.setdefault(trainer.node_name, {})[trainer.id] = trainer
+            else:
+                del free_trainers[trainer.node_name][trainer.id]
+                if not free_trainers[trainer.node_name]:
+                    del free_trainers[trainer.node_name]
+            change = 1 if is_free else -1
+            self._free_slot_counts[slot_kind] += change
+            self._free_worker_slot_counts[slot_kind] += change * is_worker_name(trainer.node_name)
 
     # Locality
 
@@ -186,7 +211,7 @@ class TrainerPool:
         trainer_ids = [trainer.id for trainer in self.list_free_trainers(job.kind)]
         return self.trainers[rank_nodes(str(job.attempt_id), trainer_ids)[0]]
 
-    def select_backup_trainer(self, shard: Shard, attempt: Attempt, now: float) -> Trainer | None:
+    def select_speculative_trainer(self, shard: Shard, attempt: Attempt, now: float) -> Trainer | None:
         """Return a free trainer on another node than that of `attempt`, since a whole machine may be slow or dead."""
         late_node_name = self.trainers[attempt.trainer_id].node_name
         node_names = [name for name in self.list_segment_nodes(shard) if name != late_node_name]
@@ -204,9 +229,9 @@ class TrainerPool:
 
     # Attempts
 
-    def assign_job(self, shard: Shard, job: Job, trainer: Trainer, is_backup: bool = False) -> None:
+    def assign_job(self, shard: Shard, job: Job, trainer: Trainer, is_speculative: bool = False) -> None:
         trainer.slots[JOB_SLOT_KINDS[job.kind]] = job
-        self._remove_free_slot(trainer, JOB_SLOT_KINDS[job.kind])
+        self._update_free_slots(trainer)
         match job.kind:
             case "train":
                 trainer.was_last_job_ingest = not shard.untrained
@@ -214,13 +239,19 @@ class TrainerPool:
                 self.audited_shards[shard] = None
             case "rewrite":
                 self.rewritten_shards[shard] = None
-        (self.backup_shards if is_backup else self.open_shards)[job.attempt_id] = shard
+        (self.speculative_shards if is_speculative else self.open_shards)[job.attempt_id] = shard
+
+    def adopt_job(self, shard: Shard, job: Job, trainer: Trainer) -> None:
+        """Jobs are offered oldest first, so the one that has the slot must have announced its end."""
+        if earlier_job := trainer.slots.get(SlotKind.TRAINING):
+            trainer.ending_jobs[earlier_job.attempt_id] = earlier_job
+        self.assign_job(shard, job, trainer)
 
     def get_attempt(self, attempt_id: int) -> tuple[Shard, Attempt]:
         if (shard := self.open_shards.get(attempt_id)) and shard.attempt:
             return shard, shard.attempt
-        if (shard := self.backup_shards.get(attempt_id)) and shard.backup_attempt:
-            return shard, shard.backup_attempt
+        if (shard := self.speculative_shards.get(attempt_id)) and shard.speculative_attempt:
+            return shard, shard.speculative_attempt
         raise AttemptClosedError(f"the attempt is closed: {attempt_id=}")
 
     def holds_training_slot(self, attempt: Attempt) -> bool:
@@ -228,7 +259,7 @@ class TrainerPool:
         return trainer is not None and trainer.slots.get(SlotKind.TRAINING) is attempt.job
 
     def list_open_attempt_ids(self) -> list[int]:
-        return [*self.open_shards, *self.backup_shards]
+        return [*self.open_shards, *self.speculative_shards]
 
     def record_finish(self, attempt: Attempt) -> None:
         if trainer := self.trainers.get(attempt.trainer_id):
@@ -237,7 +268,9 @@ class TrainerPool:
     def release_slot_early(self, shard: Shard, attempt: Attempt) -> None:
         """Free the slot of a job that is still running, so that its final writes overlap the next job's first reads."""
         trainer, job = self.trainers.get(attempt.trainer_id), attempt.job
-        if trainer and trainer.slots.get(SlotKind.TRAINING) is job and len(trainer.ending_jobs) < MAX_ENDING_JOBS:
+        if trainer is None or trainer.node_name in self.slow_node_names:
+            return  # More jobs would only queue up behind these writes.
+        if trainer.slots.get(SlotKind.TRAINING) is job and len(trainer.ending_jobs) < MAX_ENDING_JOBS:
             self.release_slot(attempt)
             self.audited_shards.pop(shard, None)
             trainer.ending_jobs[job.attempt_id] = job
@@ -250,7 +283,7 @@ class TrainerPool:
         slot_kind = JOB_SLOT_KINDS[attempt.job.kind]
         if trainer.slots.get(slot_kind) is attempt.job:
             del trainer.slots[slot_kind]
-            self._add_free_slot(trainer, slot_kind)
+            self._update_free_slots(trainer)
 
     def release_attempt(self, shard: Shard, attempt: Attempt) -> None:
         """Release the shard's only attempt."""
@@ -265,7 +298,7 @@ class TrainerPool:
         self.release_slot(closed_attempt)
         for attempt in (kept_attempt, closed_attempt):
             self.open_shards.pop(attempt.job.attempt_id, None)
-            self.backup_shards.pop(attempt.job.attempt_id, None)
+            self.speculative_shards.pop(attempt.job.attempt_id, None)
         self.open_shards[kept_attempt.job.attempt_id] = shard
 
     def take_closed_shards(self) -> dict[Shard, None]:
@@ -275,10 +308,21 @@ class TrainerPool:
 
     # Durations
 
-    def record_job_duration(self, seconds: float) -> None:
-        """Record the time from the assignment of an erasure job to its report."""
-        self._job_durations.append(seconds)
-        self._median_job_seconds = None
+    def record_job_duration(self, shard: Shard, attempt: Attempt, now: float) -> None:
+        """Record the time from the assignment of a train job to its report."""
+        seconds = now - attempt.start_time
+        if shard.untrained and shard.is_promoted and not attempt.is_adopted:
+            self._job_durations.append(seconds)
+            self._median_job_seconds = None
+        self.record_outcome(shard, attempt, now, is_overdue(seconds, self.estimate_job_seconds(shard)))
+
+    def record_outcome(self, shard: Shard, attempt: Attempt, now: float, was_overdue: bool) -> None:
+        """Only short jobs count. With long ones, even a much slower node shortens a wave."""
+        is_short = 0 < shard.full_training_seconds <= MAX_SHORT_JOB_SECONDS
+        is_sample = is_short and shard.is_promoted and attempt.job.kind == "train" and not attempt.has_outcome
+        if is_sample and (trainer := self.trainers.get(attempt.trainer_id)):
+            attempt.has_outcome = True
+            self._outcomes.record_outcome(trainer.node_name, was_overdue, now)
 
     def estimate_job_seconds(self, shard: Shard) -> float:
         """Return the expected duration of an erasure job. The median includes the reads, the writes and the load."""

@@ -15,6 +15,7 @@ import math
 import os
 import threading
 import time
+from collections import deque
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar
@@ -48,15 +49,22 @@ class RateController:
     # Another program may be the cause of the congestion, so the rate keeps this share of the best recent throughput.
     MIN_PEAK_SHARE = 0.5
     PEAK_HALF_LIFE_SECONDS = 30
+    SPEED_WINDOW_COUNT = 5
 
     def __init__(self) -> None:
         self.bytes_per_second = math.inf
         self._congestion_throughput = math.inf
         self._uncongested_seconds = 0.0
         self._peak_throughput = 0.0
+        self._recent_throughputs: deque[float] = deque(maxlen=self.SPEED_WINDOW_COUNT)
+
+    def estimate_disk_speed(self) -> float | None:
+        """Return the best throughput of the last windows, or None if there have been too few."""
+        return max(self._recent_throughputs) if len(self._recent_throughputs) == self.SPEED_WINDOW_COUNT else None
 
     def record_window(self, throughput: float, seconds: float, is_congested: bool) -> None:
         """`throughput` is in bytes per second, over `seconds` in which bulk I/O was waiting or running."""
+        self._recent_throughputs.append(throughput)
         self._peak_throughput = max(throughput, self._peak_throughput * 0.5 ** (seconds / self.PEAK_HALF_LIFE_SECONDS))
         if is_congested:
             self._congestion_throughput, self._uncongested_seconds = throughput, 0

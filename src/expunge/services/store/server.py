@@ -188,6 +188,7 @@ class Store:
             *self._swept_position,
             known_term=known_view.leader_term,
             known_round=known_view.round,
+            disk_bytes_per_second=self._directory.disk.scheduler.controller.estimate_disk_speed(),
             missing_copy_count=self._repairer.get_missing_copy_count(),
             lost_keys=self._repairer.list_lost_keys(),
             free_bytes=self._directory.get_free_bytes(),

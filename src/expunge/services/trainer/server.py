@@ -8,6 +8,7 @@ import secrets
 import threading
 import traceback
 from collections import deque
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 
 from expunge.catalog import FOUNDING_ENSEMBLE_ID, MAX_ENSEMBLE_COUNT, EnsembleDefinition, resolve_catalog
@@ -20,8 +21,10 @@ from expunge.protocol import (
     AnnounceJobEnd,
     CommitCheckpoints,
     FailJob,
+    FinishShardJob,
     Job,
     JobAssignment,
+    OfferedJob,
     PollJobs,
     Request,
 )
@@ -50,6 +53,8 @@ logger = logging.getLogger(__name__)
 _RETRY_SECONDS = 0.1
 _COMMIT_TIMEOUT_SECONDS = 2
 _RETIRED_ATTEMPT_COUNT = 1024
+# The running jobs, and the results that a failed leader may not have committed.
+_MAX_OFFER_COUNT = 2 * (1 + MAX_ENDING_JOBS)
 _FILE_THREAD_COUNT = 2
 
 
@@ -89,9 +94,11 @@ class Trainer:
         self._compute_lock = threading.Lock()
         self._rewrite_executor = ThreadPoolExecutor(1, "rewrite")
         self._file_executor = ThreadPoolExecutor(_FILE_THREAD_COUNT, "files")
-        # An attempt stays here after it is reported, until the assignment lacks it.
-        self._attempts: dict[int, asyncio.Task[None]] = {}
+        # An attempt stays here after it is reported, until the assignment lacks it. Its result is the report.
+        self._attempts: dict[int, asyncio.Task[Request[None]]] = {}
         self._retired_attempt_ids: deque[int] = deque(maxlen=_RETIRED_ATTEMPT_COUNT)
+        # By attempt id, oldest first.
+        self._offers: dict[int, OfferedJob] = {}
 
     async def run_until_stopped(self, stop: asyncio.Event) -> None:
         """Run jobs until `stop` is set. The leader reassigns the jobs that are then abandoned."""
@@ -106,14 +113,20 @@ class Trainer:
                 executor.shutdown(wait=False, cancel_futures=True)
 
     async def _poll_assignments(self, tasks: asyncio.TaskGroup) -> None:
+        should_offer = True
         while True:
+            offers = tuple(self._offers.values()) if should_offer else None
+            request = PollJobs(self._id, self._settings.node.name, list(self._attempts), offers)
             try:
-                assignment = await self._leader.call(PollJobs(self._id, self._settings.node.name, list(self._attempts)))
+                assignment = await self._leader.call(request)
             except UnavailableError as error:
                 logger.warning("cannot poll for jobs: %s", error)
                 await asyncio.sleep(_RETRY_SECONDS)
             else:
+                should_offer = assignment.requests_offers
                 self._apply_assignment(assignment, tasks)
+                for attempt_id in self._attempts.keys() & {offer.job.attempt_id for offer in offers or ()}:
+                    self._attempts[attempt_id] = tasks.create_task(self._repeat_report(self._attempts[attempt_id]))
 
     def _apply_assignment(self, assignment: JobAssignment, tasks: asyncio.TaskGroup) -> None:
         self._object_store.set_nodes(assignment.nodes)
@@ -129,9 +142,12 @@ class Trainer:
                 attempt = self._run_attempt(job)
             self._attempts[job.attempt_id] = tasks.create_task(attempt)
 
-    async def _run_attempt(self, job: Job) -> None:
+    async def _run_attempt(self, job: Job) -> Request[None]:
         try:
-            report = await self._run_job(job)
+            with self._offer_job(job):
+                report = await self._run_job(job)
+                if job.kind == "train" and isinstance(report, FinishShardJob):
+                    self._offers[job.attempt_id] = OfferedJob(job, report)
         except Exception as error:
             # The message of a foreign exception, from a plug-in model for example, may quote a record.
             message = str(error) if isinstance(error, ExpungeError) else f"{type(error).__name__} in the {job.kind} job"
@@ -142,12 +158,22 @@ class Trainer:
                 level, "attempt %d on shard %d failed: %s\n%s", job.attempt_id, job.snapshot.shard_index, message, stack
             )
             try:
-                await self._send_report(FailJob(job.attempt_id, message))
+                return await self._send_report(FailJob(job.attempt_id, message))
             finally:
                 if isinstance(error, InvariantError):
                     raise error
-        else:
-            await self._send_report(report)
+        return await self._send_report(report)
+
+    @contextlib.contextmanager
+    def _offer_job(self, job: Job) -> Iterator[None]:
+        """Offer `job` to a new leader while it runs, and afterwards unless it has failed or was cancelled."""
+        if job.kind == "train":
+            self._offers = dict([*self._offers.items(), (job.attempt_id, OfferedJob(job))][-_MAX_OFFER_COUNT:])
+        try:
+            yield
+        except BaseException:
+            self._offers.pop(job.attempt_id, None)
+            raise
 
     async def _run_job(self, job: Job) -> Request[None]:
         loop = asyncio.get_running_loop()
@@ -216,15 +242,21 @@ class Trainer:
                 self._models[ensemble.id] = model
             return self._models[ensemble.id]
 
-    async def _send_report(self, report: Request[None]) -> None:
+    async def _repeat_report(self, attempt: asyncio.Task[Request[None]]) -> Request[None]:
+        """The first report may have reached the old leader, or the new one before it adopted the attempt."""
+        return await self._send_report(await attempt)
+
+    async def _send_report(self, report: Request[None]) -> Request[None]:
         """Retry until the leader answers, or until this task is cancelled because the attempt is gone."""
         with contextlib.suppress(AttemptClosedError):
             while True:
                 try:
-                    return await self._leader.call(report)
+                    await self._leader.call(report)
+                    break
                 except UnavailableError as error:
                     logger.warning("cannot send %s: %s", type(report).__name__, error)
                     await asyncio.sleep(_RETRY_SECONDS)
+        return report
 
 
 async def run_trainer(settings: ProcessSettings, stop: asyncio.Event) -> None:

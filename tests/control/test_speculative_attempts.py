@@ -18,24 +18,24 @@ def driver():
     return driver
 
 
-def start_backup(driver):
+def start_speculation(driver):
     shard = driver.machine.shards[3]
-    assert shard.backup_attempt is None
+    assert shard.speculative_attempt is None
     driver.advance_time(LATE_SECONDS)
-    return shard, [shard.attempt, shard.backup_attempt]
+    return shard, [shard.attempt, shard.speculative_attempt]
 
 
-def test_backup_has_the_same_snapshot_on_another_node_and_is_not_swept(driver):
+def test_speculative_attempt_has_the_same_snapshot_on_another_node_and_is_not_swept(driver):
     driver.ingest_batch([3])
-    _, (first, backup) = start_backup(driver)
-    assert backup.job.snapshot == first.job.snapshot
-    assert driver.node_names[backup.trainer_id] != driver.node_names[first.trainer_id]
-    assert set(driver.machine.purge.view.open_attempt_ids) == {first.job.attempt_id, backup.job.attempt_id}
+    _, (first, second) = start_speculation(driver)
+    assert second.job.snapshot == first.job.snapshot
+    assert driver.node_names[second.trainer_id] != driver.node_names[first.trainer_id]
+    assert set(driver.machine.purge.view.open_attempt_ids) == {first.job.attempt_id, second.job.attempt_id}
 
 
 @pytest.mark.parametrize("winner_index", [0, 1])
 def test_first_result_is_published_and_the_other_is_refused(driver, winner_index):
-    shard, attempts = start_backup(driver)
+    shard, attempts = start_speculation(driver)
     result = driver.create_result(attempts.pop(winner_index).job)
     driver.run_iteration(result)
     with pytest.raises(AttemptClosedError):
@@ -45,19 +45,19 @@ def test_first_result_is_published_and_the_other_is_refused(driver, winner_index
 
 
 @pytest.mark.parametrize("winner_index", [0, 1])
-def test_committed_checkpoints_close_the_other_attempt_and_start_the_next_backup(driver, winner_index):
-    shard, attempts = start_backup(driver)
+def test_committed_checkpoints_close_the_other_attempt_and_start_the_next_speculation(driver, winner_index):
+    shard, attempts = start_speculation(driver)
     manifest = create_reference("shard-3/1-manifest-1")
     driver.run_iteration(protocol.CommitCheckpoints(attempts[winner_index].job.attempt_id, manifest))
     assert driver.list_jobs() == [attempts[winner_index].job]
-    start_backup(driver)
-    assert shard.backup_attempt.job.snapshot.manifest == manifest
+    start_speculation(driver)
+    assert shard.speculative_attempt.job.snapshot.manifest == manifest
 
 
 @pytest.mark.parametrize("failed_index", [0, 1])
 @pytest.mark.parametrize("failure", ["report", "timeout"])
 def test_failure_of_one_attempt_leaves_the_other_running(driver, failed_index, failure):
-    shard, attempts = start_backup(driver)
+    shard, attempts = start_speculation(driver)
     failed_attempt = attempts.pop(failed_index)
     if failure == "report":
         driver.run_iteration(protocol.FailJob(failed_attempt.job.attempt_id, "failure"))
@@ -68,12 +68,12 @@ def test_failure_of_one_attempt_leaves_the_other_running(driver, failed_index, f
 
 
 def test_later_erasure_restarts_both_attempts(driver):
-    start_backup(driver)
+    start_speculation(driver)
     driver.erase(3)
     assert [job.snapshot.erasure_sequence for job in driver.list_jobs()] == [2]
 
 
-def test_long_job_gets_no_backup():
+def test_long_job_gets_no_speculative_attempt():
     driver = ControlDriver(trainer_count=6, node_count=3, training_seconds=MAX_SHORT_JOB_SECONDS + 1)
     driver.erase(3)
     driver.advance_time(10 * MAX_SHORT_JOB_SECONDS)
