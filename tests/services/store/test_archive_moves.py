@@ -1,0 +1,93 @@
+"""Moves of the ledger archive, and a member's view of it, with a real ledger."""
+
+import shutil
+
+import pytest
+from msgspec.structs import replace
+
+from expunge.errors import ArchiveForkedError
+from expunge.services.controller.archive_client import ArchiveClient
+from expunge.services.controller.archive_monitor import ArchiveAccess, ArchiveVerifier, VerifyArchiveAccess
+from expunge.storage.archive_search import find_archives, get_id_rules
+from tests.storage.test_ledger_archive import create_chain
+
+
+def create_client(cluster, location, **changes):
+    settings = cluster.create_settings(0)
+    config = replace(settings.config, cluster=replace(settings.config.cluster, ledger_archive=location))
+    return ArchiveClient(replace(settings, **{"config": config} | changes), cluster.open_ledger())
+
+
+async def adopt_archive(client):
+    archive = await client.open_archive()
+    return archive, await client.record_archive(archive)
+
+
+async def test_move_between_buckets_of_one_endpoint_leaves_a_pointer(cluster, mock_s3):
+    old_client = create_client(cluster, mock_s3.config)
+    _, old_record = await adopt_archive(old_client)
+    archive, record = await adopt_archive(create_client(cluster, replace(mock_s3.config, prefix="new")))
+    await archive.write_watermark(7)
+    search = await find_archives(old_client.settings, [old_record])
+    assert (record.predecessors, search.error, [found.version for found in search.archives]) == ((), None, [7, 0])
+    assert (record.bucket.access_key_id, record.bucket.secret_access_key) == ("", "")
+
+
+async def test_bucket_without_keys_is_reported_until_the_override(cluster, mock_s3, tmp_path):
+    _, old_record = await adopt_archive(create_client(cluster, mock_s3.config))
+    client = create_client(cluster, str(tmp_path / "archive"))
+    access = await ArchiveVerifier(client.settings).verify_access(VerifyArchiveAccess(old_record, 0, 0))
+    assert not access.has_credentials
+    assert "no credentials" in (await client.find_archives()).error
+    _, record = await adopt_archive(client)
+    assert (record.predecessors, list(client.pointer_errors)) == ((old_record,), [old_record.location])
+    _, record = await adopt_archive(create_client(cluster, str(tmp_path / "archive"), skips_archive_check=True))
+    assert record.predecessors == ()
+
+
+async def test_unmounted_predecessor_gets_its_pointer_when_it_is_back(cluster, tmp_path):
+    old_archive, _ = await adopt_archive(create_client(cluster, str(tmp_path / "old")))
+    (tmp_path / "old").rename(tmp_path / "unmounted")
+    client = create_client(cluster, str(tmp_path / "new"))
+    archive, record = await adopt_archive(client)
+    assert len(record.predecessors) == 1 and not client.pointer_errors
+    (tmp_path / "unmounted").rename(tmp_path / "old")
+    assert (
+        await client.record_archive(archive) == await old_archive.read_successor() == replace(record, predecessors=())
+    )
+
+
+async def test_archive_can_be_disabled_and_enabled_again(cluster, tmp_path):
+    client = create_client(cluster, str(tmp_path / "archive"))
+    _, first_record = await adopt_archive(client)
+    await create_client(cluster, "none").record_archive(None)
+    assert (await client.find_archives()).error is None
+    assert "without an archive" in (await find_archives(client.settings, [first_record])).error
+    await adopt_archive(client)
+    assert (await client.find_archives()).error is None
+
+
+async def test_member_with_a_copy_of_the_directory_is_found_after_the_next_write(cluster, tmp_path):
+    archive, record = await adopt_archive(create_client(cluster, str(tmp_path / "archive")))
+    shutil.copytree(tmp_path / "archive", tmp_path / "copy")
+    verifier = ArchiveVerifier(create_client(cluster, str(tmp_path / "copy")).settings)
+    record = replace(record, location=str(tmp_path / "copy"))
+    assert await verifier.verify_access(VerifyArchiveAccess(record, 0, 0)) == ArchiveAccess()
+    await archive.append_entries(create_chain(1), 1)
+    assert "old copy" in (await verifier.verify_access(VerifyArchiveAccess(record, 1, 1))).error
+
+
+async def test_lost_owner_watermark_and_id_rules_are_written_again(cluster, tmp_path):
+    client = create_client(cluster, str(tmp_path / "archive"))
+    archive, record = await adopt_archive(client)
+    await archive.append_entries(create_chain(1), 1)
+    await archive.write_watermark(9)
+    for pattern in ("*/owners/*", "*/*/watermarks/*", "*/*/settings/id-rules"):
+        (path,) = (tmp_path / "archive").glob(pattern)
+        path.unlink()
+    config = client.settings.config
+    assert [await archive.repair_identity(record, get_id_rules(config)) for _ in range(2)] == [3, 0]
+    assert (await client.open_archive()).version == 9
+    other_config = replace(config, ensemble=replace(config.ensemble, user_id_type="auto"))
+    with pytest.raises(ArchiveForkedError, match='user_id_type = "string"'):
+        await create_client(cluster, str(tmp_path / "archive"), config=other_config).open_archive()
