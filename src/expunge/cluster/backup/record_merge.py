@@ -12,7 +12,7 @@ from expunge.cluster.backup.destinations import open_destinations
 from expunge.cluster.backup.directory import Backup
 from expunge.cluster.backup.surviving_disks import SurvivingDisks
 from expunge.config import NodeConfig, ProcessSettings
-from expunge.control.replicas import rank_nodes
+from expunge.control.replicas import ReplicaLayout, get_layout
 from expunge.data.parallel import DEFAULT_THREAD_COUNT, map_in_threads
 from expunge.data.tombstones import TombstoneIndex
 from expunge.formats import ShardCopy, get_shard_group
@@ -41,10 +41,10 @@ class RecordMerge:
     async def write_shards(self, nodes: Sequence[NodeConfig], report_progress: ReportProgress) -> Inventory:
         """Write the shards of the plan that `inventory` has no copy of, and return it with what they have shown."""
         async with open_destinations(self.settings, nodes) as destinations:
-            return await asyncio.to_thread(self._write_all_shards, destinations, report_progress)
+            return await asyncio.to_thread(self._write_all_shards, destinations, get_layout(nodes), report_progress)
 
     def _write_all_shards(
-        self, destinations: dict[str, BlockingObjectAccess], report_progress: ReportProgress
+        self, destinations: dict[str, BlockingObjectAccess], layout: ReplicaLayout, report_progress: ReportProgress
     ) -> Inventory:
         catalog, disks, plan, inventory = self.plan.shards.catalog, self.disks, self.plan, self.inventory
         tombstones = TombstoneIndex(bytes.fromhex(self.settings.secrets.tombstone_key))
@@ -70,7 +70,7 @@ class RecordMerge:
         unrouted_tables = disks.read_unrouted_records(catalog, batches) if disks else {}
 
         def restore_shard(shard_index: int) -> RestoredShard:
-            destination = destinations[rank_nodes(get_shard_group(shard_index), destinations)[0]]
+            destination = destinations[layout.select_owners(get_shard_group(shard_index))[0]]
             tables = unrouted_tables.get(shard_index, ())
             disk_shard = DiskShard(disks, disks.manifests.get(shard_index, {}), batches, tables) if disks else None
             with self._open_backup_shard(backup_copies.get(shard_index)) as backup_shard:
