@@ -5,6 +5,7 @@ import pyarrow as pa
 from expunge.catalog import FOUNDING_ENSEMBLE_ID
 from expunge.config import TrainingSpecification
 from expunge.data.batches import encode_batch
+from expunge.data.json_limits import check_value_count
 from expunge.data.records import get_input_field, validate_records
 from expunge.data.tombstones import TombstoneIndex
 from expunge.models.arrow_inputs import get_inputs
@@ -17,6 +18,7 @@ from expunge.training.state_delta import DeltaEncoder, apply_delta, copy_state
 
 def compile_kernels(specification: TrainingSpecification) -> None:
     """Run every kernel of ingest, training and prediction once, on one placeholder record."""
+    check_value_count(b"[0]", 1)
     ensemble = specification.ensemble
     value = [1.0] * ensemble.feature_count if ensemble.feature_count else "placeholder text"
     # This id is valid for every id type.

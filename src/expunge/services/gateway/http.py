@@ -2,9 +2,10 @@
 
 import asyncio
 import codecs
+import io
 import logging
 import traceback
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
 from dataclasses import dataclass, field
 from typing import Any, TypeVar
 
@@ -12,7 +13,7 @@ import msgspec
 from starlette import types
 from starlette.applications import Starlette
 from starlette.exceptions import HTTPException
-from starlette.requests import ClientDisconnect, Request
+from starlette.requests import Request
 from starlette.responses import Response
 from starlette.routing import Route
 
@@ -28,7 +29,8 @@ logger = logging.getLogger(__name__)
 
 # The longest wait for the head of a request, and for each part of its body.
 READ_TIMEOUT_SECONDS = 30
-MAX_BUFFERED_BYTES = 1024**3
+MAX_BUFFERED_BYTES = 512 * 1024**2
+LARGE_BODY_BYTES = 1024**2
 # The largest body of `decode_body` is an erasure of records, each of which has two ids.
 MAX_BODY_VALUE_COUNT = 2 * MAX_ERASURE_IDS
 
@@ -83,36 +85,57 @@ def decode_query(request: Request, query_type: type[Body]) -> Body:
         raise InvalidInputError(f"invalid query: {error}") from None
 
 
-async def read_body(request: Request, max_bytes: int) -> bytes:
-    """Return the decompressed body. It counts against MAX_BUFFERED_BYTES until the request is answered."""
+async def read_body(
+    request: Request, max_bytes: int, reserve_bytes: Callable[[int], Awaitable[object]] | None = None
+) -> bytes:
+    """Return the decompressed body. It counts against MAX_BUFFERED_BYTES until the request is answered.
+
+    Reading pauses at LARGE_BODY_BYTES for `reserve_bytes`, which gets the body's size if known, or `max_bytes`.
+    """
     is_compressed = is_gzip_encoded(request.headers.get("content-encoding", "").encode())
-    body = await _receive_body(request, max_bytes)
-    if not is_compressed:
-        return body
-    chunk_iterator, chunks = iterate_gzip_chunks(body, max_bytes), []
-    while chunk := await asyncio.to_thread(next, chunk_iterator, b""):
-        _count_buffered_bytes(request, len(chunk))
-        chunks.append(chunk)
-    return b"".join(chunks)
+    content_length = parse_content_length(request.headers.get("content-length", "").encode())
+    if content_length > max_bytes:
+        raise _create_size_error(max_bytes)
+
+    async def join_chunks(chunks: AsyncIterator[bytes]) -> bytes:
+        nonlocal reserve_bytes
+        # Unlike a join of the chunks, this holds the body only once.
+        buffer = io.BytesIO()
+        async for chunk in chunks:
+            _count_buffered_bytes(request, buffer.write(chunk))
+            if buffer.tell() > max_bytes:
+                raise _create_size_error(max_bytes)
+            if reserve_bytes and buffer.tell() > LARGE_BODY_BYTES:
+                await reserve_bytes(max_bytes if is_compressed else content_length or max_bytes)
+                reserve_bytes = None
+        return buffer.getvalue()
+
+    body = await join_chunks(_receive_chunks(request))
+    return await join_chunks(_decompress_chunks(body, max_bytes)) if is_compressed else body
 
 
-async def _receive_body(request: Request, max_bytes: int) -> bytes:
-    size_error = RequestTooLargeError(f"the request body exceeds {max_bytes} bytes")
-    if parse_content_length(request.headers.get("content-length", "").encode()) > max_bytes:
-        raise size_error
-    loop, chunks = asyncio.get_running_loop(), []
-    try:
-        async with asyncio.timeout(READ_TIMEOUT_SECONDS) as timeout:
-            async for chunk in request.stream():
-                if request.scope["body_size"] + len(chunk) > max_bytes:
-                    raise size_error
-                _count_buffered_bytes(request, len(chunk))
-                chunks.append(chunk)
-                if len(chunks) > 2:
-                    timeout.reschedule(loop.time() + READ_TIMEOUT_SECONDS)
-    except (TimeoutError, ClientDisconnect):
-        raise InvalidInputError("the request body is incomplete") from None
-    return b"".join(chunks)
+async def _receive_chunks(request: Request) -> AsyncIterator[bytes]:
+    has_more_chunks = True
+    while has_more_chunks:
+        try:
+            async with asyncio.timeout(READ_TIMEOUT_SECONDS):
+                message = await request.receive()
+        except TimeoutError:
+            message = {}
+        if message.get("type") != "http.request":
+            raise InvalidInputError("the request body is incomplete")
+        has_more_chunks = message.get("more_body", False)
+        yield message.get("body", b"")
+
+
+async def _decompress_chunks(body: bytes, max_bytes: int) -> AsyncIterator[bytes]:
+    chunks = iterate_gzip_chunks(body, max_bytes)
+    while chunk := await asyncio.to_thread(next, chunks, b""):
+        yield chunk
+
+
+def _create_size_error(max_bytes: int) -> RequestTooLargeError:
+    return RequestTooLargeError(f"the request body exceeds {max_bytes} bytes")
 
 
 def _count_buffered_bytes(request: Request, byte_count: int) -> None:

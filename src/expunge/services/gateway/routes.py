@@ -28,6 +28,7 @@ from expunge.services.gateway.erasure_requests import ErasureTargets, normalize_
 from expunge.services.gateway.erasures import ErasureService
 from expunge.services.gateway.http import Endpoint, create_json_response, decode_body, decode_query, read_body
 from expunge.services.gateway.ingest import MIN_THREAD_BYTES, Ingestor
+from expunge.services.gateway.ingest_budget import IngestBudget
 from expunge.services.gateway.privacy_routes import PrivacyRoutes
 from expunge.services.gateway.quorum_routes import QuorumRoutes
 from expunge.services.gateway.shards import ShardService
@@ -60,6 +61,7 @@ class CoreRoutes:
     def __init__(self, context: GatewayContext) -> None:
         self._context = context
         self.ingestor = Ingestor(context)
+        self._ingest_budget = IngestBudget(context.settings.memory_bytes)
         self.erasures = ErasureService(context)
         self.shards = ShardService(context)
 
@@ -144,10 +146,14 @@ class CoreRoutes:
 
     async def ingest_records(self, request: Request) -> Response:
         """Store records durably, from JSON or from an Arrow IPC stream."""
-        if request.headers.get("content-type", "").lower().startswith(api.ARROW_CONTENT_TYPE):
-            result = await self.ingestor.ingest_arrow(await read_body(request, api.MAX_ARROW_BODY_BYTES))
-        else:
-            result = await self.ingestor.ingest_json(await read_body(request, api.MAX_JSON_BODY_BYTES))
+        is_arrow = request.headers.get("content-type", "").lower().startswith(api.ARROW_CONTENT_TYPE)
+        async with contextlib.AsyncExitStack() as reservations:
+            body = await read_body(
+                request,
+                api.MAX_ARROW_BODY_BYTES if is_arrow else api.MAX_JSON_BODY_BYTES,
+                lambda byte_count: reservations.enter_async_context(self._ingest_budget.reserve_bytes(byte_count)),
+            )
+            result = await (self.ingestor.ingest_arrow(body) if is_arrow else self.ingestor.ingest_json(body))
         return create_json_response(result)
 
     async def get_specification(self, request: Request) -> Response:
