@@ -15,11 +15,11 @@ def test_restores_keep_every_ensemble(start_cluster, tmp_path):
     cluster = start_with_backup(start_cluster, tmp_path / "first-backup")
     records, erased_ids = [*RECORDS, create_canary("late")], ["u0", "u1"]
 
-    def check_cluster(expected_records, expected_names, promoted_name="second"):
+    def check_cluster(expected_records, expected_names):
         cluster.start()
         with cluster.create_client() as client:
             check_ensembles(client, remove_users(expected_records, erased_ids), expected_names)
-            assert client.get_status().ensemble == promoted_name
+            assert client.get_status().ensemble == "second"
             wait_until(lambda: client.get_status().unpurged_erasures == 0)
         assert [path for user_id in erased_ids for path in find_canary(cluster.data_directory, user_id)] == []
 
@@ -66,10 +66,10 @@ def test_restores_keep_every_ensemble(start_cluster, tmp_path):
     assert restore_without_metadata()["record_count"] == len(remove_users(records, erased_ids))
     check_cluster(records, ["second"])
 
-    # Only a backup from before the second ensemble has any records.
+    # Only a backup from before the second ensemble has any records. Its deleted ensemble only supplies them.
     delete_objects()
     run_restore(cluster, tmp_path / "first-backup", "--discard-unread")
-    check_cluster(RECORDS, ["default", "second"], promoted_name="default")
+    check_cluster(RECORDS, ["default", "second"])
 
     # Without any copy of the catalog, the segments of the second ensemble are kept as unread.
     cluster.stop()
