@@ -47,7 +47,7 @@ CRASH_POINTS = {
     "job_report": CrashPoint("services.trainer.server:Trainer._send_report"),
     "model_load": CrashPoint("storage.replicated:ReplicatedObjectStore.map"),
     "model_swap": CrashPoint("control.lease:Lease.apply_version"),
-    "lease_renewal": CrashPoint("control.lease:Lease.finish_sync"),
+    "lease_renewal": CrashPoint("control.lease:Lease.record_reply"),
 }
 CRASH_SIGNALS = {"kill": signal.SIGKILL, "freeze": signal.SIGSTOP}
 

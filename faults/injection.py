@@ -26,7 +26,7 @@ from faults.hooks import CRASH_POINTS
 from faults.replication import DAMAGE_KINDS, damage_file, damage_objects
 from faults.workload import Workload
 
-_ROLES = ("gateway", "predictor", "trainer", "store", "ledger", "reducer", "controller", "etcd")
+_ROLES = ("gateway", "predictor", "trainer", "store", "ledger", "reducer", "controller", "grantor", "etcd")
 _CRASH_POINT_TIMEOUT_SECONDS = 8
 
 
@@ -198,7 +198,7 @@ async def partition_one_way(target: Target) -> AsyncIterator[str]:
     node, peers = target.node, _list_peers(target.cluster, target.node)
     peer, service = (
         target.generator.choice(peers),
-        target.generator.choice(["controller", "store", "ledger", "reducer", "etcd", "etcd_peer"]),
+        target.generator.choice(["controller", "store", "ledger", "reducer", "grantor", "etcd", "etcd_peer"]),
     )
 
     variants = {

@@ -1,6 +1,7 @@
 """Bugs that the harness can plant in the product, to show that the checker finds them."""
 
 import asyncio
+import math
 from collections.abc import Callable
 from typing import Any, NamedTuple
 
@@ -27,6 +28,10 @@ def _return_true(function: Function) -> Function:
 
 def _ignore_slice_digest(append_key: Function) -> Function:
     return lambda chain, slice_digest: append_key(chain, b"")
+
+
+def _return_infinity(function: Function) -> Function:
+    return lambda *arguments: math.inf
 
 
 def _reverse_rows(train_parts: Function) -> Function:
@@ -73,14 +78,14 @@ PLANTED_BUGS = {
         "P2", "control.shards:ShardTransitions._replace_model", _keep_voter, "frozen_trainers"
     ),
     "early_acknowledgment": PlantedBug(
-        "P2", "control.acknowledgment:PredictorRegistry.is_version_enforced", _return_true, "isolated_predictor"
+        "P2", "control.acknowledgment:GrantorTracker.get_enforced_version", _return_infinity, "isolated_predictor"
     ),
     "tombstones_by_another_layout": PlantedBug(
         "P2", "training.shard_records:ShardReader.find_erased_partitions", _select_by_ledger_indexes, "second_layout"
     ),
     "no_lease_check": PlantedBug("P2", "control.lease:Lease.is_held", _return_true, "isolated_predictor"),
-    "no_sync_without_token": PlantedBug(
-        "P3", "control.lease:Lease.has_synced_since", _return_true, "isolated_predictor"
+    "no_round_without_token": PlantedBug(
+        "P3", "control.lease:Lease.has_checked_since", _return_true, "isolated_predictor"
     ),
     "ignored_token": PlantedBug("P3", "control.lease:Lease.has_reached", _return_true, "isolated_predictor"),
     "reversed_slice": PlantedBug("P5", "training.slice_training:train_parts", _reverse_rows),

@@ -87,6 +87,7 @@ iteration, individual erasure and ingest job.
 - [The predictor's HTTP path](predictor-http.md)
 - [The predictor's lease and version loading](predictor-lease.md)
 - [Requests without a token: version checks](version-checks.md)
+- [Leases from memory, and versions that are active only once they are loaded](leases-from-memory.md)
 - [The slowest predictions during a wave](predictor-tail-latency.md)
 - [Fairness and overload](overload.md)
 - [Failover in the SDK](sdk-failover.md)

@@ -286,6 +286,8 @@ class ClusterStatus(Struct, frozen=True):
     undated_count: int = 0
     # None if the cluster has neither the setting nor a cutoff.
     retention: RetentionStatus | None = None
+    # False while no predictor has switched to `version`, which then is no use as a version token.
+    is_version_served: bool = True
 
 
 class ActivitySample(Struct, frozen=True):

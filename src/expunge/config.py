@@ -19,10 +19,12 @@ FIRST_QUORUM_GENERATION = 1
 Aggregation = Literal["mean_logit", "mean_probability", "majority_vote", "confidence_weighted", "count_weighted"]
 IdType = Literal["auto", "string", "integer", "uuid"]
 Role = Literal["gateway", "controller", "trainer", "predictor", "store", "etcd"]
-# In `--roles` and `cluster.json`, the role "store" covers the store, ledger and reducer processes.
-ProcessRole = Literal[Role, "ledger", "reducer"]
+# In `--roles` and `cluster.json`, the role "store" covers the store, ledger, reducer and grantor processes.
+ProcessRole = Literal[Role, "ledger", "reducer", "grantor"]
 # In port order, from the node's `base_port`.
-Service = Literal["gateway", "predictor", "controller", "store", "etcd", "etcd_peer", "supervisor", "ledger", "reducer"]
+Service = Literal[
+    "gateway", "predictor", "controller", "store", "etcd", "etcd_peer", "supervisor", "ledger", "reducer", "grantor"
+]
 QuorumAction = Literal["add", "remove"]
 PositiveSeconds = Annotated[float, Meta(gt=0, le=1e9)]
 NonNegativeSeconds = Annotated[float, Meta(ge=0, le=1e9)]
@@ -153,7 +155,7 @@ class QuorumChange(Struct, frozen=True):
 
 
 class Quorum(Struct, frozen=True):
-    """The nodes that run the controllers, the ledger and managed etcd. `control/quorum.py` changes the record."""
+    """The nodes that run the controllers, ledger, grantors and managed etcd. `control/quorum.py` changes the record."""
 
     # Orders the records of one cluster. 0 is the proposal of a node with an empty disk, which its peers may overrule.
     generation: int
@@ -347,7 +349,7 @@ class ProcessSettings(Struct, frozen=True, kw_only=True):
 
     def get_public_role(self) -> Role:
         """Return the role under which `--roles` selects this process and `cluster.json` lists it."""
-        return "store" if self.role == "ledger" or self.role == "reducer" else self.role
+        return "store" if self.role == "ledger" or self.role == "reducer" or self.role == "grantor" else self.role
 
 
 def load_config(path: Path) -> Config:

@@ -219,18 +219,6 @@ def get_voter_page_key(page_index: int) -> str:
     return f"serving/voters/{page_index}"
 
 
-def get_registration_key(registration_id: str) -> str:
-    return f"serving/predictors/{registration_id}"
-
-
-class Countdown(Message, frozen=True):
-    """The nearest deadline of an unenforced erasure. A leader replaces it several times a second (P6)."""
-
-    deadline_at: float
-    # How long after this commit a predictor may still answer from this version.
-    remaining_seconds: float
-
-
 class VersionHeader(Message, frozen=True):
     """The value of VERSION_KEY. `page_versions[i]` is the version that last changed voter page i."""
 
@@ -238,9 +226,8 @@ class VersionHeader(Message, frozen=True):
     page_versions: list[int]
     # The label is 1 from this score up. None until a leader later than the first release has committed a version.
     threshold: float | None = None
-    # This changes without a new version.
-    countdown: Countdown | None = None
-    # Unused. Stored headers have a value at this index.
+    # Unused. Stored headers have values at these indexes.
+    reserved_countdown: tuple[float, float] | None = None
     reserved: int = 0
     catalog: Catalog | None = None
 

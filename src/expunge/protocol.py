@@ -185,40 +185,36 @@ class FailJob(Request[None], frozen=True):
 # Predictors
 
 
-class RegisterPredictor(Request[None], frozen=True):
-    """Commit the registration key. An id is random, and a predictor takes a new one whenever its lease lapses."""
+class PollVersion(Request["VersionUpdate"], frozen=True, kw_only=True):
+    """A predictor's heartbeat. The reply waits briefly for a version to load or to apply, or a model to prefetch."""
 
-    registration_id: str
+    predictor_id: str
+    # Rises with each poll. A predictor sends a new one whenever a field changes, and they may overtake each other.
+    number: int
     node_name: str
-    url: str
-    confirmed_version: int
-    # The leader waits for the longer of this and its own setting, so a rolling change of `lease_seconds` is safe.
-    lease_seconds: float = 0
-
-
-class ReleasePredictor(Request[None], frozen=True):
-    """The predictor will never again answer under `registration_id`."""
-
-    registration_id: str
-
-
-class PollVersion(Request["VersionUpdate"], frozen=True):
-    """A predictor's heartbeat. The reply waits briefly for a version above `known_version` or a model to prefetch."""
-
-    registration_id: str
+    url: str = ""
     known_version: int
-    # I6: the predictor computes nothing below this version, now or later.
-    confirmed_version: int
+    known_active_version: int
+    applied_version: int
+    # The versions that the predictor holds, and has not applied.
+    loaded_versions: tuple[int, ...] = ()
+    has_lease: bool
+    # Why a predictor that has answered before refuses predictions now.
+    stop_reason: str | None = None
     # The highest `prefetch_number` that the predictor has received, and the highest that it has finished loading.
-    known_prefetch_number: int
-    loaded_prefetch_number: int
+    known_prefetch_number: int = 0
+    loaded_prefetch_number: int = 0
     predictions_per_second: float = 0
     # The ready ensembles whose voters the predictor has loaded at least once.
     loaded_ensemble_ids: tuple[int, ...] = ()
+    # The models that no reachable node had when a version last failed to load.
+    unreadable_keys: tuple[str, ...] = ()
 
 
-class GetVersionBound(Request[int | None], frozen=True):
-    """Return a version that is at least the committed one, or None while the leader's lease has expired (I7)."""
+class ReleasePredictor(Request[None], frozen=True):
+    """The predictor has stopped for good."""
+
+    predictor_id: str
 
 
 class PageDelta(Message, frozen=True):
@@ -227,7 +223,7 @@ class PageDelta(Message, frozen=True):
 
 
 class VersionUpdate(Message, frozen=True):
-    """A committed version, with the pages that changed after `known_version`. It grants no lease."""
+    """A committed version, with the pages that changed after `known_version`. See `control/activation.py`."""
 
     header: VersionHeader
     pages: dict[int, VoterPage]
@@ -237,6 +233,45 @@ class VersionUpdate(Message, frozen=True):
     announced_voters: dict[int, Voter | None] = field(default_factory=dict)
     # These replace `pages` if `known_version` is recent. See `control/deltas.py`.
     page_deltas: dict[int, PageDelta] = field(default_factory=dict)
+    active_version: int = 0
+
+
+# Grantors
+
+
+class GrantorReport(Message, frozen=True):
+    """All zero until the grantor is initialized. `control/grantor.py` defines the terms."""
+
+    generation: int = 0
+    commit_number: int = 0
+    enforced_version: int = 0
+
+
+class GrantorUpdate(Message, frozen=True):
+    """The leader's state at one commit."""
+
+    commit_number: int
+    generation: int
+    member_names: tuple[str, ...]
+    committed_version: int
+    min_version: int
+    # How long after the poll's arrival a version below `min_version`, or that one, may still be served. Infinite if
+    # `min_version` enforces every erasure.
+    countdown_seconds: float
+    # The longest lease that any process of this grantor may have granted, and that may be unexpired.
+    max_lease_seconds: float
+
+
+class PollGrantor(Request[GrantorUpdate], frozen=True):
+    """The reply waits briefly for a change. If `is_linearizable`, it follows a commit that starts after the poll."""
+
+    node_name: str
+    report: GrantorReport
+    is_linearizable: bool
+    lease_seconds: float
+    # Every grant of the node's earlier grantor processes has expired.
+    has_recovered: bool
+    known_min_version: int
 
 
 # Stores

@@ -31,7 +31,8 @@ SMALL_CONFIG = "[ensemble]\nshard_count = 2\n[training]\nslots_per_node = 1\n"
 
 
 def list_pids(cluster, node=None):
-    return {process.pid for process in cluster.read_description().processes if node in (None, process.node)}
+    description = cluster.read_description()
+    return {process.pid for process in (*description.processes, *description.grantors) if node in (None, process.node)}
 
 
 @pytest.mark.skipif(sys.platform != "linux", reason="SCHED_IDLE exists only on Linux")

@@ -7,7 +7,7 @@ from expunge.control import events
 from expunge.control.erasures import MAX_INDIVIDUAL_ID_COUNT
 from expunge.control.leader import Leader
 from expunge.formats import TOMBSTONE_BYTES, ErasureDetails, ErasureStatus
-from tests.support.control import TICK_SECONDS, ControlDriver
+from tests.support.control import TICK_SECONDS, ControlDriver, create_version_poll
 
 
 @pytest.mark.parametrize(("id_count", "expected_voters"), [(1, [{0: None}]), (MAX_INDIVIDUAL_ID_COUNT + 1, [])])
@@ -17,9 +17,9 @@ def test_fence_is_announced_on_submission_and_withdrawn_for_a_repeat(id_count, e
     driver.ingest_batch([0])
     driver.advance_time(TICK_SECONDS)
     driver.finish_jobs()
-    machine, clock = driver.machine, events.ClockReading(driver.now, driver.now, driver.now)
+    machine, clock = driver.machine, events.ClockReading(driver.now, driver.now)
     leader, version = Leader(machine, b"fingerprint"), machine.versions.header.version
-    poll = protocol.PollVersion("predictor", version, version, *[machine.publisher.prefetch_number] * 2)
+    poll = create_version_poll(version, known_prefetch_number=machine.publisher.prefetch_number)
     leader.handle_event(events.RequestReceived(poll, "predictor"), clock)
     assert leader.handle_event(events.Tick(), clock) == []
 
@@ -32,4 +32,4 @@ def test_fence_is_announced_on_submission_and_withdrawn_for_a_repeat(id_count, e
     finished = {"erasure": ErasureDetails(ErasureStatus("erasure", 1, id_count, 0), [])}
     leader.handle_event(events.FinishedErasuresRead(lookup.lookup_id, finished), clock)
     leader.handle_event(events.Tick(), clock)
-    assert machine.publisher.get_announced_voters() == {}
+    assert machine.publisher.create_announcement().voters == {}

@@ -16,11 +16,8 @@ def send_reports(driver, has_predictor=True, nodes=NODES, **report_fields):
         *(protocol.PollSweep(node, node.name, **report_fields if node == NODES[0] else {}) for node in nodes)
     )
     if has_predictor:
-        driver.run_iteration(
-            protocol.RegisterPredictor(
-                registration_id=f"p{driver.now}", node_name="node-0", url="", lease_seconds=5, confirmed_version=2**40
-            )
-        )
+        poll = driver.poll_version()
+        driver.machine.predictors.record_reply(poll, driver.now)
 
 
 def get_verdict(driver):

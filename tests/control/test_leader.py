@@ -6,11 +6,10 @@ from expunge import protocol
 from expunge.config import ClusterConfig, Config
 from expunge.control import events, leader
 from expunge.control.leader import Leader
-from expunge.control.leader_lease import LEADER_LEASE_SECONDS
 from expunge.control.machine import ControlMachine
 from expunge.errors import NotLeaderError, OverloadedError, UnavailableError
 from expunge.formats import TOMBSTONE_BYTES, LedgerHead
-from tests.support.control import NODES
+from tests.support.control import NODES, create_version_poll
 
 SUBMISSION = protocol.SubmitErasures([protocol.ErasureRequest("erasure", 0, bytes(TOMBSTONE_BYTES), bytes(2))])
 
@@ -24,7 +23,7 @@ class ScriptedDriver:
         self.leader = Leader(self.machine, b"fingerprint")
 
     def send_event(self, event):
-        self.commands += self.leader.handle_event(event, events.ClockReading(self.now, self.now, self.now))
+        self.commands += self.leader.handle_event(event, events.ClockReading(self.now, self.now))
 
     def take_commands(self, command_type):
         selected = [command for command in self.commands if isinstance(command, command_type)]
@@ -69,15 +68,6 @@ def test_reply_waits_for_the_commit_and_acknowledgment_for_the_watermark(driver)
     driver.send_event(events.WatermarkWritten(watermark.commit_number))
     driver.send_event(events.Tick())
     assert driver.get_erasure_state() == "acknowledged"
-
-
-@pytest.mark.parametrize(("commit_seconds", "expected_bound"), [(0.1, 1), (LEADER_LEASE_SECONDS, None)])
-def test_lease_counts_from_the_start_of_the_commit(driver, commit_seconds, expected_bound):
-    driver.send_event(events.Tick())
-    driver.now += commit_seconds
-    driver.finish_commit()
-    driver.send_event(events.RequestReceived(protocol.GetVersionBound(), "predictor"))
-    assert driver.take_commands(events.SendReply) == [events.SendReply("predictor", expected_bound)]
 
 
 @pytest.mark.parametrize("is_finished", [False, True])
@@ -145,7 +135,7 @@ def test_time_in_the_socket_of_a_stalled_leader_counts_and_clock_skew_does_not(
     driver, sent_at, is_stalled, expected_received_at
 ):
     for driver.now in [0] if is_stalled else [index / 4 for index in range(240)]:
-        driver.send_event(events.RequestReceived(protocol.GetVersionBound(), "predictor"))
+        driver.send_event(events.RequestReceived(create_version_poll(1), "predictor"))
     driver.now = 60
     driver.send_event(events.RequestReceived(protocol.SubmitErasures(SUBMISSION.erasures, sent_at), "gateway"))
     driver.start_admission_commit(*driver.take_commands(events.ReadFinishedErasures))

@@ -12,14 +12,6 @@ from expunge.errors import AttemptClosedError, ForbiddenError, NotFoundError
 from tests.support.control import NODES, ControlDriver
 
 
-def register_predictor(driver):
-    driver.run_iteration(protocol.RegisterPredictor("predictor", "node-0", "", driver.machine.versions.header.version))
-
-
-def confirm_version(driver, version):
-    driver.run_iteration(protocol.PollVersion("predictor", version, version, 0, 0))
-
-
 def test_acknowledgment_waits_for_the_ledger_watermark():
     driver = ControlDriver()
     driver.writes_watermarks = False
@@ -30,42 +22,17 @@ def test_acknowledgment_waits_for_the_ledger_watermark():
     assert driver.get_state(erasure_id) == "acknowledged"
 
 
-def test_acknowledgment_waits_for_each_predictor_even_if_the_shard_was_already_out():
-    driver = ControlDriver()
-    register_predictor(driver)
-    old_version = driver.machine.versions.header.version
-    erasure_ids = [driver.erase(3), driver.erase(3)]
-    confirm_version(driver, old_version)
-    assert [driver.get_state(key) for key in erasure_ids] == ["queued", "queued"]
-    confirm_version(driver, old_version + 1)
-    assert [driver.get_state(key) for key in erasure_ids] == ["acknowledged", "acknowledged"]
-
-
-def test_new_leader_waits_a_whole_lease_for_a_predictor_that_its_predecessor_removed():
-    driver = ControlDriver()
-    register_predictor(driver)
-    driver.advance_time(3)
-    assert driver.machine.predictors.list_registered() == []
-    erasure_id = driver.erase(3)
-    driver.advance_time(4)
-    driver.replace_leader()
-    driver.advance_time(5)
-    assert driver.get_state(erasure_id) == "queued"
-    driver.advance_time(0.3)
-    assert driver.get_state(erasure_id) == "acknowledged"
-
-
 def test_fence_during_the_prefetch_prevents_publication():
     driver = ControlDriver(training_seconds=10, deadline_seconds=40)
     driver.erase(3)
     driver.advance_time(31)
     late_id = driver.erase(3)
     driver.advance_time(29.95)
-    register_predictor(driver)
+    driver.poll_version()
     (job,) = driver.list_jobs()
     driver.run_iteration(driver.create_result(job))
     driver.advance_time(0.06)
-    confirm_version(driver, driver.machine.versions.header.version)
+    driver.poll_version()
     assert driver.get_state(late_id) == "acknowledged"
     driver.advance_time(0.1)
     assert driver.list_dropped_shards() == [3]

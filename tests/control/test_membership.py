@@ -106,11 +106,7 @@ def test_removed_running_store_must_sweep_but_holds_no_copies(driver, outcome):
 
 
 def test_node_without_a_store_serves_predictions_and_delays_no_purge(driver):
-    driver.run_iteration(
-        protocol.RegisterPredictor(
-            registration_id="predictor", node_name="worker", url="http://127.0.0.1:1", confirmed_version=0
-        )
-    )
+    driver.poll_version(node_name="worker")
     membership = driver.machine.membership
-    assert [item.record.node_name for item in driver.machine.predictors.list_registered()] == ["worker"]
+    assert [item.poll.node_name for item in driver.machine.predictors.list_serving()] == ["worker"]
     assert [member.record.node for member in membership.list_required_sweepers()] == list(NODES)

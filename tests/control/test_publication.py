@@ -2,9 +2,7 @@
 
 import pytest
 
-from expunge import protocol
 from expunge.control import publication
-from expunge.control.polls import answer_poll
 from tests.support.control import TICK_SECONDS, ControlDriver
 
 # More ids than an individual erasure may name.
@@ -12,33 +10,34 @@ BULK_ID_COUNT = 20
 
 
 class Predictor:
-    """One registered predictor, which loads the announced models only when `load_models` is called."""
+    """Applies each version at once, and loads the announced models only when `load_models` is called."""
 
-    def __init__(self, driver, registration_id="predictor"):
-        self._registration_id = registration_id
+    def __init__(self, driver, predictor_id="predictor"):
+        self._predictor_id = predictor_id
         self._driver = driver
         self._loaded_voters = set()
         self._known_number = self._loaded_number = driver.machine.publisher.prefetch_number
-        driver.run_iteration(protocol.RegisterPredictor(registration_id, "node-0", "url", 0, 5))
+        self._send_poll()
 
     def load_models(self):
         """Report every announcement as loaded, and return the number of models that were new."""
-        update = answer_poll(self._driver.machine, self._create_poll(), True, self._driver.now)
-        self._known_number = self._loaded_number = update.prefetch_number
-        self._driver.run_iteration(self._create_poll())
+        update = self.receive_update()
+        self._loaded_number = update.prefetch_number
+        self._send_poll()
+        self._send_poll()
         voters = set(filter(None, update.announced_voters.values())) - self._loaded_voters
         self._loaded_voters |= voters
         return len(voters)
 
     def receive_update(self):
-        update = answer_poll(self._driver.machine, self._create_poll(), True, self._driver.now)
+        update = self._driver.machine.activation.answer_poll(self._send_poll(), [], True, self._driver.now)
         self._known_number = update.prefetch_number
-        self._driver.run_iteration(self._create_poll())
+        self._send_poll()
         return update
 
-    def _create_poll(self):
-        version = self._driver.machine.versions.header.version
-        return protocol.PollVersion(self._registration_id, version, version, self._known_number, self._loaded_number)
+    def _send_poll(self):
+        numbers = {"known_prefetch_number": self._known_number, "loaded_prefetch_number": self._loaded_number}
+        return self._driver.poll_version(predictor_id=self._predictor_id, **numbers)
 
 
 def start_wave(shard_count):

@@ -2,7 +2,6 @@
 
 import pytest
 
-from expunge import protocol
 from expunge.control import scheduler
 from tests.support.control import TICK_SECONDS, ControlDriver
 
@@ -41,7 +40,7 @@ def test_individual_erasure_is_fenced_at_once_at_any_stage_of_its_shards_job(dri
     driver.advance_time(2 * scheduler.MIN_RESTART_SECONDS)
     shard = next(shard for shard in driver.machine.shards if (shard.attempt is None) == (stage == "queued"))
     if stage == "announced":
-        driver.run_iteration(protocol.RegisterPredictor("predictor", "node-0", "", 0))
+        driver.poll_version()
         driver.run_iteration(driver.create_result(shard.attempt.job))
         assert shard.attempt.prefetch_number
     driver.erase(shard.record.index)

@@ -57,7 +57,7 @@ def test_three_grow_to_five_while_serving_and_then_resume_without_two_founders(t
             expected_digests = get_settled_digests(client)
             cluster.kill_nodes(*"abcde")
             cluster.start_nodes(*"bcde")
-            wait_until(lambda: len(client.get_status().unreachable_services) == 3)
+            wait_until(lambda: len(client.get_status().unreachable_services) == 4)
             cluster.kill_nodes("b")
             assert client.get_erasure(erasure.id).state in ("retrained", "purged")
             assert [shard.model_digest for shard in client.get_status().shards] == expected_digests

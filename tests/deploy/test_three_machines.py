@@ -173,7 +173,7 @@ def test_status_names_what_the_stopped_nodes_ran(cluster):
     try:
         with cluster.create_client() as client:
             etcd_url = cluster.get_url("c", "etcd")
-            expected_services = ("controller on c", f"etcd at {etcd_url}", "ledger on c")
+            expected_services = ("controller on c", f"etcd at {etcd_url}", "grantor on c", "ledger on c")
             wait_until(lambda: client.get_status().unreachable_services == expected_services)
         arguments = ("--wait-healthy", "--wait-seconds", 1, "--data-directory", cluster.get_data_directory("a"))
         result = run_expunge("status", *arguments)

@@ -1,4 +1,4 @@
-"""The predictor's side of I5 to I7, against fakes of the leader and the stores."""
+"""The predictor's side of I5 to I7, against real grantors and fakes of the leader and the stores."""
 
 import asyncio
 import random
@@ -12,21 +12,28 @@ import numpy as np
 import pytest
 
 from expunge.config import EnsembleConfig, ModelConfig
-from expunge.formats import get_registration_key
+from expunge.control.lease import RELEASED_VERSION
 from expunge.models.base import unpack_texts
 from expunge.models.voter_ensemble import VoterEnsemble
-from expunge.protocol import PollVersion, RegisterPredictor, ReleasePredictor
+from expunge.protocol import PollVersion, ReleasePredictor
 from expunge.services.clock import LEASE_CLOCK
 from expunge.services.predictor import scoring
 from expunge.services.predictor.batcher import WaitLimits
-from tests.support.fake_serving import FakeControlPlane, create_config, encode_request, read_response, start_predictor
+from tests.support.fake_serving import (
+    GRANTOR_NAMES,
+    FakeControlPlane,
+    create_config,
+    encode_request,
+    read_response,
+    start_predictor,
+)
 from tests.support.model_plugins import ByteModel
 from tests.support.waiting import wait_until_async
 
 UNFUSED = EnsembleConfig(aggregation="mean_probability")
 
 
-async def test_pushed_drop_is_applied_and_confirmed_without_a_sync(tmp_path: Path) -> None:
+async def test_pushed_drop_is_applied_and_confirmed_without_the_metadata_store(tmp_path: Path) -> None:
     async with start_predictor(tmp_path, create_config(lease_seconds=60)) as running:
         plane = running.plane
         read_count = plane.read_count
@@ -46,7 +53,7 @@ async def test_pushed_drop_is_applied_and_confirmed_without_a_sync(tmp_path: Pat
         assert plane.read_count == read_count
 
 
-async def test_predictor_loads_the_version_before_it_registers(tmp_path: Path) -> None:
+async def test_predictor_gets_no_grant_before_it_has_loaded_a_version(tmp_path: Path) -> None:
     config = create_config()
     plane = FakeControlPlane(config)
     model = plane.create_model(1)
@@ -55,10 +62,10 @@ async def test_predictor_loads_the_version_before_it_registers(tmp_path: Path) -
     async with start_predictor(tmp_path, config, plane, waits_for_lease=False) as running:
         assert (await running.predict_texts(min_version=0)).status == 503
         assert (await running.send_request(encode_request(path="/health/ready", token=None))).status == 503
-        assert not plane.requests
+        assert {request.confirmed_version for request, _ in plane.rounds} == {-1}
         gate.set()
         await wait_until_async(running.predictor.is_serving)
-        assert plane.list_requests(RegisterPredictor)[0].confirmed_version == 1
+        assert plane.confirmed_version == 1
 
 
 async def test_version_is_confirmed_only_when_it_is_loaded(tmp_path: Path) -> None:
@@ -126,68 +133,79 @@ async def test_predictions_continue_and_stay_monotonic_without_a_leader(tmp_path
             prediction = (await running.predict_texts(min_version=version if seed % 2 else None)).parse_json()
             assert (prediction["version"], prediction["scores"]) == (version, plane.compute_scores(["free money"]))
             await asyncio.sleep(0.4)
-        assert len(plane.list_requests(RegisterPredictor)) == 1
 
 
-async def test_request_without_token_overtakes_a_stale_sync(tmp_path: Path) -> None:
+async def test_loaded_version_is_neither_proposed_nor_served_until_it_is_active(tmp_path: Path) -> None:
+    async with start_predictor(tmp_path) as running:
+        plane = running.plane
+        version = plane.commit_version({0: None}, is_active=False)
+        await wait_until_async(lambda: plane.list_requests(PollVersion)[-1].loaded_versions == (version,))
+        later_version = plane.commit_version({1: None}, is_active=False)
+        await wait_until_async(lambda: later_version in plane.list_requests(PollVersion)[-1].loaded_versions)
+        assert (await running.predict_texts()).parse_json()["version"] == 1
+        assert max(request.proposed_version for request, _ in plane.rounds) == 1
+        plane.activate_version(version)
+        prediction = (await running.predict_texts()).parse_json()
+        assert (prediction["version"], prediction["voting_shards"]) == (version, 2)
+
+
+async def test_request_without_token_overtakes_a_stale_round(tmp_path: Path) -> None:
     async with start_predictor(tmp_path) as running:
         plane = running.plane
         plane.is_leader_up = False
-        plane.read_gates.append(asyncio.Event())
+        plane.round_gates.append(asyncio.Event())
         first = asyncio.create_task(running.predict_texts())
-        await wait_until_async(lambda: not plane.read_gates)
+        await wait_until_async(lambda: not plane.round_gates)
         version = plane.commit_version({0: None})
         assert (await running.predict_texts()).parse_json()["version"] == version
         assert (await first).status == 200
 
 
-async def test_waiting_requests_share_syncs(tmp_path: Path) -> None:
+async def test_waiting_requests_share_rounds(tmp_path: Path) -> None:
     async with start_predictor(tmp_path) as running, running.connect() as (reader, writer):
-        read_count = running.plane.read_count
+        round_count = len(running.plane.rounds)
         writer.write(encode_request({"texts": ["hello"]}) * 200)
         assert {(await read_response(reader)).status for _ in range(200)} == {200}
-        assert 1 <= running.plane.read_count - read_count <= 10
+        assert 1 <= len(running.plane.rounds) - round_count <= 10
 
 
-async def test_cut_off_predictor_stops_and_returns_under_a_new_id(tmp_path: Path) -> None:
+@pytest.mark.parametrize("fault", ["stopped", "requires an unloadable version"])
+async def test_round_calls_one_majority_and_replaces_its_failed_member(tmp_path: Path, fault: str) -> None:
+    async with start_predictor(tmp_path, create_config(lease_seconds=60)) as running:
+        plane, round_count = running.plane, len(running.plane.rounds)
+        assert (await running.predict_texts()).status == 200
+        failing_name, _ = plane.rounds[round_count][1]
+        if fault == "stopped":
+            plane.stopped_grantor_names.add(failing_name)
+        else:
+            plane.grantors[failing_name].raise_versions(2)
+        assert (await running.predict_texts()).status == 200
+        round_count = len(plane.rounds)
+        assert (await running.predict_texts()).status == 200
+        assert set(plane.rounds[round_count][1]) == set(GRANTOR_NAMES) - {failing_name}
+
+
+@pytest.mark.parametrize(
+    ("fault", "expected_reason"),
+    [("cut off", "no majority of the grantors answers"), ("unloadable", "an acknowledgment needs version 2")],
+)
+async def test_predictor_that_stops_logs_and_reports_why_and_then_returns(
+    tmp_path: Path, caplog: pytest.LogCaptureFixture, fault: str, expected_reason: str
+) -> None:
     async with start_predictor(tmp_path, create_config(lease_seconds=1)) as running:
-        plane = running.plane
-        first_id = plane.list_requests(RegisterPredictor)[0].registration_id
-        plane.is_leader_up = plane.is_store_up = False
-        version = plane.commit_version({0: None})
-        await asyncio.sleep(1.01)
+        plane, model = running.plane, running.plane.create_model(9)
+        gate = plane.map_gates[model.key] = asyncio.Event()
+        plane.stopped_grantor_names.update(GRANTOR_NAMES[:2] if fault == "cut off" else ())
+        version = plane.commit_version({0: model})
+        plane.activate_version(version, min_version=version)
+        await wait_until_async(lambda: expected_reason in (plane.list_requests(PollVersion)[-1].stop_reason or ""))
+        assert expected_reason in caplog.text
         response = await running.predict_texts(min_version=0)
         assert (response.status, response.headers["retry-after"]) == (503, "1")
-        # The store still holds the old key, as a rolled-back store could.
-        plane.is_store_up = True
-        await asyncio.sleep(0.5)
-        assert not running.predictor.is_serving()
-        plane.is_leader_up = True
-        await wait_until_async(running.predictor.is_serving)
-        assert plane.list_requests(RegisterPredictor)[-1].registration_id != first_id
+        plane.stopped_grantor_names.clear()
+        gate.set()
+        await wait_until_async(lambda: plane.list_requests(PollVersion)[-1].stop_reason is None)
         assert (await running.predict_texts(min_version=0)).parse_json()["version"] == version
-
-
-async def test_deleted_registration_is_repeated_without_ending_the_lease(tmp_path: Path) -> None:
-    async with start_predictor(tmp_path) as running:
-        plane = running.plane
-        first_id = plane.list_requests(RegisterPredictor)[0].registration_id
-        del plane.values[get_registration_key(first_id)]
-        assert (await running.predict_texts()).status == 200
-        await wait_until_async(lambda: get_registration_key(first_id) in plane.values)
-        assert running.predictor.is_serving()
-        assert plane.list_requests(ReleasePredictor) == []
-
-
-async def test_rolled_back_store_ends_the_lease(tmp_path: Path) -> None:
-    async with start_predictor(tmp_path, create_config(lease_seconds=1)) as running:
-        plane = running.plane
-        old_values = dict(plane.values)
-        version = plane.commit_version({0: None})
-        await wait_until_async(lambda: plane.confirmed_version == version)
-        plane.values, plane.is_leader_up = old_values, False
-        assert (await running.predict_texts()).status == 503
-        assert (await running.predict_texts(min_version=0)).status == 503
 
 
 async def test_prefetched_model_is_reported_and_mapped_once(tmp_path: Path) -> None:
@@ -218,17 +236,18 @@ async def test_prefetch_is_reported_while_a_later_one_is_loading(tmp_path: Path)
             await wait_until_async(lambda expected=prefetch_number: plane.loaded_prefetch_number == expected)
 
 
-async def test_swept_model_causes_a_sync_that_keeps_loaded_models(tmp_path: Path) -> None:
+async def test_swept_model_causes_a_read_of_the_latest_version_that_keeps_loaded_models(tmp_path: Path) -> None:
     async with start_predictor(tmp_path, create_config(lease_seconds=60, ensemble=UNFUSED)) as running:
         plane = running.plane
         swept_model, kept_model = plane.create_model(8), plane.create_model(9)
         del plane.objects[swept_model.key]
         plane.commit_version({0: swept_model, 1: kept_model})
         await wait_until_async(lambda: kept_model.key in plane.mapped_keys)
+        request = asyncio.create_task(running.predict_texts())
         plane.is_leader_up = False
         version = plane.commit_version({0: None})
         await wait_until_async(lambda: running.predictor.get_version() == version, timeout_seconds=10)
-        assert plane.mapped_keys.count(kept_model.key) == 1
+        assert ((await request).status, plane.mapped_keys.count(kept_model.key)) == (200, 1)
 
 
 async def test_dropped_and_never_committed_models_are_unmapped(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
@@ -296,18 +315,18 @@ async def test_waiting_is_bounded_in_count_and_time(tmp_path: Path) -> None:
 async def test_stop_drains_before_it_releases(tmp_path: Path) -> None:
     async with start_predictor(tmp_path) as running, running.connect() as (reader, writer):
         plane = running.plane
-        read_count = plane.read_count
-        plane.is_store_up = False
+        round_count = len(plane.rounds)
+        plane.stopped_grantor_names.update(GRANTOR_NAMES)
         writer.write(encode_request({"texts": ["hello"]}))
-        await wait_until_async(lambda: plane.read_count > read_count)
+        await wait_until_async(lambda: len(plane.rounds) > round_count)
         running.stop.set()
         await wait_until_async(lambda: not running.predictor.is_serving())
         await asyncio.sleep(0.4)
         assert not plane.list_requests(ReleasePredictor)
-        plane.is_store_up = True
+        plane.stopped_grantor_names.clear()
         assert (await read_response(reader)).status == 200
         await running.task
-        assert len(plane.list_requests(ReleasePredictor)) == 1
+        assert (len(plane.list_requests(ReleasePredictor)), plane.confirmed_version) == (1, RELEASED_VERSION)
 
 
 @pytest.mark.parametrize("aggregation", ["mean_logit", "mean_probability"])
@@ -347,7 +366,7 @@ async def test_pause_that_stopped_the_monotonic_clock_ends_the_lease(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     async with start_predictor(tmp_path) as running:
-        running.plane.is_store_up = False
+        running.plane.stopped_grantor_names.update(GRANTOR_NAMES)
         assert (await running.predict_texts(min_version=0)).status == 200
         monkeypatch.setattr(LEASE_CLOCK, "_read_wall_clock", lambda: time.time() + 31)
         assert (await running.predict_texts(min_version=0)).status == 503

@@ -6,7 +6,7 @@ import pytest
 
 from expunge.config import NodeConfig
 from expunge.errors import AttemptClosedError, UnauthorizedError, UnavailableError
-from expunge.protocol import GetVersionBound
+from expunge.protocol import GetLedgerHead
 from expunge.services.worker.clients import RelayClient
 from expunge.transport.rpc import RpcPool
 
@@ -32,8 +32,8 @@ class ScriptedPool(RpcPool):
 async def test_failed_relay_is_replaced_and_then_avoided(failure):
     pool = ScriptedPool(failure, 7, 8)
     client = RelayClient(pool, NODES)
-    assert await client.call(GetVersionBound(), hedge_seconds=0.2) == 7
-    assert await client.call(GetVersionBound()) == 8
+    assert await client.call(GetLedgerHead(), hedge_seconds=0.2) == 7
+    assert await client.call(GetLedgerHead()) == 8
     assert pool.hosts[0] not in pool.hosts[1:]
 
 
@@ -47,4 +47,4 @@ async def test_failed_relay_is_replaced_and_then_avoided(failure):
 )
 async def test_only_a_final_error_is_not_reported_as_unavailability(errors, expected_type):
     with pytest.raises(expected_type):
-        await RelayClient(ScriptedPool(*errors), NODES).call(GetVersionBound())
+        await RelayClient(ScriptedPool(*errors), NODES).call(GetLedgerHead())

@@ -8,12 +8,13 @@ from msgspec.msgpack import Decoder
 
 from expunge import formats
 from expunge.catalog import Catalog, get_ensemble_id, resolve_catalog
-from expunge.control import invariants, leader_lease, purge
+from expunge.control import invariants, purge
 from expunge.control.shard_table import CATALOG_KEY
 from expunge.control.state import HEADER_KEY, BatchRecord, ErasureRecord, HeaderRecord, ShardRecord
 from expunge.errors import InvariantError
 from tests.simulation.ensembles import get_shard_index
 from tests.simulation.kernel import CLOCK_RATES, MAX_UNIX_OFFSET_SECONDS, UNIX_START_SECONDS
+from tests.simulation.serving_checker import ServingChecker
 from tests.simulation.storage import LiveObjects, decode_tombstones
 
 DEADLINE_MARGIN_SHARE = 0.25
@@ -46,9 +47,6 @@ class Version(NamedTuple):
 class Enforcement(NamedTuple):
     commit_number: float = math.inf
     version: int = 0
-    time: float = 0
-    # The keys of the metadata store after the commit.
-    metadata_keys: frozenset = frozenset()
 
 
 def get_state_index(status):
@@ -64,12 +62,11 @@ class Checker:
         self.counters = Counter()
         # The committed state.
         self.state, self.shards, self.batches, self.statuses, self.versions = {}, {}, {}, {}, {}
-        self.version_headers = {}
         self.ensembles = resolve_catalog(None, cluster.config)
         self.version = self.leader_term = self.commit_number = 0
         self.ledger_head = formats.LedgerHead()
         self.is_rolled_back = False
-        self._commit_time = 0.0
+        self.serving = ServingChecker(cluster, ViolationError)
         self._takeover_states = {}
         self._erasure_users = {}
         self._unenforced_ids = []
@@ -81,7 +78,7 @@ class Checker:
         self.pins = {}
         self.answered_version = 0
         self._acknowledged_users, self._purged_users = frozenset(), frozenset()
-        self._acknowledged_version = -math.inf
+        self.acknowledged_version = -math.inf
         # P6 is suspended until this time, because a fault keeps the leader from committing.
         self.control_recovery_time = 0.0
         self._deadlines = {}
@@ -92,8 +89,6 @@ class Checker:
     def check_invariants(self):
         """Run after every event. A paused predictor counts too, because it could resume now."""
         term = getattr(self._world.current_process, "term", None)
-        if term is not None and term.lease.is_held(self._world.current_process.read_clock()):
-            self._check_no_takeover_is_possible()
         if term is not None and term.is_unchecked:
             term.is_unchecked = False
             self.counters["speculative attempt"] += len(term.leader.machine.trainers.speculative_shards)
@@ -105,47 +100,54 @@ class Checker:
                 raise ViolationError("machine", str(error)) from error
         for predictor in self._cluster.predictors.values():
             lease = predictor.lease
-            if lease.applied_version < self._acknowledged_version and predictor.is_alive:
+            if lease.applied_version < self.acknowledged_version and predictor.is_alive:
                 if lease.can_answer(0, 0, predictor.read_clock()):
                     self._check_version_is_clean(lease.applied_version, self._acknowledged_users)
-                    raise ViolationError("I6", f"{predictor.name} can answer below {self._acknowledged_version=}")
+                    raise ViolationError("I6", f"{predictor.name} can answer below {self.acknowledged_version=}")
                 self.counters["stale predictor"] = 1
         if self._world.time > self._next_deadline and self._world.time > self.control_recovery_time:
             raise ViolationError("P6", f"not acknowledged in time: {min(self._deadlines, key=self._deadlines.get)}")
 
-    def start_prediction(self, min_version):
-        """Return the function that checks the answer to a request that is sent now."""
+    def start_prediction(self, min_version, predictor=None):
+        """Return the function that checks the answer to a request that is sent now. None is a refusal."""
         users, expected_version = self._acknowledged_users, min_version or self.answered_version
-        committed_version, sent_time = self.version, self._world.time
+        sent_time = self._world.time
 
         def check_answer(version):
+            if version is None:
+                return self.serving.check_refusal(predictor, sent_time)
             self._check_version_is_clean(version, users)
             self._check_serving_deadlines(version, sent_time)
-            if version < expected_version and not self.is_rolled_back:
+            if version < expected_version:
                 raise ViolationError("P3", f"answered at {version=} after {expected_version=}: {min_version=}")
-            if min_version is None and version < committed_version and not self.is_rolled_back:
-                raise ViolationError("I7", f"answered without a token at {version=}: {committed_version=}")
-            self.answered_version = max(self.answered_version, version)
+            if version > self.answered_version:
+                self.answered_version = version
+                self.serving.check_grantors()
             self.counters["answer with a token" if min_version else "answer without a token"] += 1
+            return predictor and self.serving.record_answer(predictor, sent_time)
 
         return check_answer
 
+    def record_queued_erasures(self, statuses):
+        """A client has been told that the erasures are durable. A lease from before that may still run (A8)."""
+        lease_end_time = self._world.time + max(self._cluster.lease_settings) * max(CLOCK_RATES)
+        for status in statuses:
+            if status.id in self._deadlines:
+                deadline = status.received_at - UNIX_START_SECONDS + self._cluster.config.erasure.deadline_seconds
+                self._serving_deadlines.setdefault(status.id, max(deadline + MAX_UNIX_OFFSET_SECONDS, lease_end_time))
+        self.serving.check_grantors()
+
+    def list_serving_deadlines(self):
+        """Return each version that a queued erasure needs, with the time from which no earlier one may be served."""
+        return [
+            (self._enforcements[key].version if key in self._enforcements else math.inf, deadline)
+            for key, deadline in self._serving_deadlines.items()
+        ]
+
     def _check_serving_deadlines(self, version, sent_time):
-        for erasure_id, deadline in self._serving_deadlines.items() if not self.is_rolled_back else ():
+        for erasure_id, deadline in self._serving_deadlines.items():
             if sent_time > deadline and self.versions[version].users & self._erasure_users[erasure_id]:
                 raise ViolationError("P6", f"{version=} is served after the deadline of erasure {erasure_id}")
-
-    def check_version_bound(self, version_bound):
-        if version_bound is not None and not self.is_rolled_back:
-            self.counters["version check"] += 1
-            self._check_no_takeover_is_possible()
-            if version_bound < self.version:
-                raise ViolationError("I7", f"a leader states {version_bound=} after the commit of {self.version=}")
-
-    def _check_no_takeover_is_possible(self):
-        """A standby with the fastest clock could have read the last commit as it landed, whether or not one did."""
-        if self._world.time > self._commit_time + leader_lease.MIN_TAKEOVER_SECONDS / max(CLOCK_RATES):
-            raise ViolationError("I7", f"a leader relies on its lease when a standby may lead: {self._commit_time=}")
 
     def check_pushed_version(self, version, pages):
         if version not in self.versions or self.versions[version].pages != pages:
@@ -165,11 +167,8 @@ class Checker:
         """`changes` is None for a takeover."""
         if self.is_rolled_back:
             raise ViolationError("I9", f"{commit_number=} landed in a metadata store that was rolled back")
-        self.commit_number, self._commit_time = commit_number, self._world.time
+        self.commit_number = commit_number
         if changes is None:
-            for leader in self._cluster.list_leaders() if self._cluster.has_version_checks else ():
-                if leader.term.lease.is_held(leader.read_clock()):
-                    raise ViolationError("I7", f"{leader.name} is deposed while it holds the leader's lease")
             self.leader_term = commit_number
             self._takeover_states[commit_number] = dict(self.state)
             self.counters["takeover"] += 1
@@ -181,7 +180,7 @@ class Checker:
             raise ViolationError("P1", f"the state that was loaded at {commit_number=} is not the committed one")
 
     def _apply_changes(self, commit_number, changes):
-        if formats.VERSION_KEY in changes.serving and self.state:
+        if formats.VERSION_KEY in changes.serving and self.version:
             self._cluster.archive.take_snapshot()
         old_shards, statuses, has_new_references = dict(self.shards), [], False
         for key, value in changes.state.items():
@@ -256,11 +255,6 @@ class Checker:
 
     def _record_version(self, serving):
         header = decode_version(serving[formats.VERSION_KEY])
-        self.version_headers[serving[formats.VERSION_KEY]] = header
-        if header.countdown is not None:
-            # A countdown runs from its commit, so a commit that a fault delayed is late by that delay (A8).
-            end_time = self._world.time + header.countdown.remaining_seconds
-            self._serving_deadlines = {key: max(time, end_time) for key, time in self._serving_deadlines.items()}
         pages = dict(self.versions[self.version].pages) if self.versions else {}
         for index in range(len(header.page_versions)):
             if value := serving.get(formats.get_voter_page_key(index)):
@@ -281,6 +275,13 @@ class Checker:
         checksums = {index: checksum for page in pages.values() for index, checksum in page.checksums.items()}
         if checksums != {index: self.shards[index].model.checksum for index in voters}:
             raise ViolationError("P3", f"the checksums of {header.version=} are not those of its voters")
+        if (readers := self._cluster.new_model_readers) is not None:
+            old_keys = {
+                item.key for page in self.versions[self.version].pages.values() for item in page.voters.values()
+            }
+            self._cluster.unreadable_models |= {
+                item.key: readers for item in voters.values() if item.key not in old_keys
+            }
         self.version = header.version
         users = frozenset().union(*(self._catalog[reference.key].users for reference in voters.values()))
         self.versions[self.version] = Version(pages, users)
@@ -326,8 +327,7 @@ class Checker:
             indexes = self._list_shard_indexes(self._erasure_users[erasure_id], sequence)
             if all(index in self.shards and self.shards[index].required_sequence >= sequence for index in indexes):
                 self._unenforced_ids.remove((erasure_id, sequence))
-                keys = frozenset(self._cluster.metadata.values)
-                self._enforcements[erasure_id] = Enforcement(commit_number, self.version, self._world.time, keys)
+                self._enforcements[erasure_id] = Enforcement(commit_number, self.version)
 
     def _record_status(self, status):
         old_status = self.statuses.get(status.id)
@@ -338,7 +338,6 @@ class Checker:
             # An erasure that reached the leader late still needs the margin to be acknowledged.
             earliest_time = self._world.time + deadline_seconds * DEADLINE_MARGIN_SHARE
             self._deadlines[status.id] = max(status.received_at - UNIX_START_SECONDS + deadline_seconds, earliest_time)
-            self._serving_deadlines[status.id] = self._deadlines[status.id] + MAX_UNIX_OFFSET_SECONDS
         else:
             self._check_status_order(old_status, status)
         users, old_index = self._erasure_users[status.id], get_state_index(old_status) if old_status else 0
@@ -360,21 +359,16 @@ class Checker:
         self._next_deadline = min(self._deadlines.values(), default=math.inf)
 
     def _record_acknowledgment(self, status, users):
-        del self._deadlines[status.id], self._serving_deadlines[status.id]
-        commit_number, version, commit_time, metadata_keys = self._enforcements.get(status.id, Enforcement())
+        del self._deadlines[status.id]
+        self._serving_deadlines.pop(status.id, None)
+        commit_number, version = self._enforcements.get(status.id, Enforcement())
         if self._cluster.ledger.commit_watermark < commit_number:
             raise ViolationError("I4", f"erasure {status.id} is acknowledged before {commit_number=} is in the ledger")
         if status.first_clean_version != version:
             raise ViolationError("I6", f"erasure {status.id} has {status.first_clean_version=}, not {version}")
-        # A predictor could have synced just before the commit, whether or not it did.
-        for name, predictor in self._cluster.predictors.items():
-            lease = predictor.lease
-            is_registered = formats.get_registration_key(lease.registration_id) in metadata_keys
-            waited_seconds = (self._world.time - commit_time) * predictor.clock_rate
-            if is_registered and lease.applied_version < version and waited_seconds < lease.lease_seconds:
-                raise ViolationError("I6", f"{name} has not confirmed {version=} after {waited_seconds=}")
         self._acknowledged_users |= users
-        self._acknowledged_version = max(self._acknowledged_version, version)
+        self.acknowledged_version = max(self.acknowledged_version, version)
+        self.serving.check_grantors()
         for later_version in range(version, self.version + 1):
             self._check_version_is_clean(later_version, users)
 

@@ -1,12 +1,26 @@
 """The simulated cluster, and the condition that it must reach once the faults have ended."""
 
-from expunge.config import ClusterConfig, Config, EnsembleConfig, ErasureConfig, NodeConfig, ServingConfig
+import msgspec
+
+from expunge.config import (
+    ClusterConfig,
+    Config,
+    EnsembleConfig,
+    ErasureConfig,
+    NodeConfig,
+    Quorum,
+    QuorumChange,
+    ServingConfig,
+)
+from expunge.control.write_batch import Changes
+from expunge.storage.commit_log import COMMIT_NUMBER_KEY, LEADER_KEY, _get_entry_key
 from tests.simulation.archive import ArchiveServer
 from tests.simulation.checker import Checker
 from tests.simulation.controller import Controller
 from tests.simulation.gateway import Gateway
+from tests.simulation.grantor import GrantorProcess
 from tests.simulation.ledger import LedgerProcess, LedgerState
-from tests.simulation.predictor import Predictor
+from tests.simulation.predictor import OLD_REGISTRATION_KEY, OldPredictor, Predictor
 from tests.simulation.storage import MetadataServer, ObjectCatalog
 from tests.simulation.store import Disk, Store
 from tests.simulation.trainer import Trainer, Worker
@@ -19,6 +33,7 @@ PROCESS_TYPES = {
     "trainer": Trainer,
     "worker": Worker,
     "gateway": Gateway,
+    "grantor": GrantorProcess,
     "predictor": Predictor,
 }
 
@@ -27,7 +42,9 @@ class Cluster:
     def __init__(self, world):
         self.world = world
         random = world.random
-        counts = {"controller": 2, "store": 3, "trainer": random.randint(1, 3), "gateway": 2, "predictor": 2}
+        counts = {"controller": 2, "store": 3, "trainer": random.randint(1, 3), "gateway": 2}
+        # With five grantors, two are spares for changes of the quorum.
+        counts |= {"grantor": random.choice([1, 3, 3, 5]), "predictor": random.choice([2, 2, 3])}
         # Three ledger nodes double the cost of a seed.
         counts["ledger"] = 3 if random.random() < 0.25 else 1
         if random.random() < 0.25:
@@ -41,8 +58,14 @@ class Cluster:
             serving=ServingConfig(lease_seconds=random.choice([0.8, 1.2])),
             cluster=ClusterConfig(tuple(NodeConfig(name) for name in self.names["store"])),
         )
-        # Without version checks, no promise may depend on when a standby takes over.
-        self.has_version_checks = random.random() < 0.5
+        self.quorum = Quorum(1, tuple(NodeConfig(name) for name in self.names["grantor"][:3]))
+        # The changes that the leader has yet to prepare.
+        self.quorum_changes = []
+        # A grantor that restarts may have another `lease_seconds`.
+        self.lease_settings = [self.config.serving.lease_seconds, *random.choice([[], [], [0.8, 1.6]])]
+        # By key, the names of the predictors that can still read the model. Unless `new_model_readers` is None, every
+        # new model is added.
+        self.unreadable_models, self.new_model_readers = {}, None
         self.max_training_seconds = 0.2
         # A trainer whose jobs all fail, and a kind of job that fails on every trainer.
         self.failing_trainer_name = self.failing_job_kind = None
@@ -53,9 +76,32 @@ class Cluster:
         self.metadata = MetadataServer(world, self.checker)
         self.ledger = LedgerState(self, self.names["ledger"])
         self.archive = ArchiveServer(self)
+        if random.random() < 0.05:
+            self._register_old_predictor()
         for names in self.names.values():
             for name in names:
                 self.start_process(name)
+
+    def _register_old_predictor(self):
+        state = {"predictor/old": msgspec.msgpack.encode(["old", "", "", self.config.serving.lease_seconds, False])}
+        writes = {_get_entry_key(1): msgspec.msgpack.encode(state), OLD_REGISTRATION_KEY: b"", COMMIT_NUMBER_KEY: b"1"}
+        transaction = ({LEADER_KEY: None, COMMIT_NUMBER_KEY: None}, writes, (), Changes(state, {}))
+        self.metadata.compare_and_write(transaction, lambda _: None)
+        self.checker.counters["upgrade"] += 1
+        OldPredictor(self)
+
+    def choose_lease_seconds(self):
+        return self.world.random.choice(self.lease_settings)
+
+    def prepare_quorum_change(self):
+        if self.quorum_changes:
+            action, name = self.quorum_changes.pop(0)
+            self.quorum = Quorum(
+                self.quorum.generation + 1, self.quorum.members, QuorumChange(action, NodeConfig(name))
+            )
+
+    def can_read_model(self, predictor_name, key):
+        return self.has_copy(key) and predictor_name in self.unreadable_models.get(key, [predictor_name])
 
     def start_process(self, name):
         role = name.partition("-")[0]
@@ -104,13 +150,13 @@ class Cluster:
             return description
         if any(gateway.open_operation_count for gateway in self.list_processes("gateway")):
             return "a gateway has an unfinished operation"
-        if keys := [key for key in checker.state if key.startswith(("erasure/", "result/", "batch/"))]:
+        if keys := [key for key in checker.state if key.startswith(("erasure/", "result/", "batch/", "predictor/"))]:
             return f"the control state still has {keys}"
         for name, predictor in self.predictors.items():
             if not predictor.lease.can_answer(checker.version, 0, predictor.read_clock()):
                 return f"{name} does not serve version {checker.version}"
-        if sum(key.startswith("predictor/") for key in checker.state) > len(self.predictors):
-            return "the control state has the registration of a predictor that is gone"
+        if self.quorum.change or self.quorum_changes:
+            return f"the change of the quorum is not complete: {self.quorum}"
         for name, disk in self.disks.items():
             if keys := disk.keys ^ checker.get_referenced_keys():
                 return f"{name} keeps or lacks {sorted(keys)}"

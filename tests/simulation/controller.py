@@ -1,9 +1,11 @@
 """A controller: the real Leader and CommitLog, with a driver that only executes their commands."""
 
-from expunge import protocol
-from expunge.control import events, leader_lease
+from functools import partial
+
+from expunge.control import events
 from expunge.control.leader import HEARTBEAT_SECONDS, POLL_SECONDS, Leader
 from expunge.control.machine import ControlMachine
+from expunge.control.quorum import advance_change, is_change_applied
 from expunge.errors import NotLeaderError, UnavailableError
 from expunge.services.controller.ledger_commands import execute_ledger_command
 from expunge.storage.commit_log import CommitLog, LeadershipLostError, read_position
@@ -27,7 +29,7 @@ class Controller(Process):
         self.log = None
         self.loop = SimulatedLoop(self)
         self.ledger = CheckedLedger(cluster, self.loop)
-        # A fault can make a standby depose a leader as early as the rules allow.
+        # A fault can make a standby depose a leader at any time.
         self.is_takeover_forced = False
         self.start_task(self._run_elections)
 
@@ -65,8 +67,6 @@ class Controller(Process):
             unchanged_poll_count = unchanged_poll_count + 1 if position == previous_position else 0
             if self.is_takeover_forced:
                 self.is_takeover_forced = False
-                if self.cluster.has_version_checks:
-                    await self.sleep(leader_lease.MIN_TAKEOVER_SECONDS / self.clock_rate)
                 break
             if position != previous_position and self.random.random() < 0.3:
                 await log.read_state()
@@ -87,29 +87,38 @@ class Term:
             process.read_clock(),
             process.read_unix_time(),
             has_archive=process.cluster.archive.is_enabled,
+            quorum=process.cluster.quorum,
         )
         self.leader = Leader(machine, key_fingerprint=b"")
-        self.lease = self.leader.lease
+        self.start_time = process.world.time
+        self._announced_quorum = process.cluster.quorum
         self.end = Future()
         # Whether the machine may have changed since the checker last saw it.
         self.is_unchecked = True
         process.start_task(self._send_ticks)
 
     def handle_request(self, request, send_reply):
-        def check_version_bound(version_bound):
-            self._process.cluster.checker.check_version_bound(version_bound)
-            send_reply(version_bound)
+        self._handle_event(events.RequestReceived(request, send_reply))
 
-        caller = check_version_bound if isinstance(request, protocol.GetVersionBound) else send_reply
-        self._handle_event(events.RequestReceived(request, caller))
+    def _advance_quorum(self):
+        """A step of services/controller/quorum_driver.py, in which only the grantors can delay a change."""
+        cluster, grantors = self._process.cluster, self.leader.machine.grantors
+        if (quorum := cluster.quorum) is not self._announced_quorum:
+            self._announced_quorum = quorum
+            self._handle_event(events.QueryReceived(partial(grantors.adopt_quorum, quorum), lambda _: None, False))
+        elif quorum.change is None:
+            cluster.prepare_quorum_change()
+        elif not is_change_applied(quorum) or grantors.has_handed_over(quorum.generation, self._process.read_clock()):
+            cluster.quorum = advance_change(quorum)
+            cluster.checker.counters["quorum change"] += cluster.quorum.change is None
 
     def _handle_event(self, event):
         process = self._process
         if process.term is not self:
             return
         now = process.read_clock()
-        self.is_unchecked |= isinstance(event, events.Tick)
-        for command in self.leader.handle_event(event, events.ClockReading(now, process.read_unix_time(), now)):
+        self.is_unchecked |= isinstance(event, events.Tick) and self.leader._commit_start is None
+        for command in self.leader.handle_event(event, events.ClockReading(now, process.read_unix_time())):
             match command:
                 case events.SendReply():
                     command.caller(command.result)
@@ -121,6 +130,7 @@ class Term:
                     process.start_task(self._call_archive, command)
                 case _:
                     process.start_task(self._call_ledger, command)
+        process.cluster.checker.serving.check_activation(self.leader.machine.activation, self.start_time)
         if self._tick_timer is not None and self.leader.needs_iteration:
             delay_seconds = process.random.random() * self._max_tick_delay_seconds
             process.world.schedule_event(delay_seconds, process, self._tick_timer.resolve)
@@ -132,6 +142,7 @@ class Term:
             self._tick_timer = self._process.sleep(HEARTBEAT_SECONDS)
             await self._tick_timer
             self._tick_timer = None
+            self._advance_quorum()
             self._handle_event(events.Tick())
 
     async def _commit_changes(self, command):

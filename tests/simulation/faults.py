@@ -12,7 +12,7 @@ from tests.simulation.store import Disk
 CONTROL_RECOVERY_SECONDS = 6
 # A timed-out write and its repetition.
 ARCHIVE_RECOVERY_SECONDS = 2
-CONTROL_NAMES = ("controller", "metadata", "ledger")
+CONTROL_NAMES = ("controller", "metadata", "ledger", "grantor")
 MAX_DELAY_SECONDS = 2.5
 PARTITION = LinkFault(loss_probability=1)
 
@@ -39,10 +39,22 @@ class FaultInjector:
             self._lose_ledger_disk,
             self._pause_archive,
             self._fail_jobs,
+            self._stall_disks,
+            self._slow_down_links,
+            self._isolate_zone,
+            self._hide_new_models,
+            self._restart_grantors,
+            self._stop_predictor,
+            self._depose_leader_unnoticed,
         ]
         # Each seed has its own mix, because one kind of fault can hide the effects of another.
-        self._faults = self._random.sample(faults, self._random.randint(1, 5))
-        self._roles = self._random.sample([*cluster.names, "controller", "predictor", "metadata"], 3)
+        self._faults = self._random.sample(faults, self._random.randint(1, 6))
+        # These need three ledger nodes or spare grantors, which few seeds have.
+        if len(cluster.names["ledger"]) == 3 and self._random.random() < 0.3:
+            self._faults.append(self._lose_ledger_disk)
+        if len(cluster.names["grantor"]) == 5 and self._random.random() < 0.5:
+            self._faults.append(self._isolate_zone)
+        self._roles = self._random.sample([*cluster.names, "controller", "predictor", "grantor", "metadata"], 3)
 
     def inject_fault(self):
         self._metadata_backups.append(dict(self._cluster.metadata.values))
@@ -50,6 +62,7 @@ class FaultInjector:
 
     def end_faults(self):
         self._world.link_faults.clear()
+        self._reveal_models()
         for name, process in list(self._world.processes.items()):
             process.resume_time = 0
             if process is not self._process:
@@ -106,6 +119,8 @@ class FaultInjector:
         process = process or self._choose_process()
         if process.name.startswith(CONTROL_NAMES):
             self._suspend_deadline(seconds)
+        if process is self._cluster.metadata and process.resume_time <= self._world.time:
+            process.stall_start_time = self._world.time
         process.resume_time = max(process.resume_time, self._world.time + seconds)
 
     def _pause_all_controllers(self, seconds):
@@ -114,6 +129,76 @@ class FaultInjector:
             self._pause_process(
                 seconds + self._cluster.config.erasure.deadline_seconds / 2, self._world.processes[name]
             )
+
+    def _stall_disks(self, seconds):
+        """Every process that writes to a disk blocks, for several leases."""
+        for process in [
+            self._cluster.metadata,
+            *self._cluster.list_processes("ledger"),
+            *self._cluster.list_processes("store"),
+        ]:
+            self._pause_process(seconds + 2, process)
+
+    def _slow_down_links(self, seconds):
+        """Nothing is lost, and every message is late."""
+        delay_seconds = self._random.uniform(0.05, 0.5)
+        self._set_process_links(self._choose_process().name, LinkFault(0, 0, delay_seconds, delay_seconds), seconds)
+
+    def _isolate_zone(self, seconds):
+        """Cut off one process of each role, or a predictor with most grantors, which the operator then replaces."""
+        cluster = self._cluster
+        members = [node.name for node in cluster.quorum.members]
+        spares = [name for name in cluster.names["grantor"] if name not in members]
+        if len(spares) == 2 and not cluster.quorum.change and not cluster.quorum_changes:
+            zone = [*self._random.sample(members, 2), self._random.choice(cluster.names["predictor"])]
+            cluster.quorum_changes = [*(("add", name) for name in spares), *(("remove", name) for name in zone[:2])]
+            self._suspend_deadline(seconds + 4 * max(cluster.lease_settings))
+            if self._random.random() < 0.3:
+                return
+        else:
+            zone = [self._random.choice(names) for names in cluster.names.values() if len(names) > 1]
+        others = [name for name in self._world.processes if name not in zone]
+        links = [(name, other) for name in zone for other in others]
+        self._set_links(links + [link[::-1] for link in links], PARTITION, seconds + 2)
+
+    def _hide_new_models(self, seconds):
+        """The leader commits versions that at most one predictor can load."""
+        names = self._cluster.names["predictor"]
+        self._cluster.new_model_readers = self._random.sample(names, self._random.randint(0, 1))
+        self._suspend_deadline(seconds)
+        self._world.schedule_event(seconds, self._process, self._reveal_models)
+
+    def _reveal_models(self):
+        self._cluster.unreadable_models, self._cluster.new_model_readers = {}, None
+
+    def _restart_grantors(self, seconds):
+        """One grantor, or a majority, loses its memory for a moment, while another may be out of the leader's reach."""
+        cluster = self._cluster
+        lagging, *others = self._random.sample(cluster.list_processes("grantor"), len(cluster.names["grantor"]))
+        if others and self._random.random() < 0.7:
+            peers = [*cluster.names["controller"], *self._random.choice([[], cluster.names["predictor"]])]
+            self._set_links([(peer, lagging.name) for peer in peers], PARTITION, seconds + 1)
+        for process in (others or [lagging])[: self._random.randint(1, 2)]:
+            self._world.schedule_event(
+                self._random.random() * seconds, self._process, self._crash_grantor, process.name
+            )
+
+    def _depose_leader_unnoticed(self, seconds):
+        """The leader loses the metadata store, and still answers. A grantor restarts after the takeover."""
+        for leader in self._cluster.list_leaders():
+            self._set_links([(leader.name, "metadata")], PARTITION, seconds + 2)
+            self._force_takeover(seconds)
+            name = self._random.choice(self._cluster.names["grantor"])
+            self._world.schedule_event(self._random.uniform(1.5, 2.8), self._process, self._crash_grantor, name)
+
+    def _crash_grantor(self, name):
+        self._crash_process(0.05, self._world.processes[name])
+
+    def _stop_predictor(self, seconds):
+        predictor = self._random.choice(self._cluster.list_processes("predictor"))
+        if predictor.is_alive:
+            predictor.stop_gracefully()
+            self._world.schedule_event(seconds, self._process, self._restart_process, predictor.name)
 
     def _pause_archive(self, seconds):
         """P6 is not suspended: a stalled archive must not make an acknowledgment late."""
@@ -188,22 +273,22 @@ class FaultInjector:
         self._set_links(self._random.choice([outgoing, incoming, outgoing + incoming]), fault, seconds)
 
     def _disconnect_predictor(self, seconds):
-        """The predictor loses the leader, and still reaches the metadata store."""
+        """The predictor loses the leader, and still reaches the grantors and the metadata store."""
         name = self._random.choice(self._cluster.names["predictor"])
         links = [(name, controller) for controller in self._cluster.names["controller"]]
         self._set_links(links + [link[::-1] for link in links], PARTITION, seconds + 1)
         return name
 
     def _delay_and_isolate_predictor(self, seconds):
-        """The predictor loses the leader. The replies to its syncs become slow, and then it can send no more."""
+        """The predictor loses the leader. The replies to its rounds become slow, and then it can send no more."""
         name = self._disconnect_predictor(seconds)
         lease_seconds = self._cluster.config.serving.lease_seconds
         fault = LinkFault(0, 0, 0.2 * lease_seconds, self._random.uniform(0.3, 0.7) * lease_seconds)
-        self._set_links([("metadata", name)], fault, seconds + 1)
+        grantor_names = self._cluster.names["grantor"]
+        self._set_links([(grantor, name) for grantor in grantor_names], fault, seconds + 1)
         delay_seconds = self._random.random() * lease_seconds
-        self._world.schedule_event(
-            delay_seconds, self._process, self._set_links, [(name, "metadata")], PARTITION, seconds
-        )
+        links = [(name, peer) for peer in (*grantor_names, "metadata")]
+        self._world.schedule_event(delay_seconds, self._process, self._set_links, links, PARTITION, seconds)
 
     def _set_links(self, links, fault, seconds):
         if any(source.startswith(CONTROL_NAMES) and target.startswith(CONTROL_NAMES) for source, target in links):

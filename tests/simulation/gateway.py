@@ -77,6 +77,7 @@ class Gateway(LeaderCaller):
                 self._ensembles = (await self.call_leader(protocol.GetCatalog())).ensembles
             elif not isinstance(statuses, ExpungeError):
                 self.checker.check_reported_statuses(statuses, expected_statuses)
+                self.checker.record_queued_erasures(statuses)
                 del self._waiting_erasures[: len(requests)]
 
     async def look_up_erasures(self):

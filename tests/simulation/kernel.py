@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 from expunge.errors import UnavailableError
 
-# Two clocks differ by 4.9% at most, just within acknowledgment.MAX_CLOCK_DRIFT.
+# Two clocks differ by 4.9% at most, just within grantor.MAX_CLOCK_DRIFT.
 CLOCK_RATES = (1 / 1.024, 1.0, 1.024)
 MAX_UNIX_OFFSET_SECONDS = 0.1
 UNIX_START_SECONDS = 1e9

@@ -1,21 +1,15 @@
 """Planted bugs. Each replaces one attribute of the real code, and the simulation must detect it."""
 
 import math
-from types import SimpleNamespace
-from typing import Any, NamedTuple
-from unittest import mock
 
 from msgspec.structs import replace
 
 from expunge.catalog import get_local_index
-from expunge.control import acknowledgment, leader_lease, scheduler
-from expunge.control.acknowledgment import PredictorRegistry
+from expunge.control import scheduler
 from expunge.control.archive_progress import ArchiveProgress
 from expunge.control.erasures import ErasureTracker
 from expunge.control.ingest import IngestTracker
 from expunge.control.leader import Leader
-from expunge.control.leader_lease import LeaderLease
-from expunge.control.lease import Lease
 from expunge.control.purge import PurgeTracker
 from expunge.control.shard_table import ShardTable
 from expunge.control.shards import ShardTransitions
@@ -26,36 +20,21 @@ from expunge.services.store.references import GroupReferences, References
 from expunge.services.store.sweeper import Sweeper
 from expunge.storage import ledger
 from tests.simulation.ensembles import FIRST_ENSEMBLE_SEED
+from tests.simulation.planted_lease_bugs import LEASE_BUGS, PlantedBug
 from tests.simulation.trainer import Trainer
 
 acknowledge_erasures = ErasureTracker.acknowledge_erasures
 is_behind = OldState.is_behind
 start_iteration = Leader._start_iteration
-handle_commit = Leader._handle_commit
 write_watermark = Leader._write_watermark
 sweep_objects = Sweeper.sweep
 merge_entries = history.merge_entries
-finish_check = Lease.finish_check
-renew_lease = LeaderLease.renew_lease
 advance_filtered_sequence = IngestTracker._advance_filtered_sequence
 advance_erasures = PurgeTracker.advance_erasures
 add_pin = PurgeTracker.add_pin
 select_erased_users = Trainer.select_erased_users
 select_shards = ShardTable.select_shards
 stage_view = PurgeTracker.stage_view
-initialize_registry = PredictorRegistry.__init__
-
-
-class PlantedBug(NamedTuple):
-    # The properties whose violation shows the bug.
-    expected_properties: str
-    target: Any
-    attribute_name: str
-    replacement: Any
-    first_seed: int = 0
-
-    def plant_bug(self):
-        return mock.patch.object(self.target, self.attribute_name, self.replacement)
 
 
 def select_users_by_ledger_indexes(trainer, snapshot):
@@ -66,36 +45,9 @@ def select_users_by_ledger_indexes(trainer, snapshot):
     }
 
 
-def join_running_sync(lease, arrival_sync_number):
-    """Admit a request by the sync that was in progress when it arrived."""
-    joined_numbers = vars(lease).setdefault("joined_numbers", set())
-    if lease.applied_sync_number < arrival_sync_number:
-        joined_numbers.add(arrival_sync_number)
-    return lease.applied_sync_number >= arrival_sync_number + (arrival_sync_number not in joined_numbers)
-
-
-def freeze_version_at_commit(lease, commit_start_time):
-    """Make the lease state the version of the last commit that the leader knows to have landed."""
-    versions = vars(lease).setdefault("live_versions", lease._versions)
-    lease._versions = SimpleNamespace(header=versions.header)
-    renew_lease(lease, commit_start_time)
-
-
 def purge_without_archive(tracker, erasures, filtered_sequence, archive, *times):
     """Skip both waits, for the erasure's entry and for its final record, since either one hides the other's absence."""
     advance_erasures(tracker, erasures, filtered_sequence, ArchiveProgress(False, 0), *times)
-
-
-def expire_removed_predictors(registry, now):
-    for registration in registry.registrations.values():
-        if registration.record.is_removed:
-            registration.confirmed_version, registration.removal_time = math.inf, now - 1000
-
-
-def forget_earlier_predictors(registry, *arguments):
-    initialize_registry(registry, *arguments)
-    for registration in registry.registrations.values():
-        registration.confirmed_version = math.inf
 
 
 def reply_before_commit(leader, clock):
@@ -111,11 +63,6 @@ def answer_erasure_before_commit(leader, clock):
 def assume_watermark_is_written(leader, now):
     write_watermark(leader, now)
     leader.machine.handle_watermark(leader.machine.required_watermark.commit_number)
-
-
-def renew_lease_from_commit_end(leader, commit_number, clock):
-    handle_commit(leader, commit_number, clock)
-    leader.lease.renew_lease(clock.lease_time)
 
 
 async def answer_before_catching_up(node):
@@ -136,11 +83,10 @@ def merge_only_watermarked_entries(entries, commit_number, base_head):
     return merge_entries(selected_entries, commit_number, base_head)
 
 
-PLANTED_BUGS = {
+PLANTED_BUGS = LEASE_BUGS | {
     "reply_before_commit": PlantedBug("P1 P3", Leader, "_start_iteration", reply_before_commit),
-    "erasure_answered_before_commit": PlantedBug("P1", Leader, "_start_iteration", answer_erasure_before_commit),
+    "erasure_answered_before_commit": PlantedBug("P1 P6", Leader, "_start_iteration", answer_erasure_before_commit),
     "acknowledgment_before_watermark": PlantedBug("I4", Leader, "_write_watermark", assume_watermark_is_written),
-    "leader_lease_from_commit_end": PlantedBug("P3 I7", Leader, "_handle_commit", renew_lease_from_commit_end),
     "ledger_answers_before_catching_up": PlantedBug("ledger P1", LedgerNode, "_catch_up", answer_before_catching_up),
     "ledger_quorum_of_one": PlantedBug("ledger I4 P1", ledger, "compute_majority_size", lambda node_count: 1),
     "incomplete_sweep_confirmed": PlantedBug("P8", Sweeper, "sweep", confirm_incomplete_sweep),
@@ -151,36 +97,12 @@ PLANTED_BUGS = {
     "batches_never_released": PlantedBug(
         "machine", IngestTracker, "advance_shard", lambda _, shard: shard.batches.clear()
     ),
-    "lease_timed_from_reply": PlantedBug(
-        "P2 I6", Lease, "compute_expiry", lambda lease, sync, finished_at: finished_at + lease.lease_seconds
-    ),
-    "lease_without_registration": PlantedBug(
-        "P2 I6",
-        Lease,
-        "is_sync_valid",
-        lambda lease, sync, version, _: sync.registration_id == lease.registration_id and version >= sync.seen_version,
-    ),
-    "no_wait_after_removal": PlantedBug("P2 I6", PredictorRegistry, "handle_commit", expire_removed_predictors),
-    "no_lease_check": PlantedBug("P2 I6", Lease, "is_held", lambda lease, now: lease.applied_version > 0),
-    "no_sync_without_token": PlantedBug("P3 I7", Lease, "has_synced_since", lambda lease, number: True),
-    "earlier_sync_reused": PlantedBug("P3 I7", Lease, "has_synced_since", join_running_sync),
-    "token_ignored": PlantedBug("P3", Lease, "has_reached", lambda lease, min_version: True),
-    "no_leader_lease_check": PlantedBug(
-        "P3 I7", LeaderLease, "get_version_bound", lambda lease, now: lease._versions.header.version
-    ),
-    "bound_omits_running_commit": PlantedBug("P3 I7", LeaderLease, "renew_lease", freeze_version_at_commit),
-    "takeover_within_leader_lease": PlantedBug("P3 I7", leader_lease, "MIN_TAKEOVER_SECONDS", 0),
-    "check_admits_below_its_bound": PlantedBug(
-        "P3 I7", Lease, "finish_check", lambda lease, check, _, now: finish_check(lease, check, 0, now)
-    ),
     "i3_removed": PlantedBug("I3 machine", ShardTransitions, "is_publishable", lambda *arguments: True),
-    "no_drift_margin": PlantedBug("P2 I6", acknowledgment, "MAX_CLOCK_DRIFT", 0),
-    "new_leader_ignores_leases": PlantedBug("P2 I6", PredictorRegistry, "__init__", forget_earlier_predictors),
     "no_ledger_watermark": PlantedBug(
         "I4",
         ErasureTracker,
         "acknowledge_erasures",
-        lambda tracker, predictors, _, *times: acknowledge_erasures(tracker, predictors, math.inf, *times),
+        lambda tracker, version, _, *times: acknowledge_erasures(tracker, version, math.inf, *times),
     ),
     "purge_ignores_open_ingest": PlantedBug(
         "P8",
@@ -215,13 +137,6 @@ PLANTED_BUGS = {
     ),
     "ingest_attempts_never_expire": PlantedBug("P7", IngestTracker, "close_expired_attempts", lambda *arguments: None),
     "no_deadline_fence": PlantedBug("P6", scheduler, "get_fence_age_seconds", lambda config: math.inf),
-    "countdown_ignored": PlantedBug("P6", Lease, "compute_countdown_end", lambda *arguments: math.inf),
-    "countdown_restarts_at_each_sync": PlantedBug(
-        "P6",
-        Lease,
-        "compute_countdown_end",
-        lambda lease, sync, countdown: sync.started_at + countdown.remaining_seconds if countdown else math.inf,
-    ),
     "tombstones_selected_by_another_layout": PlantedBug(
         "P2 P8", Trainer, "select_erased_users", select_users_by_ledger_indexes, FIRST_ENSEMBLE_SEED
     ),

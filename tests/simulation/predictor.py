@@ -1,7 +1,7 @@
-"""A predictor around the real Lease.
+"""A predictor around the real Lease, and one of release 0.2.0 that an upgrade has overlooked.
 
-It does all that services/predictor/ does and more, because the Lease must be safe by itself: it syncs while it is not
-registered, and may release an id that a sync did not find, or keep it without registering it again.
+Its rounds have no timeout, so a reply may arrive at any later time, and twice. It loads one version at a time, always
+the latest that it knows, so different predictors skip different versions.
 """
 
 from dataclasses import dataclass
@@ -11,136 +11,177 @@ from expunge import formats, protocol
 from expunge.control.deltas import apply_page_deltas
 from expunge.control.lease import NO_VERSION, Lease
 from expunge.errors import ExpungeError
+from tests.simulation.checker import decode_version
 from tests.simulation.controller import LeaderCaller
+from tests.simulation.kernel import Process
 
 REQUEST_TIMEOUT_SECONDS = 2
-RENEWALS_PER_LEASE = 3
+LOAD_RETRY_SECONDS = 0.2
+SLOW_LOAD_SECONDS = 0.6
+OLD_REGISTRATION_KEY = "serving/predictors/old"
 
 
 @dataclass(slots=True)
 class WaitingRequest:
     min_version: int | None
-    arrival_sync_number: int
+    arrival_round_number: int
     arrival_time: float
+    # Gets the version, or None for a refusal.
     send_reply: Any
 
 
 class Predictor(LeaderCaller):
     def __init__(self, cluster, name):
         super().__init__(cluster, name)
-        self.lease = Lease(cluster.config.serving.lease_seconds)
-        self._max_load_seconds = self.random.choice([0.02, 0.2, 0.6])
-        self._should_release_missing_id = self.random.random() < 0.5
+        self.lease = Lease(self.create_id(), cluster.config.serving.lease_seconds)
+        self._max_load_seconds = self.random.choice([0.02, 0.1, SLOW_LOAD_SECONDS])
+        self.is_slow = self._max_load_seconds == SLOW_LOAD_SECONDS
+        self.start_time = self.world.time
+        self.highest_loaded_version = NO_VERSION
+        # By grantor, when its last grant ends on this predictor's clock.
+        self.grant_end_times = {}
+        self._quorum = cluster.quorum
         self._known_version = NO_VERSION
         self._pages = self._polled_pages = {}
         self._loaded_keys = set()
+        self._is_loading = self._is_reading = False
         self._prefetch_number = 0
         self._requests = []
-        self._current_poll = None
-        self._first_registered_sync_number = float("inf")
-        self._is_key_missing = False
+        self._sent_versions = self._current_poll = None
         self.start_task(self._renew_lease)
-        self.start_task(self._keep_registered)
+        self._start_polling()
 
     def handle_prediction(self, min_version, send_reply):
-        self._requests.append(WaitingRequest(min_version, self.lease.started_sync_number, self.world.time, send_reply))
+        self._requests.append(WaitingRequest(min_version, self.lease.started_round_number, self.world.time, send_reply))
         self._answer_requests()
         if self._requests:
-            self.start_task(self._admit_requests)
+            self._start_round()
 
-    async def _admit_requests(self):
-        if self.cluster.has_version_checks and (leaders := self.cluster.list_leaders()):
-            check = self.lease.start_sync(self.read_clock())
-            reply = await self.call(self.random.choice(leaders).handle_request, protocol.GetVersionBound(), 0.3)
-            if isinstance(reply, int):
-                self.lease.finish_check(check, reply, self.read_clock())
-                self._answer_requests()
-        if self._requests:
-            self._start_sync()
+    def stop_gracefully(self):
+        self._send_to_grantors(self.lease.release_lease(), lambda _: None)
+        self.is_alive = False
 
     def _answer_requests(self):
         lease, now, requests, self._requests = self.lease, self.read_clock(), self._requests, []
         for request in requests:
-            if lease.can_answer(request.min_version, request.arrival_sync_number, now):
+            if lease.can_answer(request.min_version, request.arrival_round_number, now):
                 request.send_reply(lease.applied_version)
             elif lease.is_held(now) and self.world.time < request.arrival_time + REQUEST_TIMEOUT_SECONDS:
                 self._requests.append(request)
+            else:
+                request.send_reply(None)
+
+    # Rounds
 
     async def _renew_lease(self):
         while True:
-            self._start_sync()
-            await self.sleep(self.lease.lease_seconds / RENEWALS_PER_LEASE)
+            self._start_round()
+            await self.sleep(2 * self.lease.get_renewal_interval_seconds(self.read_clock()))
+            self._answer_requests()
+            self._report_progress()
 
-    def _start_sync(self):
-        """The sync has no timeout, so its reply may arrive at any later time, and twice."""
-        sync, world, metadata = self.lease.start_sync(self.read_clock()), self.world, self.cluster.metadata
-        keys = [formats.VERSION_KEY, formats.get_registration_key(sync.registration_id)]
+    def _start_round(self):
+        round_ = self.lease.start_round(self.lease.applied_version, self.read_clock())
+        self._sent_versions = (round_.request.confirmed_version, round_.request.proposed_version)
+        self.checker.serving.check_proposal(round_.request.proposed_version)
+        self._send_to_grantors(round_.request, lambda reply: self._handle_reply(round_, reply))
 
-        def send_reply(values):
-            world.send_message(metadata, self, self._finish_sync, sync, *values)
+    def _send_to_grantors(self, request, handle_reply):
+        world = self.world
+        for grantor in (world.processes[node.name] for node in self._quorum.list_nodes()):
 
-        world.send_message(self, metadata, metadata.read_keys, keys, send_reply)
+            def send_reply(reply, grantor=grantor):
+                world.send_message(grantor, self, handle_reply, reply)
 
-    def _finish_sync(self, sync, header_value, registration_value):
-        if header_value is None:
+            world.send_message(self, grantor, grantor.handle_renewal, request, send_reply)
+
+    def _handle_reply(self, round_, reply):
+        lease = self.lease
+        if reply.generation > self._quorum.generation:
+            self._quorum = self.cluster.quorum
+        end_time = round_.start_time + reply.granted_seconds
+        if reply.granted_seconds and end_time > self.grant_end_times.get(reply.node_name, 0):
+            self.grant_end_times[reply.node_name] = end_time
+        if not lease.record_reply(round_, reply, self.read_clock()):
             return
-        header = self.checker.version_headers[header_value]
-        version = header.version
-        self.lease.finish_sync(sync, version, registration_value is not None, self.read_clock(), header.countdown)
-        if self.lease.is_limited_by_countdown():
+        if 0 < reply.granted_seconds < min(self.cluster.lease_settings):
             self.checker.counters["lease limited by a countdown"] = 1
-        if registration_value is None and sync.number >= self._first_registered_sync_number:
-            self._is_key_missing = self._should_release_missing_id
-            if not self._is_key_missing and self.random.random() < 0.8:
-                request = protocol.RegisterPredictor(sync.registration_id, self.name, "", self.lease.applied_version)
-                self.start_task(self.call_leader, request, 2)
-                self.checker.counters["repeated registration"] += 1
-        if version > self._known_version:
-            self._load_version(version, self.checker.versions[version].pages)
+        if lease.required_version > self._known_version and not self._is_reading:
+            self._is_reading = True
+            self.start_task(self._read_version)
+        self._apply_version()
+
+    def _apply_version(self):
+        lease = self.lease
+        if (version := lease.select_applicable_version()) > lease.applied_version:
+            lease.apply_version(version)
         if self._requests:
             self._answer_requests()
+        self._report_progress()
 
-    def _load_version(self, version, pages):
-        self._known_version, self._pages = version, pages
-        self.lease.observe_version(version)
-        keys = {reference.key for page in pages.values() for reference in page.voters.values()}
-        delay_seconds = 0 if keys <= self._loaded_keys else self.random.random() * self._max_load_seconds
-        self.world.schedule_event(delay_seconds, self, self._apply_version, version, keys)
+    def _report_progress(self):
+        lease, poll = self.lease, self._current_poll
+        if self._sent_versions != (lease.applied_version, lease.select_proposal()):
+            self._start_round()
+        state = (lease.applied_version, lease.loaded_versions, lease.is_held(self.read_clock()))
+        if poll is not None and state != (poll.applied_version, poll.loaded_versions, poll.has_lease):
+            self._start_polling()
 
-    def _apply_version(self, version, keys):
-        if version > self.lease.applied_version:
-            self._loaded_keys |= keys
-            self.lease.apply_version(version, self.read_clock())
-            self._answer_requests()
-            if self._current_poll is not None:
-                self._start_polling(self._current_poll.registration_id)
+    # Versions
 
-    async def _keep_registered(self):
-        lease = self.lease
-        while True:
-            registration_id = self.create_id()
-            lease.begin_registration(registration_id, self.read_clock())
-            request = protocol.RegisterPredictor(registration_id, self.name, "", lease.applied_version)
-            if await self.call_leader(request, 2) is None:
-                self._first_registered_sync_number = lease.started_sync_number + 1
-                self._start_sync()
-                self._start_polling(registration_id)
-                while not lease.has_lapsed(self.read_clock()) and not self._is_key_missing:
-                    await self.sleep(lease.lease_seconds / 2)
-            lease.end_registration()
-            self._current_poll, self._is_key_missing, self._first_registered_sync_number = None, False, float("inf")
-            await self.call_leader(protocol.ReleasePredictor(registration_id), 1)
+    async def _read_version(self):
+        await self.sleep(0.1)
+        if self.lease.required_version > self._known_version:
+            await self._read_later_version()
+        self._is_reading = False
 
-    def _start_polling(self, registration_id):
-        self.start_task(self._poll_versions, self._create_poll(registration_id))
+    def _add_version(self, version, pages):
+        if version > self._known_version:
+            self._known_version, self._pages = version, pages
+            if not self._is_loading:
+                self._is_loading = True
+                self.start_task(self._load_versions)
 
-    def _create_poll(self, registration_id):
-        self._polled_pages = self._pages
+    async def _load_versions(self):
+        while self.highest_loaded_version < (version := self._known_version):
+            keys = {reference.key for page in self._pages.values() for reference in page.voters.values()}
+            if new_keys := keys - self._loaded_keys:
+                await self.sleep(self.random.random() * self._max_load_seconds)
+            if all(self.cluster.can_read_model(self.name, key) for key in new_keys):
+                self.highest_loaded_version = version
+                self._loaded_keys |= keys
+                self.lease.record_load(version)
+                self._apply_version()
+            else:
+                self.checker.counters["unloadable version"] = 1
+                await self.sleep(LOAD_RETRY_SECONDS)
+                if self.lease.required_version > self.lease.applied_version:
+                    self.start_task(self._read_later_version)
+        self._is_loading = False
+
+    async def _read_later_version(self):
+        reply = await self.call(self.cluster.metadata.read_keys, [formats.VERSION_KEY], 0.5)
+        if not isinstance(reply, ExpungeError) and reply[0] is not None:
+            version = decode_version(reply[0]).version
+            self.checker.counters["version read from the metadata store"] += version > self._known_version
+            self._add_version(version, self.checker.versions[version].pages)
+
+    def _start_polling(self):
+        self.start_task(self._poll_versions, self._create_poll())
+
+    def _create_poll(self):
+        lease, self._polled_pages = self.lease, self._pages
         self._current_poll = protocol.PollVersion(
-            registration_id,
-            self._known_version,
-            self.lease.applied_version,
-            *[self._prefetch_number] * 2,
+            predictor_id=lease.predictor_id,
+            number=self._current_poll.number + 1 if self._current_poll else 0,
+            node_name=self.name,
+            known_version=self._known_version,
+            known_active_version=lease.active_version,
+            applied_version=lease.applied_version,
+            loaded_versions=lease.loaded_versions,
+            has_lease=lease.is_held(self.read_clock()),
+            known_prefetch_number=self._prefetch_number,
+            loaded_prefetch_number=self._prefetch_number,
             loaded_ensemble_ids=tuple(ensemble.id for ensemble in self.checker.ensembles.ensembles),
         )
         return self._current_poll
@@ -150,9 +191,31 @@ class Predictor(LeaderCaller):
             update = await self.call_leader(poll, 1)
             if poll is not self._current_poll or isinstance(update, ExpungeError):
                 continue
-            self._prefetch_number = update.prefetch_number
+            self._prefetch_number, self._quorum = update.prefetch_number, self.cluster.quorum
+            self.lease.record_activation(update.active_version)
             if update.header.version > self._known_version:
                 pages = self._polled_pages | apply_page_deltas(self._polled_pages, update)
                 self.checker.check_pushed_version(update.header.version, pages)
-                self._load_version(update.header.version, pages)
-            poll = self._create_poll(poll.registration_id)
+                self._add_version(update.header.version, pages)
+            poll = self._create_poll()
+            self._report_progress()
+
+
+class OldPredictor(Process):
+    """Renews its lease while the metadata store has its registration, and serves every version that it reads there."""
+
+    def __init__(self, cluster):
+        super().__init__(cluster.world, "old-predictor")
+        self._cluster = cluster
+        self._expiry_time = self.read_clock() + cluster.config.serving.lease_seconds
+        self.start_task(self._follow_versions)
+
+    async def _follow_versions(self):
+        while (start_time := self.read_clock()) < self._expiry_time:
+            reply = await self.call(self._cluster.metadata.read_keys, [formats.VERSION_KEY, OLD_REGISTRATION_KEY], 0.5)
+            header_value, registration = (None, None) if isinstance(reply, ExpungeError) else reply
+            if registration is not None:
+                self._expiry_time = start_time + self._cluster.config.serving.lease_seconds
+            if header_value is not None and self.read_clock() < self._expiry_time:
+                self._cluster.checker.start_prediction(1)(decode_version(header_value).version)
+            await self.sleep(0.1)

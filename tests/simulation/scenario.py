@@ -64,7 +64,7 @@ class Workload(Process):
     def send_prediction(self):
         checker, predictor = self._cluster.checker, self.random.choice(self._cluster.list_processes("predictor"))
         min_version = checker.answered_version if self.random.random() < 0.5 and checker.answered_version else None
-        check_answer = checker.start_prediction(min_version)
+        check_answer = checker.start_prediction(min_version, predictor)
         self.world.schedule_event(0, predictor, predictor.handle_prediction, min_version, check_answer)
 
     def ingest_records(self):
@@ -102,8 +102,9 @@ class Workload(Process):
                 self.world.schedule_event(self.random.random() * 0.4, self, function)
 
     def rehearse_restore(self):
-        self._backups.append(dict(self._cluster.checker.state))
-        check_restore(self._cluster, self.random.choice(self._backups))
+        if self._cluster.checker.version:
+            self._backups.append(dict(self._cluster.checker.state))
+            check_restore(self._cluster, self.random.choice(self._backups))
 
     def read_watermark(self):
         self._start_operation(Gateway.read_watermark)

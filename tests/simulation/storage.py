@@ -17,6 +17,7 @@ class MetadataServer(Process):
         super().__init__(world, "metadata")
         self._checker = checker
         self.values = {}
+        self.stall_start_time = 0.0
 
     def read_keys(self, keys, send_reply):
         send_reply([self.values.get(key) for key in keys])

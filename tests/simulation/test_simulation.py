@@ -30,7 +30,10 @@ EXPECTED_PATHS = {
     "lease limited by a countdown",
     "lost ledger disk",
     "purged",
-    "repeated registration",
+    "quorum change",
+    "required answer",
+    "required answer beside an unreadable model",
+    "required answer in a long stall",
     "restore",
     "restore with an uncommitted entry",
     "recovery from the archive",
@@ -39,8 +42,10 @@ EXPECTED_PATHS = {
     "speculative attempt",
     "stale predictor",
     "takeover",
+    "unloadable version",
+    "upgrade",
     "vanished worker",
-    "version check",
+    "version read from the metadata store",
     "worker job",
 }
 

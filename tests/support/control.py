@@ -17,6 +17,13 @@ def create_reference(key):
     return formats.ObjectReference(key, 1, key.encode())
 
 
+def create_version_poll(version, predictor_id="predictor", node_name="node-0", **fields):
+    defaults = {"number": 0, "known_version": version, "known_active_version": version, "has_lease": True}
+    return protocol.PollVersion(
+        predictor_id=predictor_id, node_name=node_name, applied_version=version, **defaults | fields
+    )
+
+
 class ControlDriver:
     """Starts with `trained_shard_count` voters, by default all. A retrain from nothing takes `training_seconds`.
 
@@ -71,6 +78,16 @@ class ControlDriver:
         if self.writes_watermarks:
             machine.handle_watermark(machine.required_watermark.commit_number)
         return replies
+
+    def poll_version(self, applied_version=None, predictor_id="predictor", node_name="node-0", **fields):
+        """Send the poll of a predictor that serves `applied_version`, by default the committed one."""
+        poll = create_version_poll(
+            applied_version or self.machine.versions.header.version, predictor_id, node_name, **fields
+        )
+        self.machine.record_serving_poll(poll, self.now)
+        self.machine.advance_serving(self.now)
+        self.run_iteration()
+        return poll
 
     def advance_time(self, seconds):
         self.now += seconds

@@ -1,10 +1,11 @@
-"""In-memory fakes of the leader and the stores, and a real predictor that runs against them."""
+"""In-memory fakes of the leader and the stores, and a real predictor that runs against them and real grantors."""
 
 import asyncio
 import contextlib
 import json
+import math
 import socket
-from collections.abc import AsyncIterator, Callable, Sequence
+from collections.abc import AsyncIterator, Sequence
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -13,12 +14,14 @@ import numpy as np
 
 from expunge import formats, protocol
 from expunge.config import ClusterConfig, Config, EnsembleConfig, NodeConfig, ProcessSettings, Secrets, ServingConfig
+from expunge.control.grantor import Grantor, RenewLease
 from expunge.errors import ObjectUnavailableError, UnavailableError
 from expunge.formats import ObjectReference, VersionHeader, VoterPage
 from expunge.models.base import Weights, pack_texts
 from expunge.models.ensemble import create_ensemble
 from expunge.models.registry import load_model
 from expunge.models.weights import decode_weights, encode_weights
+from expunge.services.clock import read_clock
 from expunge.services.model_reads import read_missing_models
 from expunge.services.predictor.batcher import WaitLimits
 from expunge.services.predictor.connections import HttpLimits
@@ -30,6 +33,7 @@ from expunge.transport.rpc import Ping, RpcPool
 from tests.support.waiting import wait_until_async
 
 PAGE_SIZE = 4
+GRANTOR_NAMES = ("node-0", "node-1", "node-2")
 SECRETS = Secrets(
     token="admin",
     predict_token="predict",
@@ -72,7 +76,7 @@ class FakeReducers(RpcPool):
 
 
 class FakeControlPlane:
-    """Plays the leader (`call`), the metadata store (`read`) and the object store (`map` and `get`)."""
+    """Plays the leader (`call`), the grantors' client (`start_calls`), and the stores (`read`, `map` and `get`)."""
 
     def __init__(self, config: Config) -> None:
         self.reducers = FakeReducers(self)
@@ -88,14 +92,18 @@ class FakeControlPlane:
         self.read_count = 0
         self.is_leader_up = True
         self.is_store_up = True
-        # By default the leader's lease has expired, so a request without a token needs a sync.
-        self.get_version_bound: Callable[[], int | None] = lambda: None
-        # Each event delays the reply of one read, whose snapshot is taken before the delay.
-        self.read_gates: list[asyncio.Event] = []
+        self.active_version = 0
+        self.grantors = {name: Grantor(name, config.serving.lease_seconds, read_clock()) for name in GRANTOR_NAMES}
+        self.stopped_grantor_names: set[str] = set()
+        # The request and the called grantors of each round.
+        self.rounds: list[tuple[RenewLease, list[str]]] = []
+        # Each event delays the replies of one round, which the grantors compute before the delay.
+        self.round_gates: list[asyncio.Event] = []
         self.map_gates: dict[str, asyncio.Event] = {}
         self._prefetch_number = 0
         self._prefetch: list[ObjectReference] = []
         self._changed = asyncio.Event()
+        self.activate_version(0)
 
     def create_model(self, seed: int) -> ObjectReference:
         model = load_model(self.specification)
@@ -109,7 +117,8 @@ class FakeControlPlane:
         self.objects[key] = encode_weights(model.export_weights(state))
         return ObjectReference(key, len(self.objects[key]), compute_digest(self.objects[key]))
 
-    def commit_version(self, changes: dict[int, ObjectReference | None]) -> int:
+    def commit_version(self, changes: dict[int, ObjectReference | None], is_active: bool = True) -> int:
+        """An active version is also one that another predictor has already applied."""
         version = self.header.version + 1
         self.voters = {index: model for index, model in (self.voters | changes).items() if model}
         page_versions = list(self.header.page_versions)
@@ -121,8 +130,16 @@ class FakeControlPlane:
                 del self.values[key]
         self.header = VersionHeader(version, page_versions)
         self.values[formats.VERSION_KEY] = msgspec.msgpack.encode(self.header)
-        self._wake_polls()
+        self.activate_version(version if is_active else self.active_version)
         return version
+
+    def activate_version(self, version: int, min_version: int = 0) -> None:
+        self.active_version = version
+        update = protocol.GrantorUpdate(version, 1, GRANTOR_NAMES, self.header.version, min_version, math.inf, 0)
+        for grantor in self.grantors.values():
+            grantor.apply_update(grantor.create_poll(now := read_clock()), now, update, now)
+            grantor.max_version = max(grantor.max_version, version)
+        self._wake_polls()
 
     def announce_models(self, references: list[ObjectReference]) -> int:
         self._prefetch_number += 1
@@ -142,34 +159,37 @@ class FakeControlPlane:
     async def call(self, request: Any, timeout_seconds: float = 10) -> Any:
         self._check_leader()
         self.requests.append(request)
-        if isinstance(request, protocol.GetVersionBound):
-            return self.get_version_bound()
-        key = formats.get_registration_key(request.registration_id)
-        if isinstance(request, protocol.RegisterPredictor):
-            self.values[key] = b"registered"
-            return None
         if isinstance(request, protocol.ReleasePredictor):
-            self.values.pop(key, None)
             return None
-        self.confirmed_version = max(self.confirmed_version, request.confirmed_version)
         self.loaded_prefetch_number = max(self.loaded_prefetch_number, request.loaded_prefetch_number)
-        if (request.known_version, request.known_prefetch_number) == (self.header.version, self._prefetch_number):
+        known_state = (request.known_version, request.known_active_version, request.known_prefetch_number)
+        if known_state == (self.header.version, self.active_version, self._prefetch_number):
             # There is no timeout, so a test hangs if the predictor delays a report until its next poll.
             await self._changed.wait()
         self._check_leader()
         changed_indexes = [i for i, version in enumerate(self.header.page_versions) if version > request.known_version]
         pages = {index: self._get_page(index) for index in changed_indexes}
         voters = dict(enumerate(map(formats.Voter, self._prefetch)))
-        return protocol.VersionUpdate(self.header, pages, self._prefetch_number, [], voters)
+        return protocol.VersionUpdate(self.header, pages, self._prefetch_number, [], voters, {}, self.active_version)
+
+    def start_calls(self, request: RenewLease, handle_reply: Any, node_names: Any) -> list[asyncio.Task[None]]:
+        async def call_grantor(name: str) -> None:
+            if name not in self.stopped_grantor_names:
+                self.confirmed_version = max(self.confirmed_version, request.confirmed_version)
+                reply = self.grantors[name].renew_lease(request, read_clock())
+                if gate is not None:
+                    await gate.wait()
+                handle_reply(reply)
+
+        gate = self.round_gates.pop() if self.round_gates else None
+        self.rounds.append((request, list(node_names or GRANTOR_NAMES)))
+        return [asyncio.create_task(call_grantor(name)) for name in node_names or GRANTOR_NAMES]
 
     async def read(self, keys: Sequence[str]) -> list[bytes | None]:
         self.read_count += 1
         if not self.is_store_up:
             raise UnavailableError("the metadata store is down")
-        snapshot = [self.values.get(key) for key in keys]
-        if self.read_gates:
-            await self.read_gates.pop().wait()
-        return snapshot
+        return [self.values.get(key) for key in keys]
 
     async def map(self, reference: ObjectReference) -> memoryview:
         if reference.key in self.map_gates:
@@ -280,11 +300,11 @@ async def start_predictor(
         config=config,
         secrets=SECRETS,
     )
-    predictor = Predictor(settings, plane, plane, plane, plane.reducers, http_limits, wait_limits)
+    predictor = Predictor(settings, plane, plane, plane, plane, plane.reducers, http_limits, wait_limits)
     stop = asyncio.Event()
     task = asyncio.create_task(predictor.serve(stop))
     try:
-        await wait_until_async(lambda: task.done() or (predictor.is_serving() if waits_for_lease else plane.read_count))
+        await wait_until_async(lambda: task.done() or (predictor.is_serving() if waits_for_lease else plane.rounds))
         yield RunningPredictor(predictor, plane, node.get_port("predictor"), stop, task)
     finally:
         stop.set()

@@ -139,7 +139,8 @@ def test_readiness_follows_the_leader_and_the_lease(start_cluster):
     wait_until(lambda: get_readiness(gateway_url) == 503)
     assert get_readiness(predictor_url) == 200
     assert read_metrics(cluster)["expunge_leader_up"] == 0
-    cluster.signal_processes(signal.SIGSTOP, role="etcd")
+    for grantor in description.grantors:
+        os.kill(grantor.pid, signal.SIGSTOP)
     wait_until(lambda: get_readiness(predictor_url) == 503)
     assert [send_request(url, "GET", "/health/live", None).status for url in urls] == [200, 200]
     cluster.signal_processes(signal.SIGCONT)

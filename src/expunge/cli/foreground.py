@@ -20,8 +20,9 @@ def run_in_foreground(deployment: Deployment, as_json: bool) -> None:
             "predictor_urls": description.predictor_urls,
             "description_file": description_path,
         }
+        process_count = len(description.processes) + len(description.grantors)
         lines = [
-            f"Expunge is running {len(description.processes)} processes. Press Ctrl-C to stop them.",
+            f"Expunge is running {process_count} processes. Press Ctrl-C to stop them.",
             f"  gateways    {' '.join(description.gateway_urls)}",
             f"  predictors  {' '.join(description.predictor_urls)}",
             f"  status page {description.gateway_urls[0]}/ (sign in with monitor_token)",

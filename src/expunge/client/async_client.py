@@ -327,11 +327,12 @@ class AsyncClient:
         return decode_reply(await self._gateways.call_long_running(request), ErasureReport)
 
     async def get_status(self, *, ensemble: str | None = None) -> ClusterStatus:
-        """Return the cluster's status. Later predictions of this client use its version or a newer one."""
+        """Return the status. If its version is served, later predictions of this client use it or a newer one."""
         status = decode_reply(
             await self._gateways.call(HttpRequest("GET", self._add_ensemble("/v1/status", ensemble))), ClusterStatus
         )
-        self._version_order.observe_version(status.version)
+        if status.is_version_served:
+            self._version_order.observe_version(status.version)
         return status
 
     async def wait_until_trained(
@@ -339,7 +340,9 @@ class AsyncClient:
     ) -> ClusterStatus:
         """Wait until the records of the IngestResult with this `batch_number` are in the vote."""
         return await self._poll_status(
-            lambda status: status.trained_batch_number >= batch_number, timeout_seconds, ensemble
+            lambda status: status.trained_batch_number >= batch_number and status.is_version_served,
+            timeout_seconds,
+            ensemble,
         )
 
     async def wait_until_settled(

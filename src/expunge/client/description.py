@@ -32,6 +32,8 @@ class ClusterDescription(Struct, frozen=True, kw_only=True):
     # The certificate authority that verifies the URLs, if they use TLS.
     ca_file: str | None = None
     processes: list[ProcessDescription]
+    # Listed apart, because predictions outlast a stop of every controller, store or etcd member, but not of these.
+    grantors: tuple[ProcessDescription, ...] = ()
 
     def __repr__(self) -> str:
         return f"ClusterDescription(gateway_urls={self.gateway_urls}, processes={self.processes})"

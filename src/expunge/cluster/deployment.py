@@ -167,7 +167,7 @@ class Deployment:
         ]
 
     def _list_process_roles(self) -> tuple[ProcessRole, ...]:
-        return (*self.roles, "ledger", "reducer") if "store" in self.roles else self.roles
+        return (*self.roles, "ledger", "reducer", "grantor") if "store" in self.roles else self.roles
 
     def _count_processes(self, role: ProcessRole, is_quorum_node: bool) -> int:
         cluster = self.config.cluster
@@ -176,6 +176,7 @@ class Deployment:
             "store": 1,
             "reducer": int(not self.is_restoring),
             "ledger": int(is_quorum_node),
+            "grantor": int(is_quorum_node and not self.is_restoring),
             "controller": int(is_quorum_node),
             "etcd": int(is_quorum_node and cluster.has_managed_etcd()),
             "trainer": self.trainer_count,

@@ -18,6 +18,7 @@ _ROLE_SERVICES: dict[ProcessRole, tuple[Service, ...]] = {
     "store": ("store", "supervisor"),
     "ledger": ("ledger",),
     "reducer": ("reducer",),
+    "grantor": ("grantor",),
     "etcd": ("etcd", "etcd_peer", "supervisor"),
     "trainer": (),
 }

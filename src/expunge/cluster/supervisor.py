@@ -37,7 +37,7 @@ START_TIMEOUT_SECONDS = 120.0
 MAX_START_FAILURES = 5
 MAX_OPEN_FILES = 65536
 STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
-# Each stage drains with the help of the later ones: a predictor releases its lease through the leader, for example.
+# Each stage drains with the help of the later ones: a predictor releases its lease at the grantors, for example.
 STOP_STAGES: tuple[tuple[Role, ...], ...] = (("gateway", "predictor", "trainer"), ("controller",), ("store",))
 
 
@@ -116,12 +116,16 @@ class Supervisor:
             export_token=secrets.export_token,
             worker_token=secrets.worker_token,
             ca_file=cluster.tls.ca_file if cluster.tls else None,
-            processes=[
-                ProcessDescription(process.settings.get_public_role(), process.settings.node.name, pid)
-                for process in self._processes
-                if (pid := process.get_pid())
-            ],
+            processes=self._describe_processes(are_grantors=False),
+            grantors=tuple(self._describe_processes(are_grantors=True)),
         )
+
+    def _describe_processes(self, are_grantors: bool) -> list[ProcessDescription]:
+        return [
+            ProcessDescription(process.settings.get_public_role(), process.settings.node.name, pid)
+            for process in self._processes
+            if (process.settings.role == "grantor") == are_grantors and (pid := process.get_pid())
+        ]
 
     def _list_served_nodes(self) -> list[NodeConfig]:
         deployment = self._deployment

@@ -114,9 +114,10 @@ class TemporaryCluster:
         self, signal_number: int | signal.Signals, node: str | None = None, role: Role | None = None
     ) -> list[int]:
         """Signal the processes of `node` ("node-0") and `role`, where None means any, and return their pids."""
+        description = self.read_description()
         pids = [
             process.pid
-            for process in self.read_description().processes
+            for process in (*description.processes, *(description.grantors if role is None else ()))
             if node in (None, process.node) and role in (None, process.role)
         ]
         for pid in pids:

@@ -1,166 +1,185 @@
-"""I6: when no predictor can still answer from a version below a given one.
+"""The leader's side of `grantor.py`: what the grantors must enforce, and what a majority of them has reported.
 
-A predictor renews its lease only while its registration key exists. To stop waiting for one that does not answer, the
-leader deletes the key, and forgets the predictor one lease after that commit. A predictor that was only slow finds the
-key missing and registers again under the same id, without a pause in its predictions. A wrong suspicion thus costs two
-writes, so the leader can afford one after a fraction of a second.
+I6: an erasure is acknowledged once a majority of the current generation reports the version that enforces it. Every
+    lease has a grant from one of them.
+P6: an erasure is reported as `queued` only once a majority has the commit that admitted it, and so its countdown.
+
+Every update holds committed state, because a grantor orders the updates of all leaders by their commit numbers.
 """
 
 import math
-from collections.abc import Mapping
-from dataclasses import dataclass
+from collections.abc import Callable, Iterable, Mapping
+from typing import NamedTuple
 
-from msgspec import Struct
+from expunge.config import Quorum
+from expunge.control.grantor import compute_retention_seconds
+from expunge.control.lease import NO_VERSION
+from expunge.control.quorum import compute_majority_size, is_change_applied, list_member_sets
+from expunge.control.write_batch import WriteBatch, load_values
+from expunge.formats import Message
+from expunge.protocol import GrantorReport, GrantorUpdate, PollGrantor
 
-from expunge.control.write_batch import MAX_REGISTRATION_WRITES, WriteBatch, load_values
-from expunge.errors import UnavailableError
-from expunge.formats import get_registration_key
-from expunge.protocol import PollVersion, RegisterPredictor
-
-# The leader's clock may run this much faster than a predictor's.
-MAX_CLOCK_DRIFT = 0.05
-# A predictor that has not polled for this share of a lease, and MIN_SILENCE_SECONDS, is removed.
-SILENCE_LEASE_SHARE = 0.5
-MIN_SILENCE_SECONDS = 2
-# A predictor polls again as soon as it has a reply. It is unresponsive if it has not done so after this time.
-NEXT_POLL_TIMEOUT_SECONDS = 0.25
+GRANTORS_KEY = "grantors"
 
 
-class RegistrationRecord(Struct, array_like=True):
-    id: str
-    node_name: str
-    url: str
-    lease_seconds: float
-    # A removed predictor stays on record, so that a new leader also waits for its lease.
-    is_removed: bool = False
+class GrantorsRecord(Message, frozen=True):
+    generation: int
+    member_names: tuple[str, ...]
+    # The members before the change, while it is in its Applied stage (`quorum.py`).
+    old_member_names: tuple[str, ...]
+    # By node name, the longest lease that may be unexpired. A restarted grantor waits for it, whatever its own setting.
+    lease_seconds: dict[str, float]
 
 
-@dataclass(slots=True)
-class Registration:
-    record: RegistrationRecord
-    contact_time: float
-    confirmed_version: int = 0
-    loaded_prefetch_number: int = 0
-    loaded_ensemble_ids: tuple[int, ...] = ()
-    predictions_per_second: float = 0
-    # The predictor's last poll, until it is answered.
-    held_poll: PollVersion | None = None
-    is_unresponsive: bool = False
-    # Not durable unless `record.is_removed`: a new leader assumes that the key exists, and deletes it again.
-    is_key_deleted: bool = False
-    # When the deletion of the key was committed, or this leader took over.
-    removal_time: float = math.inf
+class Requirement(NamedTuple):
+    """Unacknowledged erasures. No version before `version` may be served after `countdown_end_time`."""
 
-    def get_lease_end_time(self, start_time: float) -> float:
-        """Return when a lease from a sync that started before `start_time` has expired."""
-        return start_time + self.record.lease_seconds * (1 + MAX_CLOCK_DRIFT)
+    version: float
+    countdown_end_time: float
 
 
-class PredictorRegistry:
-    """Every predictor that may hold a lease."""
-
-    def __init__(self, write_batch: WriteBatch, stored: Mapping[str, bytes], lease_seconds: float, now: float) -> None:
+class GrantorTracker:
+    def __init__(
+        self, write_batch: WriteBatch, stored: Mapping[str, bytes], quorum: Quorum | None, lease_seconds: float
+    ) -> None:
+        """`quorum` is None in a simulation without predictors, in which nothing waits for a grantor."""
         self._write_batch = write_batch
         self._lease_seconds = lease_seconds
-        self._uncommitted_removals: list[Registration] = []
-        self.registrations: dict[str, Registration] = {}
-        for record in load_values(stored, "predictor/", RegistrationRecord):
-            self.registrations[record.id] = registration = Registration(record, contact_time=now)
-            if record.is_removed:
-                registration.is_key_deleted = True
-                self._uncommitted_removals.append(registration)
+        self._record = self._committed_record = next(
+            load_values(stored, GRANTORS_KEY, GrantorsRecord), GrantorsRecord(0, (), (), {})
+        )
+        self._has_grantors = quorum is not None
+        if quorum is not None:
+            self.adopt_quorum(quorum)
+        self._commit_number = self._committed_version = 0
+        # The last commit that the grantors must hear of at once.
+        self._announced_commit_number = 0
+        # Ascending. The version of the last is infinite if some erasure is not yet enforced.
+        self._requirements: list[Requirement] = []
+        self._reports: dict[str, GrantorReport] = {}
+        # When a majority of the old members had reported the current generation.
+        self._handover_time = math.inf
+        self.min_version = 0
 
-    def is_version_enforced(self, version: int, commit_time: float, now: float) -> bool:
-        """Return whether every later prediction is at `version` or above, given that it was committed by then."""
-        return all(
-            registration.confirmed_version >= version or now >= registration.get_lease_end_time(commit_time)
-            for registration in self.registrations.values()
+    # Iterations
+
+    def adopt_quorum(self, quorum: Quorum) -> None:
+        """The grantors learn a generation only from a commit, so that a deposed leader can announce none."""
+        if quorum.generation > self._record.generation:
+            names = tuple(node.name for node in quorum.members)
+            old_names = tuple(sorted(list_member_sets(quorum)[0])) if is_change_applied(quorum) else ()
+            node_names = {node.name for node in quorum.list_nodes()}
+            leases = {name: seconds for name, seconds in self._record.lease_seconds.items() if name in node_names}
+            self._save_record(GrantorsRecord(quorum.generation, names, old_names, leases))
+
+    def record_lease_seconds(self, request: PollGrantor) -> None:
+        """A grantor gives no lease before this is committed. A lower value waits until its old grants have expired."""
+        record = self._record
+        old_seconds = record.lease_seconds.get(request.node_name, 0)
+        if request.lease_seconds > old_seconds or (request.lease_seconds < old_seconds and request.has_recovered):
+            leases = record.lease_seconds | {request.node_name: request.lease_seconds}
+            self._save_record(GrantorsRecord(record.generation, record.member_names, record.old_member_names, leases))
+
+    def _save_record(self, record: GrantorsRecord) -> None:
+        self._record = record
+        self._write_batch.save(GRANTORS_KEY, record)
+
+    def record_commit(self, commit_number: int, version: int, requirements: Iterable[Requirement]) -> None:
+        old_state = (self._committed_record, self._committed_version, self._find_countdown_end())
+        if self._record.generation != self._committed_record.generation:
+            self._handover_time = math.inf
+        self._commit_number, self._committed_version = commit_number, version
+        self._committed_record, self._requirements = self._record, list(requirements)
+        if old_state != (self._committed_record, self._committed_version, self._find_countdown_end()):
+            self.announce_commit()
+
+    def announce_commit(self) -> None:
+        """Send the last commit's number to the grantors, so that `get_reported_commit_number` reaches it."""
+        self._announced_commit_number = self._commit_number
+
+    # Reports
+
+    def record_report(self, request: PollGrantor, now: float) -> None:
+        report, record = request.report, self._committed_record
+        # A grantor that is ahead of this leader follows a later one, or has outlived a state with higher numbers.
+        if report.generation != record.generation or report.commit_number > self._commit_number:
+            return
+        known = self._reports.get(request.node_name, report)
+        # Reports may be reordered, and what a grantor has reported stays true after its restart.
+        self._reports[request.node_name] = GrantorReport(
+            report.generation,
+            max(report.commit_number, known.commit_number),
+            max(report.enforced_version, known.enforced_version if known.generation == report.generation else 0),
+        )
+        if record.old_member_names and self._find_majority_value(record.old_member_names, lambda _: 1):
+            self._handover_time = min(self._handover_time, now)
+
+    def get_enforced_version(self) -> float:
+        """The limit keeps an acknowledgment behind the activation, after which the sweep retains no older model."""
+        names = self._committed_record.member_names
+        return min(self.min_version, self._find_majority_value(names, lambda report: report.enforced_version))
+
+    def get_reported_commit_number(self) -> float:
+        return self._find_majority_value(self._committed_record.member_names, lambda report: report.commit_number)
+
+    def has_handed_over(self, generation: int, now: float) -> bool:
+        """Return whether every lease from a generation before `generation`, which is an Applied stage, has expired.
+
+        The next change could otherwise give a majority that shares no member with one of the old generation.
+        """
+        record = self._committed_record
+        return record.generation == generation and now >= self._handover_time + self._get_retention_seconds()
+
+    def _find_majority_value(self, names: tuple[str, ...], get_value: Callable[[GrantorReport], int]) -> float:
+        """Return the highest value that a majority of `names` has reached in the current generation."""
+        if not self._has_grantors:
+            return math.inf
+        reports = [self._reports.get(name) for name in names]
+        generation = self._committed_record.generation
+        values = [get_value(report) if report and report.generation == generation else 0 for report in reports]
+        return sorted(values)[-compute_majority_size(len(names))] if names else 0
+
+    def _get_retention_seconds(self) -> float:
+        return compute_retention_seconds(max([self._lease_seconds, *self._committed_record.lease_seconds.values()]))
+
+    # Updates
+
+    def find_due_version(self, now: float) -> int:
+        """Return the version that the grantors must require now, because a lease could outlast its countdown."""
+        due_time = now + self._get_retention_seconds()
+        due_versions = (item.version for item in self._requirements if item.countdown_end_time <= due_time)
+        return int(max((version for version in due_versions if version < math.inf), default=NO_VERSION))
+
+    def raise_min_version(self, active_version: int, now: float) -> None:
+        """Require the last version that enforces an unacknowledged erasure and is not above `active_version`.
+
+        A predictor gets a grant only while it has confirmed `min_version`. So each value is enforced before the next
+        is required, or a stream of erasures would end the lease of a predictor that is always a little behind.
+        """
+        if self.get_enforced_version() >= self.min_version or self.find_due_version(now) > self.min_version:
+            versions = (item.version for item in self._requirements if item.version <= active_version)
+            self.min_version = int(max([self.min_version, *versions]))
+
+    def answer_poll(self, request: PollGrantor, arrival_time: float, is_expired: bool) -> GrantorUpdate | None:
+        has_changes = (
+            request.report.commit_number < self._announced_commit_number
+            or request.report.commit_number > self._commit_number
+            or request.known_min_version < self.min_version
+        )
+        if not has_changes and not is_expired and not request.is_linearizable:
+            return None
+        record = self._committed_record
+        return GrantorUpdate(
+            self._commit_number,
+            record.generation,
+            record.member_names,
+            self._committed_version,
+            self.min_version,
+            countdown_seconds=self._find_countdown_end() - arrival_time,
+            max_lease_seconds=record.lease_seconds.get(request.node_name, 0),
         )
 
-    def get_loaded_prefetch_number(self) -> float:
-        """Return the last announcement whose models every responsive predictor has loaded."""
-        numbers = (item.loaded_prefetch_number for item in self.list_registered() if not item.is_unresponsive)
-        return min(numbers, default=math.inf)
-
-    def list_registered(self) -> list[Registration]:
-        return [registration for registration in self.registrations.values() if not registration.record.is_removed]
-
-    def get_prediction_rate(self, now: float) -> float:
-        recent = (item for item in self.list_registered() if now - item.contact_time < MIN_SILENCE_SECONDS)
-        return round(math.fsum(registration.predictions_per_second for registration in recent), 1)
-
-    def register_predictor(self, request: RegisterPredictor, now: float) -> None:
-        """A known id gets its key again. The new Registration replaces the old, and so cancels its removal."""
-        self._reserve_write()
-        lease_seconds = max(request.lease_seconds, self._lease_seconds)
-        record = RegistrationRecord(request.registration_id, request.node_name, request.url, lease_seconds)
-        self.registrations[record.id] = Registration(record, now, request.confirmed_version)
-        self._write_batch.save(f"predictor/{record.id}", record)
-        self._write_batch.publish(get_registration_key(record.id), True)
-
-    def release_predictor(self, registration_id: str) -> None:
-        if registration_id in self.registrations:
-            self._reserve_write()
-            self._write_batch.publish(get_registration_key(registration_id), None)
-            self._forget_predictor(registration_id)
-
-    def record_poll(self, request: PollVersion, now: float) -> None:
-        if registration := self.registrations.get(request.registration_id):
-            registration.contact_time = now
-            registration.held_poll, registration.is_unresponsive = request, False
-            registration.confirmed_version = max(registration.confirmed_version, request.confirmed_version)
-            registration.loaded_prefetch_number = request.loaded_prefetch_number
-            registration.loaded_ensemble_ids = request.loaded_ensemble_ids
-            registration.predictions_per_second = request.predictions_per_second
-
-    def record_reply(self, request: PollVersion, now: float) -> None:
-        if registration := self.registrations.get(request.registration_id):
-            # The predictor could not poll again while this poll was held, however long a commit took.
-            registration.contact_time = now
-            if registration.held_poll is request:
-                registration.held_poll = None
-
-    def suspend_unresponsive_predictors(self) -> None:
-        """Stop their renewals, so that the wait for their leases overlaps the retrains of the pending erasures."""
-        for registration in self.registrations.values():
-            is_due = registration.is_unresponsive and not registration.is_key_deleted
-            if is_due and self._write_batch.reserve_registration_write():
-                self._delete_key(registration)
-
-    def remove_timed_out_predictors(self, now: float) -> None:
-        for registration in list(self.registrations.values()):
-            record = registration.record
-            silence_seconds = max(record.lease_seconds * SILENCE_LEASE_SHARE, MIN_SILENCE_SECONDS)
-            idle_seconds = now - registration.contact_time
-            registration.is_unresponsive = registration.held_poll is None and idle_seconds > NEXT_POLL_TIMEOUT_SECONDS
-            if now >= registration.get_lease_end_time(registration.removal_time):
-                self._forget_predictor(record.id)
-            elif (
-                not record.is_removed
-                and idle_seconds > silence_seconds
-                and self._write_batch.reserve_registration_write()
-            ):
-                record.is_removed = True
-                self._write_batch.save(f"predictor/{record.id}", record)
-                self._delete_key(registration)
-
-    def _delete_key(self, registration: Registration) -> None:
-        if not registration.is_key_deleted:
-            registration.is_key_deleted = True
-            self._uncommitted_removals.append(registration)
-            self._write_batch.publish(get_registration_key(registration.record.id), None)
-
-    def handle_commit(self, now: float) -> None:
-        for registration in self._uncommitted_removals:
-            registration.removal_time = now
-        self._uncommitted_removals.clear()
-
-    def _forget_predictor(self, registration_id: str) -> None:
-        del self.registrations[registration_id]
-        self._write_batch.save(f"predictor/{registration_id}", None)
-
-    def _reserve_write(self) -> None:
-        if not self._write_batch.reserve_registration_write():
-            raise UnavailableError(
-                f"the next commit already has {MAX_REGISTRATION_WRITES} predictor registration writes"
-            )
+    def _find_countdown_end(self) -> float:
+        """A commit obliges no predictor, so an erasure's countdown runs until `min_version` enforces it."""
+        end_times = (item.countdown_end_time for item in self._requirements if item.version > self.min_version)
+        return min(end_times, default=math.inf)

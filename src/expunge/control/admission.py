@@ -4,7 +4,8 @@ One group of submissions is in progress at a time, and passes these steps in ord
 1. Its ids are looked up among the unfinished erasures and the ledger's finished ones, so a repeat joins the original.
 2. Its new erasures are appended to the ledger as one entry (I4).
 3. An iteration admits the entry to the machine, and commits.
-4. The submissions are answered. Only now may the next entry name this one as its parent.
+4. Only now may the next entry name this one as its parent. The submissions are answered once a majority of the
+   grantors has that commit, and so the countdown of their deadline (P6).
 
 A new retention cutoff joins the next entry. If no submission is waiting, it gets a group without any.
 """
@@ -80,6 +81,8 @@ class ErasureAdmission:
         self._commit_number = machine.leader_term
         self._queue: deque[_Submission] = deque()
         self._group: _Group | None = None
+        # The groups in step 4, each with the commit that it waits for.
+        self._admitted_groups: deque[tuple[int, _Group]] = deque()
         self._queued_tombstone_count = 0
         self._has_new_submission = False
         self._lookup_ids = itertools.count()
@@ -93,7 +96,8 @@ class ErasureAdmission:
 
     def list_callers(self) -> list[Caller]:
         """Return the callers that have no reply yet."""
-        submissions = itertools.chain(self._group.submissions if self._group else (), self._queue)
+        groups = [*(group for _, group in self._admitted_groups), *filter(None, [self._group])]
+        submissions = itertools.chain(*(group.submissions for group in groups), self._queue)
         return [submission.caller for submission in submissions]
 
     def submit_erasures(self, request: SubmitErasures, caller: Caller, unix_time: float) -> None:
@@ -170,9 +174,18 @@ class ErasureAdmission:
     def handle_commit(self, commit_number: int) -> None:
         self._commit_number = commit_number
         if self._group is not None and self._group.is_committing:
-            self._answer_group(self._group)
+            self._machine.grantors.announce_commit()
+            self._admitted_groups.append((commit_number, self._group))
+            self._finish_group()
         elif self._group is None and self._find_unrecorded_cutoff():
             self._start_group()
+
+    def answer_admitted_groups(self) -> None:
+        """Step 4."""
+        while self._admitted_groups:
+            if self._admitted_groups[0][0] > self._machine.grantors.get_reported_commit_number():
+                return
+            self._answer_group(self._admitted_groups.popleft()[1])
 
     def _find_unrecorded_cutoff(self) -> int:
         return self._machine.retention.find_unrecorded_cutoff(self._machine.unix_time)
@@ -235,6 +248,7 @@ class ErasureAdmission:
         else:
             # The status of a finished erasure is final, so even a deposed leader may report it.
             self._answer_group(group)
+            self._finish_group()
 
     def _create_entry(self, erasures: list[LedgerErasure]) -> LedgerEntry:
         parent = self._machine.header.ledger_head
@@ -249,10 +263,11 @@ class ErasureAdmission:
         )
 
     def _answer_group(self, group: _Group) -> None:
-        """Step 4."""
         for submission in group.submissions:
             self._queued_tombstone_count -= submission.tombstone_count
             statuses = [group.statuses[erasure.id] for erasure in submission.erasures]
             self._commands.append(SendReply(submission.caller, statuses))
+
+    def _finish_group(self) -> None:
         self._group = None
         self._start_group()

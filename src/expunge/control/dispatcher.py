@@ -120,7 +120,9 @@ class Dispatcher:
             self._start_speculative_attempts()
         if self._background is not None:
             self._background.start_jobs(is_purge_waiting=bool(self._wave_rewrite_jobs))
-        self._fences.update_countdown()
+
+    def find_countdown_end(self) -> float:
+        return self._fences.find_countdown_end()
 
     def get_next_retry_time(self) -> float:
         return self._delayed_jobs[0].retry_time if self._delayed_jobs else math.inf

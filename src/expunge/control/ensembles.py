@@ -19,7 +19,7 @@ from expunge.catalog import (
     check_ensemble_name,
 )
 from expunge.config import Config
-from expunge.control.acknowledgment import PredictorRegistry
+from expunge.control.activation import PredictorRegistry
 from expunge.control.ingest import MAX_UNCOMPACTED_BATCHES, IngestTracker
 from expunge.control.loading import LoadedState
 from expunge.control.scheduler import compute_minimum_voter_counts
@@ -134,8 +134,8 @@ class EnsembleManager:
 
     def list_loading_nodes(self, ensemble: EnsembleDefinition) -> list[str]:
         """Return the nodes with a predictor that would stall if the unpromoted `ensemble` were promoted now."""
-        registrations = self._predictors.list_registered()
-        return sorted({item.record.node_name for item in registrations if ensemble.id not in item.loaded_ensemble_ids})
+        polls = (predictor.poll for predictor in self._predictors.list_serving())
+        return sorted({poll.node_name for poll in polls if ensemble.id not in poll.loaded_ensemble_ids})
 
     def _is_built(self, shard: Shard, ensemble_id: int) -> bool:
         copied_number, untrained_number = (

@@ -10,9 +10,10 @@ from typing import Any
 from msgspec.structs import replace
 
 from expunge.catalog import FOUNDING_ENSEMBLE_ID, Routes, get_ensemble_id
-from expunge.control.acknowledgment import PredictorRegistry
+from expunge.control.acknowledgment import Requirement
 from expunge.control.ages import AgeTracker
 from expunge.control.archive_progress import ArchiveProgress
+from expunge.control.scheduler import get_countdown_seconds
 from expunge.control.shard_table import ShardTable
 from expunge.control.state import (
     Erasure,
@@ -44,6 +45,7 @@ class Enforcement:
     erasures: list[Erasure]
     version: int
     last_sequence: int
+    countdown_end_time: float
     commit_number: int | None = None
     commit_time: float = math.inf
 
@@ -65,8 +67,9 @@ class ErasureTracker:
         self._result_cipher = ResultCipher(tombstone_key)
         self._admitted: list[Erasure] = []
         self._newly_enforced: list[Erasure] = []
-        # Loaded erasures that a recovery has acknowledged after their retrain. Their counts need the loaded results.
-        self._awaiting_results: list[Erasure] = []
+        self._newly_trained: list[Erasure] = []
+        # Each version, with the erasures that are retrained once a predictor has applied it.
+        self._activations: deque[tuple[int, list[Erasure]]] = deque()
         self._enforcements: deque[Enforcement] = deque()
         self._recent_id_count = 0.0
         self._last_admission_time = now
@@ -203,17 +206,21 @@ class ErasureTracker:
             if not self.wave.unretrained_erasure_count:
                 self.wave = WaveCounters()
             self.wave.add_erasure(erasure)
+        if status.retrained_at is None and not erasure.untrained_count:
+            self._await_activation(erasure)
         if erasure.unenforced_count:
             self.unenforced[status.id] = erasure
         elif status.acknowledged_at is None:
             self._newly_enforced.append(erasure)
         elif status.purged_at is not None:
             self.purged[status.id] = erasure
-        elif status.retrained_at is None and not erasure.untrained_count:
-            self._awaiting_results.append(erasure)
         else:
             self._advance_erasure(erasure, unix_time)
         return erasure
+
+    def _await_activation(self, erasure: Erasure) -> None:
+        erasure.awaits_activation = True
+        self._newly_trained.append(erasure)
 
     def take_admitted_erasures(self) -> list[Erasure]:
         """Return the erasures that were admitted or loaded since the last call, and that need a fence or a job."""
@@ -264,7 +271,8 @@ class ErasureTracker:
             if not erasure.is_individual:
                 is_wave_job = shard.is_promoted
                 self.wave.count_retrained_shards(erasure, 1)
-            self._advance_erasure(erasure, unix_time)
+            if not erasure.untrained_count:
+                self._await_activation(erasure)
         if is_wave_job and shard.attempt is not None and shard.attempt.result is not None:
             self.wave.job_seconds += shard.attempt.finish_time - shard.attempt.start_time
             self.wave.full_training_seconds += shard.full_training_seconds
@@ -303,8 +311,26 @@ class ErasureTracker:
                 if erasure.record.status.first_clean_version is None:
                     self._update_status(erasure, first_clean_version=version)
             last_sequence = max(erasure.sequence for erasure in self._newly_enforced)
-            self._enforcements.append(Enforcement(self._newly_enforced, version, last_sequence))
+            countdown_end_time = min(
+                item.received_time
+                + get_countdown_seconds(item.record.status.deadline_seconds or self._deadline_seconds)
+                for item in self._newly_enforced
+            )
+            self._enforcements.append(Enforcement(self._newly_enforced, version, last_sequence, countdown_end_time))
             self._newly_enforced = []
+        if self._newly_trained:
+            self._activations.append((version, self._newly_trained))
+            self._newly_trained = []
+
+    def list_requirements(self) -> list[Requirement]:
+        return [Requirement(item.version, item.countdown_end_time) for item in self._enforcements]
+
+    def record_activation(self, served_version: float, unix_time: float) -> None:
+        """`retrained` says that the shards vote, so it waits until `served_version` has their models."""
+        while self._activations and self._activations[0][0] <= served_version:
+            for erasure in self._activations.popleft()[1]:
+                erasure.awaits_activation = False
+                self._advance_erasure(erasure, unix_time)
 
     def handle_commit(self, commit_number: int, now: float) -> bool:
         """Return whether the commit enforced an erasure."""
@@ -320,14 +346,12 @@ class ErasureTracker:
 
     def acknowledge_erasures(
         self,
-        predictors: PredictorRegistry,
+        enforced_version: float,
         commit_watermark: int,
         archive: ArchiveProgress,
         now: float,
         unix_time: float,
     ) -> None:
-        while self._awaiting_results:
-            self._advance_erasure(self._awaiting_results.pop(), unix_time)
         remaining_count = MAX_ERASURES_PER_ITERATION
         while self._enforcements and remaining_count > 0:
             enforcement = self._enforcements[0]
@@ -338,7 +362,7 @@ class ErasureTracker:
                 enforcement.last_sequence, enforcement.version, enforcement.commit_time, now
             ):
                 return
-            if not predictors.is_version_enforced(enforcement.version, enforcement.commit_time, now):
+            if enforcement.version > enforced_version:
                 return
             erasures, enforcement.erasures = (
                 enforcement.erasures[:remaining_count],
@@ -388,7 +412,7 @@ class ErasureTracker:
 
     def _advance_erasure(self, erasure: Erasure, unix_time: float) -> None:
         status = erasure.record.status
-        if status.acknowledged_at is None or erasure.untrained_count:
+        if status.acknowledged_at is None or erasure.untrained_count or erasure.awaits_activation:
             return
         if status.retrained_at is None:
             if not erasure.is_individual:

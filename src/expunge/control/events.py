@@ -20,11 +20,8 @@ Caller = Any
 class ClockReading(NamedTuple):
     """The clocks, read after an event has occurred and before the resulting commands start."""
 
-    # Times the waits for other processes' leases, so it must never jump ahead.
     monotonic_time: float
     unix_time: float
-    # Times the leader's own lease, so it must never stop, even while the machine is suspended.
-    lease_time: float
 
 
 # Commands
@@ -123,11 +120,12 @@ class RequestReceived(Struct, frozen=True):
 
 
 class QueryReceived(Struct, frozen=True):
-    """The driver's own read of the machine. `read_state` runs in the next iteration, and its result is the reply."""
+    """The driver's own call to the machine. `read_state` runs in the next iteration, and its result is the reply."""
 
     read_state: Callable[[], object]
     caller: Caller
-    # If true, the iteration commits even without changes, which proves that the reply comes from the current leader.
+    # If true, the iteration commits even without changes, which proves that the reply comes from the current leader,
+    # and the reply waits briefly until the committed version is served.
     is_linearizable: bool
 
 

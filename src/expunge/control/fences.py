@@ -1,6 +1,7 @@
 """Decides when a shard is dropped from the vote: rules 1, 2 and 4 of `scheduler.py`."""
 
 import heapq
+import math
 from collections.abc import Callable, Iterable, Iterator
 
 from msgspec import Struct
@@ -47,9 +48,12 @@ class FencePolicy:
                 deadline_time = erasure.received_time + scheduler.get_deadline_seconds(self._config, status)
                 heapq.heappush(self._deadlines, _Deadline(deadline_time, status.id))
 
-    def update_countdown(self) -> None:
-        erasure = self._find_next_due_erasure()
-        self._versions.set_countdown(scheduler.create_countdown(self._config, erasure, self._now) if erasure else None)
+    def find_countdown_end(self) -> float:
+        """Return when the countdown of the first unenforced erasure ends."""
+        if (erasure := self._find_next_due_erasure()) is None:
+            return math.inf
+        deadline_seconds = scheduler.get_deadline_seconds(self._config, erasure.record.status)
+        return erasure.received_time + scheduler.get_countdown_seconds(deadline_seconds)
 
     def fence_due_erasures(self) -> None:
         while erasure := self._find_next_due_erasure():

@@ -11,8 +11,8 @@ Ordering requirements:
 4. A commit watermark is written only after its commit has landed, and the machine learns of it only after the ledger
    has confirmed it. Acknowledgments and sweeps wait for that, so a rollback of the metadata store cannot undo them
    unnoticed (I4).
-5. The leader's lease counts from before its commit was sent, because a standby's timeout may start at any time after
-   that (I7).
+5. The polls of predictors and grantors change nothing durable, and are answered from the last commit's state even while
+   the next commit is in progress. A linearizable poll is the exception: it is a request like any other.
 6. The ledger archive receives only committed state. An acknowledgment waits for it for a bounded time, and a purge
    without a bound, so a rollback of every disk cannot undo them unnoticed either (`archive_writer.py`).
 """
@@ -22,7 +22,7 @@ from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
-from typing import Any
+from typing import Any, NamedTuple
 
 from expunge import protocol
 from expunge.control import events
@@ -30,7 +30,6 @@ from expunge.control.admission import ErasureAdmission
 from expunge.control.archive_writer import ArchiveWriter
 from expunge.control.events import Caller, ClockReading, Command, Event, LedgerCommand, SendReply
 from expunge.control.history import HistoryOffloader
-from expunge.control.leader_lease import LeaderLease
 from expunge.control.machine import ControlMachine
 from expunge.control.polls import POLL_TYPES, answer_poll
 from expunge.errors import (
@@ -46,11 +45,14 @@ from expunge.errors import (
 HEARTBEAT_SECONDS = 0.25
 POLL_SECONDS = 0.5
 MAX_UNANSWERED_REQUESTS = 20_000
+# A reply that shows a version waits this long at most until a predictor serves that version.
+MAX_ACTIVATION_WAIT_SECONDS = 1
 # A leader that cannot write its watermark for this long steps down, since a standby may still reach the ledger.
 LEDGER_TIMEOUT_SECONDS = 5
 RETRY_DELAY_SECONDS = 0.05
 # A leader without an event for this long was stalled. It reads the requests of that time within as long again.
 STALL_SECONDS = 1
+CATALOG_REQUEST_TYPES = (protocol.CreateEnsemble, protocol.PromoteEnsemble, protocol.DeleteEnsemble)
 
 
 @dataclass(slots=True)
@@ -62,7 +64,22 @@ class _PendingRequest:
     # A long poll is held after the commit until it has something to report, or until `expiry_time`.
     poll: protocol.Request[Any] | None = None
     expiry_time: float = math.inf
+    serving_poll: "_ServingPoll | None" = None
+    # The reply is held until the committed version is served, so that the caller's next prediction reflects it.
+    awaits_activation: bool = False
     result: Any = None
+
+
+class _ServingPoll(NamedTuple):
+    request: protocol.PollVersion | protocol.PollGrantor
+    caller: Caller
+    arrival_time: float
+
+
+class _HeldReply(NamedTuple):
+    reply: SendReply
+    version: int
+    expiry_time: float
 
 
 @dataclass(frozen=True, slots=True)
@@ -74,7 +91,6 @@ class _Retry:
 class Leader:
     def __init__(self, machine: ControlMachine, key_fingerprint: bytes) -> None:
         self.machine = machine
-        self.lease = LeaderLease(machine.versions)
         self._commands: list[Command] = []
         self.admission = ErasureAdmission(machine, key_fingerprint, self._commands)
         self._history = HistoryOffloader(machine, self._commands)
@@ -83,6 +99,11 @@ class Leader:
         self._queued_requests: list[_PendingRequest] = []
         self._applied_requests: list[_PendingRequest] = []
         self._held_polls: list[_PendingRequest] = []
+        self._serving_polls: list[_ServingPoll] = []
+        self._held_replies: deque[_HeldReply] = deque()
+        # Whether a serving poll has arrived since the last Tick, and since the start of the last iteration.
+        self._has_unanswered_poll = self._has_new_report = False
+        self._has_committed = False
         self._commit_number = machine.leader_term
         # The clocks before the commit in progress was sent, or None between commits.
         self._commit_start: ClockReading | None = None
@@ -99,8 +120,9 @@ class Leader:
     def needs_iteration(self) -> bool:
         """Whether a Tick would find work now, so that the driver should not wait for the periodic one."""
         if self._commit_start is not None:
-            return False
-        has_input = bool(self._queued_requests) or self._has_new_watermark or self._archive.needs_iteration
+            return self._has_unanswered_poll
+        has_input = bool(self._queued_requests) or self._has_new_watermark or self._has_new_report
+        has_input |= self._archive.needs_iteration
         return has_input or self.admission.needs_iteration or self._history.needs_iteration
 
     def handle_event(self, event: Event, clock: ClockReading) -> list[Command]:
@@ -117,7 +139,9 @@ class Leader:
             case events.WatermarkWritten():
                 self._handle_watermark(event.commit_number, clock.monotonic_time)
             case events.QueryReceived():
-                self._queue_request(_PendingRequest(event.caller, event.read_state, event.is_linearizable))
+                query = _PendingRequest(event.caller, event.read_state, event.is_linearizable)
+                query.awaits_activation = event.is_linearizable
+                self._queue_request(query)
             case events.FinishedErasuresRead():
                 self.admission.handle_lookup(event)
             case events.EntryAppended():
@@ -138,6 +162,7 @@ class Leader:
         """Return a refusal for each unanswered request. The driver sends no more events."""
         requests = self._queued_requests + self._applied_requests + self._held_polls
         callers = [request.caller for request in requests] + self.admission.list_callers()
+        callers += [poll.caller for poll in self._serving_polls] + [held.reply.caller for held in self._held_replies]
         return [SendReply(caller, NotLeaderError("this controller has stopped leading")) for caller in callers]
 
     # Requests
@@ -147,8 +172,8 @@ class Leader:
         if isinstance(request, POLL_TYPES):
             expiry_time = clock.monotonic_time + POLL_SECONDS
             self._queue_request(_PendingRequest(caller, apply_request, poll=request, expiry_time=expiry_time))
-        elif isinstance(request, protocol.GetVersionBound):
-            self._commands.append(SendReply(caller, self.lease.get_version_bound(clock.lease_time)))
+        elif isinstance(request, protocol.PollVersion | protocol.PollGrantor):
+            self._handle_serving_poll(_ServingPoll(request, caller, clock.monotonic_time))
         elif isinstance(request, protocol.SubmitErasures | protocol.OpenIngest) and self._is_full():
             # Clients must slow new work down. Other requests get UnavailableError, which LeaderClient retries.
             self._refuse_request(caller, OverloadedError)
@@ -160,7 +185,17 @@ class Leader:
         elif read_state := self._create_query(request):
             self._queue_request(_PendingRequest(caller, read_state, is_linearizable=True))
         else:
-            self._queue_request(_PendingRequest(caller, apply_request))
+            changes_catalog = isinstance(request, CATALOG_REQUEST_TYPES)
+            self._queue_request(_PendingRequest(caller, apply_request, awaits_activation=changes_catalog))
+
+    def _handle_serving_poll(self, poll: _ServingPoll) -> None:
+        self.machine.record_serving_poll(poll.request, poll.arrival_time)
+        self._has_unanswered_poll = self._has_new_report = True
+        if isinstance(poll.request, protocol.PollGrantor) and poll.request.is_linearizable:
+            apply_request = partial(self.machine.handle_request, poll.request)
+            self._queue_request(_PendingRequest(poll.caller, apply_request, is_linearizable=True, serving_poll=poll))
+        else:
+            self._serving_polls.append(poll)
 
     def _estimate_arrival_time(self, request: protocol.SubmitErasures, clock: ClockReading) -> float:
         """P6 counts the time in the socket. The gateway's clock may be offset, so it is trusted only within a stall."""
@@ -203,12 +238,13 @@ class Leader:
     def _handle_tick(self, clock: ClockReading) -> None:
         while self._retries and self._retries[0].due_time <= clock.monotonic_time:
             self._commands.append(self._retries.popleft().command)
+        self._answer_serving_polls(clock.monotonic_time)
         if self._commit_start is None:
             self._start_iteration(clock)
 
     def _start_iteration(self, clock: ClockReading) -> None:
         self.machine.start_iteration(clock.monotonic_time, clock.unix_time)
-        self._has_new_watermark = self._archive.needs_iteration = False
+        self._has_new_watermark = self._has_new_report = self._archive.needs_iteration = False
         self._applied_requests, self._queued_requests = self._queued_requests, []
         must_commit = clock.monotonic_time >= self.last_commit_time + HEARTBEAT_SECONDS
         for request in self._applied_requests:
@@ -232,7 +268,6 @@ class Leader:
     def _handle_commit(self, commit_number: int, clock: ClockReading) -> None:
         if self._commit_start is None:
             raise InvariantError(f"no commit is in progress: {commit_number=}")
-        self.lease.renew_lease(self._commit_start.lease_time)
         self.last_commit_time = self._commit_start.monotonic_time
         self._commit_number, self._commit_start = commit_number, None
         self._finish_iteration(clock.monotonic_time)
@@ -245,10 +280,17 @@ class Leader:
         self._release_replies(now)
         self.admission.handle_commit(self._commit_number)
         self._history.start_write(now)
+        self._has_committed = True
+        self._answer_serving_polls(now)
 
     def _release_replies(self, now: float) -> None:
         for request in self._applied_requests:
-            if request.poll is None or isinstance(request.result, ExpungeError):
+            if request.serving_poll is not None:
+                self._serving_polls.append(request.serving_poll)
+            elif request.awaits_activation:
+                reply, version = SendReply(request.caller, request.result), self.machine.versions.header.version
+                self._held_replies.append(_HeldReply(reply, version, now + MAX_ACTIVATION_WAIT_SECONDS))
+            elif request.poll is None or isinstance(request.result, ExpungeError):
                 self._commands.append(SendReply(request.caller, request.result))
             else:
                 self._held_polls.append(request)
@@ -267,6 +309,33 @@ class Leader:
             return False
         self._commands.append(SendReply(request.caller, result))
         return True
+
+    # Predictors and grantors
+
+    def _answer_serving_polls(self, now: float) -> None:
+        self._has_unanswered_poll = False
+        if not self._has_committed:  # The machine has yet to learn which of its state is committed.
+            return
+        machine, held_replies = self.machine, self._held_replies
+        machine.advance_serving(now)
+        polls, self._serving_polls = self._serving_polls, []
+        nodes = machine.membership.list_storage_nodes() if polls else []
+        for poll in polls:
+            is_expired = now >= poll.arrival_time + POLL_SECONDS
+            update: protocol.VersionUpdate | protocol.GrantorUpdate | None
+            if isinstance(poll.request, protocol.PollVersion):
+                update = machine.activation.answer_poll(poll.request, nodes, is_expired, now)
+            else:
+                update = machine.grantors.answer_poll(poll.request, poll.arrival_time, is_expired)
+            if update is None:
+                self._serving_polls.append(poll)
+            else:
+                self._commands.append(SendReply(poll.caller, update))
+        self.admission.answer_admitted_groups()
+        while held_replies and (
+            held_replies[0].version <= machine.activation.served_version or now >= held_replies[0].expiry_time
+        ):
+            self._commands.append(held_replies.popleft().reply)
 
     # The ledger
 

@@ -1,171 +1,178 @@
-"""Decides when a predictor may answer. There is no I/O here, and time is an input.
+"""Decides when a predictor may answer, and from which version. There is no I/O here, and time is an input.
 
-I5: a prediction is computed only within `lease_seconds` of the start of a sync that found the predictor registered,
-    at that sync's version or a later one.
-I7: a request with a version token is answered at that version or later. A request without one waits for a sync or a
-    version check that started after it arrived. A check asks the leader (`leader_lease.py`), and grants no lease.
-P6: no lease outlasts the deadline of an erasure that its version does not enforce, even if there is no leader.
+A *round* sends one RenewLease to the grantors (`grantor.py`), and takes effect once a majority has answered it.
 
-A metadata store that was rolled back may still hold a registration, next to a version that has since been erased.
-Therefore a sync grants nothing if it shows a version below one seen before it started, and a registration id is
-valid only while its lease is renewed without a gap. Only a leader, which checks for a rollback, registers a new id.
+I5: a prediction is computed only within the duration that a majority granted, counted from the round's start.
+I7: a version is applied only once a majority has it as its `max_version`, or a later one. A request with a version
+    token is answered at that version or later. A request without one waits for a round that started after it arrived,
+    and in which a majority's `max_version` is not above the applied version. The two majorities intersect, so no
+    earlier reply had a higher version.
 
-The driver calls `begin_registration`, then `start_sync` and `finish_sync` around each read of the metadata store,
-and `start_sync` and `finish_check` around each check.
-It calls `apply_version` when it has loaded a version, and `end_registration` once `has_lapsed` is true.
+A proposal makes every other predictor's requests wait for that version. So a predictor proposes only a version that
+the leader has activated (`activation.py`), or that the grantors already require.
 """
 
 import math
-from typing import NamedTuple
+from dataclasses import dataclass, field
 
-from expunge.control.acknowledgment import MAX_CLOCK_DRIFT
+from expunge.control.grantor import LeaseReply, RenewLease
+from expunge.control.quorum import compute_majority_size
 from expunge.errors import InvariantError
-from expunge.formats import Countdown
 
 NO_VERSION = -1
+# A predictor that has stopped for good confirms this, so that no acknowledgment waits for its lease.
+RELEASED_VERSION = 2**63 - 1
+RENEWALS_PER_LEASE = 5
+MIN_RENEWAL_INTERVAL_SECONDS = 0.1
+# Besides the active version, the newest of the loaded versions that wait for their activation.
+MAX_INACTIVE_VERSION_COUNT = 3
 
 
-class CountdownReading(NamedTuple):
-    """The countdown that a finished sync found, and when it ends on this predictor's clock."""
-
-    sync_started_at: float = -math.inf
-    countdown: Countdown | None = None
-    ends_at: float = math.inf
-
-
-class Sync(NamedTuple):
-    """What the predictor knew when it started a read of the metadata store."""
-
+@dataclass(slots=True)
+class Round:
     number: int
-    started_at: float
-    registration_id: str | None
-    seen_version: int
-    previous_reading: CountdownReading
-
-
-class Grant(NamedTuple):
-    """A renewal that takes effect when the predictor has applied `version`."""
-
-    sync_number: int
-    version: int
-    expires_at: float
+    start_time: float
+    request: RenewLease
+    # By the name of the grantor's node.
+    replies: dict[str, LeaseReply] = field(default_factory=dict)
 
 
 class Lease:
-    """The serving state of one predictor process. Syncs may overlap and finish in any order."""
+    """The serving state of one predictor process. Rounds may overlap and finish in any order."""
 
-    def __init__(self, lease_seconds: float) -> None:
+    def __init__(self, predictor_id: str, lease_seconds: float) -> None:
+        """`predictor_id` is random, because the grantors keep the highest version that an id has confirmed."""
+        self.predictor_id = predictor_id
         self.lease_seconds = lease_seconds
-        self.registration_id: str | None = None
         # Every later prediction uses this version or a higher one. Once earlier ones finish, it is confirmed (I6).
         self.applied_version = NO_VERSION
-        self.seen_version = NO_VERSION
-        self.started_sync_number = 0
-        self.applied_sync_number = 0
+        # Ascending, and above the applied version.
+        self.loaded_versions: tuple[int, ...] = ()
+        self.active_version = NO_VERSION
+        # In the latest round with a majority, the lowest versions that it accepts for a request without a token, and
+        # for a grant.
+        self.required_version = self.min_version = NO_VERSION
+        self.started_round_number = self.answered_round_number = 0
         self.expires_at = -math.inf
-        self._lapses_at = -math.inf
-        self._grants: list[Grant] = []
-        self._reading = CountdownReading()
+        self._permitted_version = NO_VERSION
+        self._checked_round_number = 0
+        # By a required version that is not yet applied, the latest round that found it.
+        self._pending_checks: dict[int, int] = {}
+        self._is_refused = self._is_released = False
 
-    def begin_registration(self, registration_id: str, now: float) -> None:
-        """Take a new random id before sending it to the leader. It lapses unless a sync renews it within a lease."""
-        self.end_registration()
-        self.registration_id = registration_id
-        self._lapses_at = now + self.lease_seconds
+    # Versions
 
-    def end_registration(self) -> None:
-        """Stop answering under the current id for ever. The driver may then release the id."""
-        self.registration_id = None
-        self.expires_at = self._lapses_at = -math.inf
-        self._grants = []
+    def record_load(self, version: int) -> None:
+        """Record that the predictor holds the committed `version`. It keeps only those in `loaded_versions`."""
+        if version > self.applied_version:
+            versions = sorted({*self.loaded_versions, version})
+            inactive = [item for item in versions if item > self.active_version]
+            active = [item for item in versions if item <= self.active_version]
+            self.loaded_versions = (*active[-MAX_INACTIVE_VERSION_COUNT:], *inactive[-MAX_INACTIVE_VERSION_COUNT:])
 
-    def has_lapsed(self, now: float) -> bool:
-        """Return whether the predictor needs a new registration id."""
-        return now >= self._lapses_at
+    def record_activation(self, version: int) -> None:
+        self.active_version = max(self.active_version, version)
 
-    def start_sync(self, now: float) -> Sync:
-        """Call this before sending the read. `now` starts the lease that the sync may grant."""
-        self.started_sync_number += 1
-        return Sync(self.started_sync_number, now, self.registration_id, self.seen_version, self._reading)
+    def select_proposal(self) -> int:
+        return self._find_loaded_version(max(self.active_version, self.required_version))
 
-    def finish_sync(
-        self, sync: Sync, version: int, is_registered: bool, now: float, countdown: Countdown | None = None
-    ) -> None:
-        """Record one snapshot: its `version` and `countdown`, and whether it held the key of `sync.registration_id`."""
-        self.observe_version(version)
-        ends_at = self.compute_countdown_end(sync, countdown)
-        if sync.started_at >= self._reading.sync_started_at:
-            self._reading = CountdownReading(sync.started_at, countdown, ends_at)
-        if self.is_sync_valid(sync, version, is_registered):
-            self._grants.append(Grant(sync.number, version, min(self.compute_expiry(sync, now), ends_at)))
-            self._activate_grants(now)
+    def select_applicable_version(self) -> int:
+        """Return the highest version that `apply_version` may get now. It is the applied one if there is no other."""
+        return self._find_loaded_version(self._permitted_version)
 
-    def finish_check(self, check: Sync, version_bound: int, now: float) -> None:
-        """Record that the committed version was at most `version_bound` when `check` started."""
-        self._grants.append(Grant(check.number, version_bound, -math.inf))
-        self._activate_grants(now)
-
-    def observe_version(self, version: int) -> None:
-        """Record that `version` is committed. This grants nothing."""
-        self.seen_version = max(self.seen_version, version)
-
-    def apply_version(self, version: int, now: float) -> None:
+    def apply_version(self, version: int) -> None:
         """Record that every later prediction uses the voters of `version`."""
         if version < self.applied_version:
             raise InvariantError(f"the applied version must not fall: {version=}, {self.applied_version=}")
-        self.observe_version(version)
         self.applied_version = version
-        self._activate_grants(now)
+        self.loaded_versions = tuple(item for item in self.loaded_versions if item > version)
+        for required_version in [item for item in self._pending_checks if item <= version]:
+            self._record_check(self._pending_checks.pop(required_version), required_version)
 
-    def can_answer(self, min_version: int | None, arrival_sync_number: int, now: float) -> bool:
+    def _find_loaded_version(self, max_version: int) -> int:
+        return max((item for item in self.loaded_versions if item <= max_version), default=self.applied_version)
+
+    # Rounds
+
+    def start_round(self, confirmed_version: int, now: float) -> Round:
+        """Call this before sending the request. No prediction is computed below `confirmed_version`, now or later."""
+        self.started_round_number += 1
+        request = RenewLease(self.predictor_id, confirmed_version, self.select_proposal())
+        return Round(self.started_round_number, now, request)
+
+    def release_lease(self) -> RenewLease:
+        """Stop answering for ever, and return the request that tells the grantors."""
+        self._is_released, self.expires_at = True, -math.inf
+        return RenewLease(self.predictor_id, RELEASED_VERSION, self.applied_version)
+
+    def record_reply(self, round_: Round, reply: LeaseReply, now: float) -> bool:
+        """Return whether a majority has answered. A later reply can still improve the result."""
+        round_.replies[reply.node_name] = reply
+        replies, size = self.select_replies(round_, reply), compute_majority_size(len(reply.member_names))
+        if len(replies) < size or self._is_released:
+            return False
+        granted_seconds = sorted([item.granted_seconds for item in replies])[-size]
+        max_versions = sorted([item.max_version for item in replies])
+        if granted_seconds:
+            self.expires_at = max(self.expires_at, self.compute_expiry(round_, granted_seconds, now))
+        self._permitted_version = max(self._permitted_version, max_versions[-size])
+        self._record_check(round_.number, max_versions[size - 1])
+        if round_.number >= self.answered_round_number:
+            self.answered_round_number, self._is_refused = round_.number, not granted_seconds
+            self.required_version = max_versions[size - 1]
+            self.min_version = sorted([item.min_version for item in replies])[size - 1]
+        return True
+
+    def select_replies(self, round_: Round, reply: LeaseReply) -> list[LeaseReply]:
+        """Return the replies that count towards a majority of the generation of `reply`."""
+        return [
+            item
+            for name, item in round_.replies.items()
+            if item.generation == reply.generation and name in reply.member_names
+        ]
+
+    def compute_expiry(self, round_: Round, granted_seconds: float, reply_time: float) -> float:
+        """A grant may be as old as the start of its round, so `reply_time` must not count."""
+        return round_.start_time + granted_seconds
+
+    def get_renewal_interval_seconds(self, now: float) -> float:
+        """The interval shrinks with a lease that a countdown has shortened, or whose renewal was refused."""
+        remaining_seconds = min(self.expires_at - now, self.lease_seconds)
+        return max(remaining_seconds / RENEWALS_PER_LEASE, MIN_RENEWAL_INTERVAL_SECONDS)
+
+    def _record_check(self, round_number: int, required_version: int) -> None:
+        if required_version <= self.applied_version:
+            self._checked_round_number = max(self._checked_round_number, round_number)
+        else:
+            self._pending_checks[required_version] = max(self._pending_checks.get(required_version, 0), round_number)
+
+    # Requests
+
+    def can_answer(self, min_version: int | None, arrival_round_number: int, now: float) -> bool:
         """Return whether a request may be answered at `applied_version`.
 
-        `min_version` is its token. `arrival_sync_number` (the value of `started_sync_number`) and `now` must both
+        `min_version` is its token. `arrival_round_number` (the value of `started_round_number`) and `now` must both
         be read after the request was.
         """
         if not self.is_held(now):
             return False
         if min_version is None:
-            return self.has_synced_since(arrival_sync_number)
+            return self.has_checked_since(arrival_round_number)
         return self.has_reached(min_version)
-
-    def is_sync_valid(self, sync: Sync, version: int, is_registered: bool) -> bool:
-        return is_registered and sync.registration_id == self.registration_id and version >= sync.seen_version
-
-    def compute_expiry(self, sync: Sync, finished_at: float) -> float:
-        """The snapshot may be as old as the start of `sync`, so `finished_at` must not count."""
-        return sync.started_at + self.lease_seconds
-
-    def compute_countdown_end(self, sync: Sync, countdown: Countdown | None) -> float:
-        """Return a time that is not after the end of `countdown`. It does not depend on any wall clock."""
-        previous = sync.previous_reading
-        if countdown is None:
-            return math.inf
-        if countdown == previous.countdown:
-            return previous.ends_at
-        # The previous sync did not find this countdown, so it was committed after that sync had started. The first
-        # sync of a process cannot know a countdown's age, and grants nothing until a leader has replaced it.
-        return previous.sync_started_at + countdown.remaining_seconds * (1 - MAX_CLOCK_DRIFT)
-
-    def is_limited_by_countdown(self) -> bool:
-        """Return whether the last sync granted less than a whole lease, so that the next one is due early."""
-        return self._reading.ends_at < self._reading.sync_started_at + self.lease_seconds
 
     def is_held(self, now: float) -> bool:
         return now < self.expires_at
 
-    def has_synced_since(self, arrival_sync_number: int) -> bool:
-        return self.applied_sync_number > arrival_sync_number
+    def has_checked_since(self, arrival_round_number: int) -> bool:
+        return self._checked_round_number > arrival_round_number
 
     def has_reached(self, min_version: int) -> bool:
         return self.applied_version >= min_version
 
-    def _activate_grants(self, now: float) -> None:
-        if self.has_lapsed(now):
-            self._grants = []
-        for grant in self._grants:
-            if grant.version <= self.applied_version:
-                self.expires_at = max(self.expires_at, grant.expires_at)
-                self.applied_sync_number = max(self.applied_sync_number, grant.sync_number)
-        self._lapses_at = max(self._lapses_at, self.expires_at)
-        self._grants = [grant for grant in self._grants if grant.version > self.applied_version]
+    def describe_lapse(self, confirmed_version: int) -> str:
+        """Return why the predictor holds no lease."""
+        if not self._is_refused or self.answered_round_number < self.started_round_number - 1:
+            return "no majority of the grantors answers"
+        if confirmed_version < self.min_version:
+            return f"an acknowledgment needs version {self.min_version}, and version {confirmed_version} is in use"
+        return "an erasure is at its deadline, and no leader has enforced it"

@@ -4,6 +4,8 @@
 1. `start_iteration`, then any number of events (`handle_request`, `admit_entry`).
 2. `finish_iteration`, which schedules and returns the changes to commit.
 3. After the commit, `handle_commit`. If the commit fails, the machine is ahead of the stored state, and is discarded.
+
+`record_serving_poll` and `advance_serving` use only committed state, so they may run at any time between those steps.
 """
 
 import math
@@ -14,8 +16,9 @@ import msgspec
 
 from expunge import protocol
 from expunge.catalog import Routes, get_ensemble_id
-from expunge.config import Config
-from expunge.control.acknowledgment import PredictorRegistry
+from expunge.config import Config, Quorum
+from expunge.control.acknowledgment import GrantorTracker, Requirement
+from expunge.control.activation import PredictorRegistry, VersionActivator
 from expunge.control.adoption import JobAdopter
 from expunge.control.archive_progress import ArchiveProgress
 from expunge.control.dispatcher import Dispatcher
@@ -28,7 +31,7 @@ from expunge.control.purge import PurgeTracker
 from expunge.control.recovery_report import RecoveryTracker
 from expunge.control.retention import RetentionManager
 from expunge.control.shards import ShardTransitions, create_snapshot
-from expunge.control.state import HEADER_KEY, UNREAD_DATA_KEY, Shard
+from expunge.control.state import HEADER_KEY, OLD_REGISTRATION_PREFIX, UNREAD_DATA_KEY, Shard
 from expunge.control.trainers import TrainerPool
 from expunge.control.versions import VersionTracker
 from expunge.control.write_batch import Changes, load_values
@@ -56,8 +59,12 @@ class ControlMachine:
         now: float,
         unix_time: float,
         has_archive: bool = False,
+        quorum: Quorum | None = None,
     ) -> None:
-        """Take over from `state`. `now` is after the commit that made this controller the leader."""
+        """Take over from `state`. `now` is after the commit that made this controller the leader.
+
+        `quorum` is None in a simulation without grantors and predictors.
+        """
         self.config = config
         self.leader_term = leader_term
         self.start_time = now
@@ -73,7 +80,10 @@ class ControlMachine:
         self.erasures = state.erasures
         self.versions = VersionTracker(self.write_batch, stored, self.shards, config.serving.threshold)
         self.ingest = IngestTracker(self.write_batch, stored, self.shards, state.cipher, now)
-        self.predictors = PredictorRegistry(self.write_batch, stored, config.serving.lease_seconds, now)
+        self.predictors = PredictorRegistry()
+        predictor_count = len(config.cluster.nodes) * config.serving.processes_per_node if quorum else 0
+        self.activation = VersionActivator(self.predictors, predictor_count, now)
+        self.grantors = GrantorTracker(self.write_batch, stored, quorum, config.serving.lease_seconds)
         self.membership = Membership(self.write_batch, stored, config.cluster, now)
         self.purge = PurgeTracker(self.membership, leader_term)
         self.unread_data = next(load_values(stored, UNREAD_DATA_KEY, protocol.UnreadData), None)
@@ -84,6 +94,9 @@ class ControlMachine:
             self.write_batch, self.shards, self.versions, self.erasures, self.ingest, self.trainers
         )
         self.transitions.record_new_records([shard for shard in self.shards if shard.batches], now)
+        for key in stored:
+            if key.startswith(OLD_REGISTRATION_PREFIX):  # The takeover has waited for their leases.
+                self.write_batch.save(key, None)
         self.publisher = ModelPublisher(self.write_batch, self.trainers, self.predictors, self.transitions, leader_term)
         self.adopter = JobAdopter(
             self.write_batch, stored, self.header, self.shards, self.trainers, self.transitions, now
@@ -147,13 +160,23 @@ class ControlMachine:
         self.commit_watermark = max(self.commit_watermark, commit_number)
         self.purge.release_view(self.commit_watermark)
 
+    def record_serving_poll(self, request: protocol.PollVersion | protocol.PollGrantor, now: float) -> None:
+        if isinstance(request, protocol.PollVersion):
+            self.predictors.record_poll(request, now)
+        else:
+            self.grantors.record_report(request, now)
+
+    def advance_serving(self, now: float) -> None:
+        self.activation.advance_versions(self.grantors.find_due_version(now), now)
+        self.grantors.raise_min_version(self.activation.active_version, now)
+
     def handle_request(self, request: protocol.Request[Any]) -> Any:
         """Apply `request` and return its reply. For a poll, `answer_poll` gives the reply."""
         if isinstance(request, protocol.JobReport) and self.transitions.fail_job_of_other_chain(request, self.now):
             return None
         match request:
-            case protocol.PollVersion():
-                self.predictors.record_poll(request, self.now)
+            case protocol.PollGrantor():
+                self.grantors.record_lease_seconds(request)
             case protocol.PollJobs():
                 self._handle_trainer_poll(request)
             case protocol.PollSweep():
@@ -161,10 +184,8 @@ class ControlMachine:
                 self._handle_lost_objects(request.lost_keys)
                 if not request.known_term:  # The store has just started, and serves nothing until it has a view.
                     self.adopter.end_period()
-            case protocol.RegisterPredictor():
-                self.predictors.register_predictor(request, self.now)
             case protocol.ReleasePredictor():
-                self.predictors.release_predictor(request.registration_id)
+                self.predictors.release_predictor(request.predictor_id)
             case protocol.AnnounceJobEnd():
                 self.trainers.release_slot_early(*self.trainers.get_attempt(request.attempt_id))
             case protocol.CommitCheckpoints():
@@ -307,17 +328,18 @@ class ControlMachine:
             self._handle_timeouts()
         self.dispatcher.schedule_iteration(self.now, self.unix_time)
         self.versions.finish_iteration()
-        self.erasures.acknowledge_erasures(
-            self.predictors, self.commit_watermark, self.archive, self.now, self.unix_time
-        )
         self.erasures.finish_iteration(self.versions.header.version)
+        self.erasures.record_activation(self.activation.served_version, self.unix_time)
+        self.erasures.acknowledge_erasures(
+            self.grantors.get_enforced_version(), self.commit_watermark, self.archive, self.now, self.unix_time
+        )
         if self.write_batch.has_changes():
             self._save_header()  # Keeps `saved_at` current.
         return self.write_batch.take_changes()
 
     def handle_commit(self, commit_number: int, now: float) -> None:
         """The state equals that of commit `commit_number`, which landed before `now`."""
-        self.predictors.handle_commit(now)
+        self._record_serving_state(commit_number, now)
         self.archive.record_commit(self.header.ledger_head.sequence, self.versions.header.version, now)
         is_watermark_needed = self.erasures.handle_commit(commit_number, now)
         if not self.adopter.is_adopting and self.purge.start_round(now):
@@ -327,6 +349,17 @@ class ControlMachine:
         if is_watermark_needed:
             self.required_watermark = CommitWatermark(commit_number, self.header.ledger_head)
 
+    def _record_serving_state(self, commit_number: int, now: float) -> None:
+        activation, version = self.activation, self.versions.header.version
+        is_new_version = version != activation.committed_version
+        if is_new_version:
+            activation.record_commit(self.versions.create_snapshot(), now)
+        if is_new_version or self.publisher.prefetch_number != activation.announcement.prefetch_number:
+            activation.announcement = self.publisher.create_announcement()
+        unenforced = Requirement(math.inf, self.dispatcher.find_countdown_end())
+        self.grantors.record_commit(commit_number, version, [*self.erasures.list_requirements(), unenforced])
+        self.advance_serving(now)
+
     def _handle_timeouts(self) -> None:
         self._timeout_check_time = self.now
         self.transitions.remove_timed_out_trainers(self.now)
@@ -334,8 +367,6 @@ class ControlMachine:
         self.trainers.review_trainers(self.now)
         self.adopter.end_expired_period(self.now)
         self.predictors.remove_timed_out_predictors(self.now)
-        if self.erasures.unacknowledged:
-            self.predictors.suspend_unresponsive_predictors()
         self.ingest.close_expired_attempts(self.now)
         self.ensembles.review_ensembles(self.unix_time)
         self.retention.review_retention(self.now, self.unix_time)
@@ -371,6 +402,7 @@ class ControlMachine:
         snapshots = [pin.snapshot for pin in self.purge.pins.values()]
         shard_references = [(shard.record.index, shard.record.manifest, shard.record.model) for shard in self.shards]
         shard_references += [(snapshot.shard_index, snapshot.manifest, snapshot.model) for snapshot in snapshots]
+        retained = [ShardReferences(index, None, model) for index, model in self.activation.list_retained_models()]
         batches = [batch.record.batch for batch in self.ingest.batches.values()]
         batches += [batch for snapshot in snapshots for batch in snapshot.batches]
         return SweepView(
@@ -381,7 +413,8 @@ class ControlMachine:
             [
                 ShardReferences(index, manifest, model.reference if model else None)
                 for index, manifest, model in shard_references
-            ],
+            ]
+            + retained,
             list({batch.object.reference for batch in batches}),
             self.membership.list_storage_nodes(),
             self.unread_data,

@@ -7,7 +7,6 @@ from expunge.control.machine import ControlMachine
 
 POLL_TYPES = (
     protocol.PollJobs,
-    protocol.PollVersion,
     protocol.PollSweep,
     protocol.PollErasureChanges,
     protocol.PollAudit,
@@ -19,8 +18,6 @@ def answer_poll(machine: ControlMachine, request: protocol.Request[Any], is_expi
     match request:
         case protocol.PollJobs():
             return _answer_trainer(machine, request, is_expired, now)
-        case protocol.PollVersion():
-            return _answer_predictor(machine, request, is_expired, now)
         case protocol.PollSweep():
             return machine.purge.answer_poll(request, is_expired)
         case protocol.PollErasureChanges():
@@ -43,8 +40,8 @@ def _answer_gateway(
     if statuses is not None and not statuses and not is_expired:
         return None
     cursor, nodes = machine.erasures.get_feed_cursor(), machine.membership.list_storage_nodes()
-    records = (registration.record for registration in machine.predictors.list_registered())
-    worker_urls = tuple(sorted({record.url for record in records if protocol.is_worker_name(record.node_name)}))
+    polls = (predictor.poll for predictor in machine.predictors.list_serving())
+    worker_urls = tuple(sorted({poll.url for poll in polls if protocol.is_worker_name(poll.node_name)}))
     return protocol.ErasureChanges(
         machine.leader_term, cursor, statuses, nodes, worker_urls, machine.shards.stored_catalog
     )
@@ -68,18 +65,3 @@ def _answer_trainer(
         trainer.finished_attempt_ids.clear()
     new_jobs = [job for job in jobs if job.attempt_id not in request.known_attempt_ids]
     return protocol.JobAssignment(attempt_ids, new_jobs, machine.membership.list_storage_nodes())
-
-
-def _answer_predictor(
-    machine: ControlMachine, request: protocol.PollVersion, is_expired: bool, now: float
-) -> protocol.VersionUpdate | None:
-    header, prefetch_number = machine.versions.header, machine.publisher.prefetch_number
-    has_changes = header.version > request.known_version or prefetch_number > request.known_prefetch_number
-    if not has_changes and not is_expired:
-        return None
-    machine.predictors.record_reply(request, now)
-    deltas = machine.versions.find_page_deltas(request.known_version)
-    pages = machine.versions.get_changed_pages(request.known_version) if deltas is None else {}
-    nodes = machine.membership.list_storage_nodes()
-    voters = machine.publisher.get_announced_voters() if prefetch_number != request.known_prefetch_number else {}
-    return protocol.VersionUpdate(header, pages, prefetch_number, nodes, voters, deltas or {})

@@ -9,7 +9,7 @@ journal/version-rate.md and journal/sum-distribution.md have the measurements.
 import math
 from collections.abc import Iterable
 
-from expunge.control.acknowledgment import PredictorRegistry
+from expunge.control.activation import Announcement, PredictorRegistry
 from expunge.control.shards import ShardTransitions
 from expunge.control.state import Attempt, Shard
 from expunge.control.trainers import TrainerPool
@@ -66,8 +66,6 @@ class ModelPublisher:
         self._group_number = 0
         self._announcement_time = -math.inf
         self._expected_fence_indexes: set[int] = set()
-        # Computed at most once after each iteration, for the polls of all predictors.
-        self._announced_voters: dict[int, Voter | None] | None = None
         self.prefetch_number = leader_term * PREFETCH_NUMBERS_PER_COMMIT
 
     def announce_fences(self, shards: Iterable[Shard]) -> None:
@@ -83,13 +81,8 @@ class ModelPublisher:
             self.prefetch_number += 1
         self._expected_fence_indexes = indexes
 
-    def get_announced_voters(self) -> dict[int, Voter | None]:
+    def create_announcement(self) -> Announcement:
         """Return the changes that all announced models and fences would make now. None is a shard without a vote."""
-        if self._announced_voters is None:
-            self._announced_voters = self._collect_announced_voters()
-        return self._announced_voters
-
-    def _collect_announced_voters(self) -> dict[int, Voter | None]:
         voters = {
             shard.record.index: Voter(model.reference, model.checksum) if (model := attempt.result.model) else None
             for shard, attempt in self._list_attempts()
@@ -97,19 +90,20 @@ class ModelPublisher:
             and attempt.result
             and self._transitions.is_publishable(shard, attempt.job.snapshot.erasure_sequence)
         }
-        return voters | dict.fromkeys(self._expected_fence_indexes)
+        return Announcement(self.prefetch_number, voters | dict.fromkeys(self._expected_fence_indexes))
 
     def advance_models(self, now: float, unix_time: float) -> None:
-        self._announced_voters = None
         self._publish_loaded_models(now, unix_time)
-        if self._announce_models(now) and not self._predictors.list_registered():
+        if self._announce_models(now) and not self._predictors.list_serving():
             self._publish_loaded_models(now, unix_time)
 
     def _publish_loaded_models(self, now: float, unix_time: float) -> None:
         if not (announced := [(shard, attempt) for shard, attempt in self._list_attempts() if attempt.prefetch_number]):
             return
-        loaded_number = self._predictors.get_loaded_prefetch_number()
-        numbers = (registration.loaded_prefetch_number for registration in self._predictors.list_registered())
+        numbers = [
+            item.poll.loaded_prefetch_number for item in self._predictors.list_responsive(now) if item.is_serving
+        ]
+        loaded_number = min(numbers, default=math.inf)
         group_seconds = MAX_PREFETCH_SECONDS if max(numbers, default=0) >= self._group_number else MAX_UNLOADED_SECONDS
         for shard, attempt in announced:
             if attempt.result is None or self._write_batch.count_changes() >= MAX_ITERATION_CHANGES:

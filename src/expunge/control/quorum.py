@@ -1,4 +1,4 @@
-"""Changes of the quorum: the nodes that run the controllers, the ledger and managed etcd.
+"""Changes of the quorum: the nodes that run the controllers, the ledger, the grantors and managed etcd.
 
 A change adds or removes one member, so every majority before it intersects every majority after it. It takes three
 generations of the `Quorum` record. Each is committed to the metadata store, so any leader can continue the change.
@@ -7,6 +7,7 @@ generations of the `Quorum` record. Each is committed to the metadata store, so 
 |----------|-------------|----------------------------------------------------------------------------------------|
 | Prepared | Old members | A new member has the ledger, and both majorities know the change (`start_rule`).       |
 | Applied  | New members | An old majority refuses earlier generations, and a new majority has merged its ledger. |
+|          |             | The leases from earlier generations have expired (`acknowledgment.py`).                |
 | Complete | New members | The next change is prepared.                                                           |
 """
 

@@ -11,16 +11,17 @@ In order of priority:
 `fences.py` and `dispatcher.py` apply them. journal/scheduling.md has the measurements behind the constants.
 """
 
+import functools
 import math
 from dataclasses import dataclass
 from typing import NamedTuple
 
 from expunge.config import Config
 from expunge.control.state import Attempt, Erasure, Shard
-from expunge.formats import Countdown, ErasureStatus
+from expunge.formats import ErasureStatus
 
 MAX_DEADLINE_MARGIN_SECONDS = 60
-# The predictors' countdown ends this share of the margin before the deadline, because its commit takes time too.
+# The grantors' countdown ends this share of the margin before the deadline, which allows for a leader's clock offset.
 COUNTDOWN_MARGIN_SHARE = 1 / 8
 # A job is restarted for later erasures within this share of a retrain from nothing after the oldest pending erasure.
 WAVE_RESTART_SHARE = 1 / 3
@@ -127,13 +128,10 @@ def get_max_retrain_seconds(deadline_seconds: float) -> float:
     return (deadline_seconds - _get_margin_seconds(deadline_seconds)) / 2
 
 
-def create_countdown(config: Config, erasure: Erasure, now: float) -> Countdown:
-    """Return how long the predictors may answer from a version that does not enforce `erasure`."""
-    deadline_seconds = get_deadline_seconds(config, erasure.record.status)
-    max_age_seconds = deadline_seconds - COUNTDOWN_MARGIN_SHARE * _get_margin_seconds(deadline_seconds)
-    return Countdown(
-        erasure.record.status.received_at + deadline_seconds, erasure.received_time + max_age_seconds - now
-    )
+@functools.cache
+def get_countdown_seconds(deadline_seconds: float) -> float:
+    """Return the age of an erasure from which no version that does not enforce it is served."""
+    return deadline_seconds - COUNTDOWN_MARGIN_SHARE * _get_margin_seconds(deadline_seconds)
 
 
 def get_train_attempt(shard: Shard) -> Attempt | None:

@@ -30,6 +30,8 @@ SHARD_PREFIX = "shard/"
 BATCH_PREFIX = "batch/"
 ERASURE_PREFIX = "erasure/"
 RESULT_PREFIX = "result/"
+# Releases before 0.3.0 registered each predictor in the state.
+OLD_REGISTRATION_PREFIX = "predictor/"
 # Only a restore writes this key.
 UNREAD_DATA_KEY = "unread-data"
 
@@ -115,6 +117,8 @@ class Erasure(Struct, eq=False):
     unenforced_count: int = 0
     untrained_count: int = 0
     unclean_count: int = 0
+    # Its last model is committed, and no predictor has applied that version yet.
+    awaits_activation: bool = False
     results: list[ShardResult] = msgspec.field(default_factory=list)
 
     @property

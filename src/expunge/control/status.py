@@ -41,6 +41,10 @@ DEADLINE_MISS_PROBLEM_SECONDS = 300
 DEADLINE_MISS_NOTICE_SECONDS = 86_400
 
 
+# A committed version that is not active after this time is a health problem.
+MAX_ACTIVATION_SECONDS = 10
+
+
 def create_status(
     machine: ControlMachine,
     leader_node: str,
@@ -69,7 +73,7 @@ def create_status(
         median_commit_seconds=median_commit_seconds,
         warnings=_list_warnings(machine),
         nodes=_list_nodes(machine),
-        predictions_per_second=machine.predictors.get_prediction_rate(machine.now),
+        predictions_per_second=machine.predictors.get_prediction_rate(),
         unreachable_services=tuple(unreachable_services),
         quorum=quorum,
         leader_uptime_seconds=machine.now - machine.start_time,
@@ -107,8 +111,22 @@ def _get_ensemble_fields(machine: ControlMachine, ensemble: EnsembleDefinition) 
     }
 
 
+def _list_serving_problems(machine: ControlMachine) -> Iterator[Problem]:
+    if polls := [item.poll for item in machine.predictors.list_predictors() if item.poll.stop_reason]:
+        names = ", ".join(sorted({poll.node_name for poll in polls}))
+        yield create_problem("predictions_stopped", f"Predictors on {names} refuse requests: {polls[0].stop_reason}.")
+    activation = machine.activation
+    if (waited_seconds := machine.now - activation.waiting_since) > MAX_ACTIVATION_SECONDS:
+        yield create_problem(
+            "version_not_loaded",
+            f"Most predictors have loaded no new version for {waited_seconds:.0f} s, so erasures and new records wait"
+            f" for version {activation.committed_version}. Predictions continue.",
+        )
+
+
 def _list_leader_problems(machine: ControlMachine) -> Iterator[Problem]:
     """Yield the problems that no field of the status implies."""
+    yield from _list_serving_problems(machine)
     yield from list_ensemble_problems(machine)
     if recovery := machine.recovery.get_unseen_report():
         yield create_problem(
@@ -209,12 +227,7 @@ def _create_shard_status(shard: Shard, queue_position: int | None, now: float) -
 def _count_processes(machine: ControlMachine) -> tuple[Counter[str], Counter[str]]:
     """Return the live trainers and the live predictors, by the name of their node or worker."""
     trainer_counts = Counter(trainer.node_name for trainer in machine.trainers.trainers.values())
-    predictor_counts = Counter(
-        registration.record.node_name
-        for registration in machine.predictors.list_registered()
-        # A predictor stays registered for half a lease, which can be 30 s.
-        if machine.now - registration.contact_time < CONTACT_TIMEOUT_SECONDS
-    )
+    predictor_counts = Counter(predictor.poll.node_name for predictor in machine.predictors.list_serving())
     return trainer_counts, predictor_counts
 
 

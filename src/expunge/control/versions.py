@@ -4,16 +4,14 @@ import math
 from collections.abc import Mapping
 
 import msgspec
-from msgspec.structs import replace
 
 from expunge.catalog import get_ensemble_id, get_local_index
-from expunge.control.deltas import DeltaLog, create_page_deltas
+from expunge.control.activation import VersionSnapshot
 from expunge.control.shard_table import ShardTable
 from expunge.control.state import Shard
 from expunge.control.write_batch import WriteBatch, load_values
 from expunge.formats import (
     VERSION_KEY,
-    Countdown,
     Message,
     ModelReference,
     VersionHeader,
@@ -22,7 +20,6 @@ from expunge.formats import (
     VoterRecord,
     get_voter_page_key,
 )
-from expunge.protocol import PageDelta
 
 # A version writes only the pages that it changes, and all of them must fit into one etcd transaction. The ensembles
 # therefore share the pages.
@@ -31,8 +28,6 @@ MIN_PAGE_SIZE = 16
 # The history moves to the ledger in parts of this many versions.
 HISTORY_PART_SIZE = 256
 VERSION_RECORD_KEY = "version"
-# A predictor that starts while erasures are queued gets its lease from the next countdown.
-COUNTDOWN_INTERVAL_SECONDS = 0.25
 
 
 class VersionStep(Message, frozen=True):
@@ -46,14 +41,12 @@ class VersionTracker:
     ) -> None:
         """A leader passes its `threshold`. If the stored version has another, a new version replaces it."""
         self._threshold = threshold
-        self._countdown: Countdown | None = None
         self._write_batch = write_batch
         self._shards = shards
         self._steps = {step.version: step.replaced for step in load_values(stored, "step/", VersionStep)}
         self._replaced: dict[int, VoterRecord | None] = {}
         self._changed_pages: set[int] = set()
         self._pages: dict[int, VoterPage] = {}
-        self._recent_pages = DeltaLog(create_page_deltas)
         if VERSION_RECORD_KEY in stored:
             self.header = msgspec.msgpack.decode(stored[VERSION_RECORD_KEY], type=VersionHeader)
             self._pages = {index: self._create_page(index) for index in range(len(self.header.page_versions))}
@@ -83,17 +76,6 @@ class VersionTracker:
         if shard.is_promoted:
             self.voter_count += (new_model is not None) - (old_model is not None)
 
-    def set_countdown(self, countdown: Countdown | None) -> None:
-        """Commit `countdown` with the header, unless the committed one is for the same deadline and is recent."""
-        previous = self._countdown
-        if (
-            countdown is None
-            or previous is None
-            or countdown.deadline_at != previous.deadline_at
-            or countdown.remaining_seconds <= previous.remaining_seconds - COUNTDOWN_INTERVAL_SECONDS
-        ):
-            self._countdown = countdown
-
     def finish_iteration(self) -> None:
         """Make one new version of all the changes of this iteration."""
         stored_revision = self.header.catalog.revision if self.header.catalog else 0
@@ -106,8 +88,6 @@ class VersionTracker:
             self.start_version(version, self._changed_pages)
             self._steps[version], self._replaced = self._replaced, {}
             self._write_batch.save(f"step/{version}", VersionStep(version, self._steps[version]))
-        elif self._countdown != self.header.countdown:
-            self._save_header(replace(self.header, countdown=self._countdown))
 
     def start_version(self, version: int, changed_pages: set[int]) -> None:
         for page_index in changed_pages:
@@ -117,21 +97,12 @@ class VersionTracker:
             version if index in changed_pages else self.header.page_versions[index] for index in self._pages
         ]
         self._changed_pages = set()
-        self._recent_pages.append_value(version, dict(self._pages))
-        catalog = self._shards.stored_catalog
-        self._save_header(VersionHeader(version, page_versions, self._threshold, self._countdown, catalog=catalog))
-
-    def _save_header(self, header: VersionHeader) -> None:
-        self.header = header
+        self.header = VersionHeader(version, page_versions, self._threshold, catalog=self._shards.stored_catalog)
         self._write_batch.publish(VERSION_KEY, self.header)
         self._write_batch.save(VERSION_RECORD_KEY, self.header)
 
-    def get_changed_pages(self, known_version: int) -> dict[int, VoterPage]:
-        return {index: page for index, page in self._pages.items() if self.header.page_versions[index] > known_version}
-
-    def find_page_deltas(self, known_version: int) -> dict[int, PageDelta] | None:
-        """Return None if `known_version` is not recent."""
-        return self._recent_pages.find_delta(known_version)
+    def create_snapshot(self) -> VersionSnapshot:
+        return VersionSnapshot(self.header, dict(self._pages))
 
     def has_history_to_archive(self) -> bool:
         return len(self._steps) >= HISTORY_PART_SIZE

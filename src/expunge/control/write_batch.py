@@ -6,9 +6,6 @@ from typing import TypeVar
 
 import msgspec
 
-# An etcd transaction holds 128 operations. Voter pages take up to 64, and the commit itself a few.
-MAX_REGISTRATION_WRITES = 40
-
 Value = TypeVar("Value")
 
 
@@ -28,7 +25,6 @@ class WriteBatch:
     def __init__(self) -> None:
         self._state: dict[str, object] = {}
         self._serving: dict[str, object] = {}
-        self._registration_write_count = 0
 
     def save(self, key: str, value: object) -> None:
         """Commit `value` as it stands at the end of the iteration, or delete `key` if it is None."""
@@ -38,10 +34,6 @@ class WriteBatch:
         """Like `save`, for a key that predictors read."""
         self._serving[key] = value
 
-    def reserve_registration_write(self) -> bool:
-        self._registration_write_count += 1
-        return self._registration_write_count <= MAX_REGISTRATION_WRITES
-
     def count_changes(self) -> int:
         return len(self._state)
 
@@ -50,7 +42,7 @@ class WriteBatch:
 
     def take_changes(self) -> Changes:
         changes = Changes(_encode_values(self._state), _encode_values(self._serving))
-        self._state, self._serving, self._registration_write_count = {}, {}, 0
+        self._state, self._serving = {}, {}
         return changes
 
 

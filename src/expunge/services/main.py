@@ -8,7 +8,9 @@ import asyncio
 import gc
 import importlib
 import logging
+import logging.handlers
 import os
+import queue
 import signal
 import sys
 import threading
@@ -71,7 +73,10 @@ def run_service(settings: ProcessSettings, service: Service | None = None) -> No
     os.umask(0o077)
     disable_core_dumps()
     threading.Thread(target=exit_when_input_closes, name="supervisor-watch", daemon=True).start()
-    handler = logging.StreamHandler()
+    # A thread writes the log, so that a stalled disk blocks no event loop.
+    handler = logging.handlers.QueueHandler(queue.SimpleQueue())
+    log_writer = logging.handlers.QueueListener(handler.queue, logging.StreamHandler())
+    log_writer.start()
     handler.setFormatter(JsonFormatter(settings))
     logging.basicConfig(level=os.environ.get("EXPUNGE_LOG_LEVEL", "INFO").upper(), handlers=[handler], force=True)
     logging.captureWarnings(True)
@@ -82,8 +87,10 @@ def run_service(settings: ProcessSettings, service: Service | None = None) -> No
         uvloop.new_event_loop().run_until_complete(_serve_until_terminated(settings, service))
     except BaseException:
         logger.exception("the process failed")
+        log_writer.stop()
         os._exit(1)
     logger.info("stopped")
+    log_writer.stop()
     os._exit(0)
 
 

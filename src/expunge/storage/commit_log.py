@@ -18,6 +18,8 @@ from dataclasses import dataclass
 
 import msgspec
 
+from expunge.control.grantor import compute_retention_seconds
+from expunge.control.state import OLD_REGISTRATION_PREFIX
 from expunge.control.write_batch import Changes
 from expunge.errors import ExpungeError, InvariantError, UnavailableError
 from expunge.storage.metadata import MetadataStore
@@ -29,7 +31,8 @@ LAST_PART_KEY = "control/last-part"
 LOG_START_KEY = "control/log/"
 LOG_END_KEY = "control/log0"
 SERVING_KEY_RANGE = ("serving/", "serving0")
-REGISTRATION_KEY_RANGE = ("serving/predictors/", "serving/predictors0")
+# A predictor of a release before 0.3.0 renews its lease while it finds its key here.
+OLD_REGISTRATION_KEY_RANGE = ("serving/predictors/", "serving/predictors0")
 MAX_PART_BYTES = 512 * 1024
 # A compaction starts when the log exceeds this size plus MAX_LOG_STATE_RATIO times the state.
 MIN_LOG_BYTES = 1024**2
@@ -97,10 +100,18 @@ class CommitLog:
         """Load `state`, and become the leader if nothing was committed since `position`."""
         if self._read_position != self.position:
             await self.read_state()
+        await self._retire_old_predictors()
         number = self.position.commit_number + 1
         # The previous leader may have left the first parts of an entry that it never committed.
         deleted_ranges = [(_get_entry_key(number, 1), LOG_END_KEY)]
         await self._write({_get_entry_key(number): _EMPTY_ENTRY}, deleted_ranges, Position(leader_id, number))
+
+    async def _retire_old_predictors(self) -> None:
+        """A predictor of an earlier release that still runs would apply versions that no grantor knows (P3)."""
+        if values := [value for key, value in self.state.items() if key.startswith(OLD_REGISTRATION_PREFIX)]:
+            await self._write({}, [OLD_REGISTRATION_KEY_RANGE], self.position)
+            # The fourth field of a registration is its `lease_seconds`.
+            await asyncio.sleep(compute_retention_seconds(max(msgspec.msgpack.decode(value)[3] for value in values)))
 
     async def read_state(self) -> list[dict[str, bytes | None]]:
         """Bring `state` up to `position`, without leading, and return the changes that were applied to it, in order.
@@ -122,16 +133,12 @@ class CommitLog:
         return changes
 
     async def stop_serving(self) -> None:
-        """Depose the leader, and remove the version and every registration, so that no predictor renews its lease.
+        """Depose the leader, and remove the version, so that no predictor that starts can load it.
 
         The caller takes the leader's key, so that of two concurrent restores only one can continue.
         """
         owner_id = f"restore/{uuid.uuid4()}".encode()
         await self._write({}, [SERVING_KEY_RANGE], Position(owner_id, self.position.commit_number))
-
-    async def revoke_registrations(self) -> None:
-        """Keep every predictor from renewing its lease, until it has registered with a later leader."""
-        await self._write({}, [REGISTRATION_KEY_RANGE], self.position)
 
     async def replace_state(self, commit_number: int, changes: Changes) -> None:
         """Make `changes` the whole state, as commit `commit_number`. Call `stop_serving` first."""

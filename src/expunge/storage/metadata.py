@@ -11,7 +11,7 @@ class MetadataReader(Protocol):
     async def read(self, keys: Sequence[str]) -> list[bytes | None]:
         """Return the values of `keys` (None if absent) from one snapshot that is taken after this call starts.
 
-        The snapshot is established through consensus, so it is safe as a predictor's sync.
+        The snapshot is established through consensus.
         """
 
 

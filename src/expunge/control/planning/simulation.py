@@ -142,7 +142,7 @@ class Simulation:
 
     def _send_event(self, event: events.Event) -> None:
         """Pass `event` to the leader, and execute the resulting commands at once."""
-        for command in self._leader.handle_event(event, events.ClockReading(self.now, self.now, self.now)):
+        for command in self._leader.handle_event(event, events.ClockReading(self.now, self.now)):
             match command:
                 case events.SendReply() if command.caller is not None:
                     command.caller(command.result)

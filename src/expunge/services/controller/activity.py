@@ -35,7 +35,7 @@ class ActivityMonitor:
             self._acknowledgment_counts[bisect_left(ACKNOWLEDGMENT_BOUNDS_SECONDS, seconds)] += 1
         self._acknowledgment_seconds += sum(durations)
         self._count_missed_deadlines([status for status in statuses if status.retrained_at is None])
-        self.activity = self._create_activity(self._machine.predictors.get_prediction_rate(self._machine.now))
+        self.activity = self._create_activity(self._machine.predictors.get_prediction_rate())
         self._log_erasures(admitted_count - self._admitted_count, statuses, durations)
         self._admitted_count = admitted_count
         self._log_failed_audits()

@@ -5,14 +5,16 @@ import contextlib
 import statistics
 import time
 from collections import deque
-from collections.abc import Awaitable, Coroutine
+from collections.abc import Awaitable, Callable, Coroutine
 from functools import partial
-from typing import Any
+from typing import Any, TypeVar
 
 import msgspec
+from msgspec.structs import replace
 
 from expunge import protocol
-from expunge.config import ProcessSettings
+from expunge.api import ClusterStatus
+from expunge.config import ProcessSettings, Quorum
 from expunge.control import events
 from expunge.control.leader import Leader
 from expunge.control.loading import LoadedState
@@ -20,7 +22,6 @@ from expunge.control.machine import ControlMachine
 from expunge.control.quorum import create_quorum_status
 from expunge.control.status import create_status
 from expunge.errors import ExpungeError, NotLeaderError, UnavailableError
-from expunge.services.clock import read_clock
 from expunge.services.controller.activity import ActivityMonitor
 from expunge.services.controller.archive_client import ArchiveSession
 from expunge.services.controller.archive_monitor import ArchiveMonitor
@@ -31,6 +32,8 @@ from expunge.services.controller.rollback_guard import RollbackGuard
 from expunge.services.identity import create_identity
 from expunge.storage.commit_log import CommitLog, LeadershipLostError
 from expunge.storage.ledger import Ledger
+
+Result = TypeVar("Result")
 
 TICK_SECONDS = 0.02
 COMPACTION_INTERVAL_SECONDS = 5
@@ -63,6 +66,7 @@ class Leadership:
             time.monotonic(),
             time.time(),
             has_archive=guard.archive_client.is_enabled,
+            quorum=quorum_driver.get_progress().quorum,
         )
         self.leader = Leader(machine, create_identity(settings).key_fingerprint)
         self._monitor = ActivityMonitor(machine)
@@ -77,7 +81,7 @@ class Leadership:
         for coroutine in (self._send_ticks(), self._compact_metadata(), self._sample_activity()):
             self._start_task(coroutine)
         self._start_task(self._guard.watch_ledger(self._log, lambda: self.leader.machine.header.ledger_head))
-        self._start_task(self._quorum_driver.run_steps(self.leader.machine))
+        self._start_task(self._quorum_driver.run_steps(self.leader.machine, self._adopt_quorum))
         self._start_task(self._archive_monitor.run_checks())
         try:
             await self._term_end
@@ -93,19 +97,28 @@ class Leadership:
             raise NotLeaderError("this controller has stopped leading")
         if isinstance(request, protocol.ChangeQuorum):
             return self._quorum_driver.handle_request(request, self.leader.machine)
-        reply = asyncio.get_running_loop().create_future()
         if isinstance(request, protocol.GetClusterStatus):
-            self._handle_event(events.QueryReceived(partial(self._encode_status, request), reply, is_linearizable=True))
-        elif isinstance(request, protocol.GetActivity):
-            self._handle_event(events.QueryReceived(lambda: self._monitor.activity, reply, is_linearizable=False))
-        else:
-            self._handle_event(events.RequestReceived(request, reply))
+            return self._encode_status(request)
+        if isinstance(request, protocol.GetActivity):
+            return self._run_query(lambda: self._monitor.activity, is_linearizable=False)
+        reply = asyncio.get_running_loop().create_future()
+        self._handle_event(events.RequestReceived(request, reply))
         return reply
+
+    async def _adopt_quorum(self, quorum: Quorum) -> None:
+        await self._run_query(partial(self.leader.machine.grantors.adopt_quorum, quorum), is_linearizable=False)
+
+    async def _run_query(self, function: Callable[[], Result], is_linearizable: bool) -> Result:
+        if self._term_end.done():
+            raise NotLeaderError("this controller has stopped leading")
+        reply: asyncio.Future[Result] = asyncio.get_running_loop().create_future()
+        self._handle_event(events.QueryReceived(function, reply, is_linearizable))
+        return await reply
 
     def _handle_event(self, event: events.Event) -> None:
         if self._term_end.done():
             return
-        clock = events.ClockReading(time.monotonic(), time.time(), lease_time=read_clock())
+        clock = events.ClockReading(time.monotonic(), time.time())
         for command in self.leader.handle_event(event, clock):
             match command:
                 case events.SendReply():
@@ -152,20 +165,24 @@ class Leadership:
             with contextlib.suppress(UnavailableError):
                 await self._log.store.compact()
 
-    def _encode_status(self, request: protocol.GetClusterStatus) -> bytes:
+    async def _encode_status(self, request: protocol.GetClusterStatus) -> bytes:
+        status = await self._run_query(partial(self._create_status, request), is_linearizable=True)
+        if status.version > self.leader.machine.activation.served_version:
+            status = replace(status, is_version_served=False, is_settled=False)
+        return msgspec.json.encode(status)
+
+    def _create_status(self, request: protocol.GetClusterStatus) -> ClusterStatus:
         median_commit_seconds = statistics.median(self._commit_durations)
         unreachable_services = self._probe.list_unreachable_services()
         quorum = create_quorum_status(self._quorum_driver.get_progress())
-        return msgspec.json.encode(
-            create_status(
-                self.leader.machine,
-                self._node_name,
-                median_commit_seconds,
-                unreachable_services,
-                quorum,
-                request.ensemble_name,
-                self._archive_monitor.list_problems(),
-            )
+        return create_status(
+            self.leader.machine,
+            self._node_name,
+            median_commit_seconds,
+            unreachable_services,
+            quorum,
+            request.ensemble_name,
+            self._archive_monitor.list_problems(),
         )
 
     def _start_task(self, coroutine: Coroutine[Any, Any, None]) -> None:

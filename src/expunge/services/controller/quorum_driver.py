@@ -7,14 +7,15 @@ crash or a deposed leader can only delay a change.
 import asyncio
 import contextlib
 import logging
-from collections.abc import Iterable
+import time
+from collections.abc import Awaitable, Callable, Iterable
 from typing import TYPE_CHECKING
 
 import msgspec
 
 from expunge.config import FIRST_QUORUM_GENERATION, NodeConfig, ProcessSettings, Quorum, QuorumChange, Service
 from expunge.control.machine import ControlMachine
-from expunge.control.quorum import advance_change, find_ledger_blocker, plan_request
+from expunge.control.quorum import advance_change, find_ledger_blocker, is_change_applied, plan_request
 from expunge.errors import ExpungeError, UnavailableError
 from expunge.protocol import ChangeQuorum, QuorumProgress, Reply, Request
 from expunge.storage.ledger_protocol import GetLedgerReport
@@ -64,12 +65,14 @@ class QuorumDriver:
             await self._commit_quorum(stored_data, next_quorum)
         return QuorumProgress(next_quorum, self._wait_reason if next_quorum.change else None)
 
-    async def run_steps(self, machine: ControlMachine) -> None:
-        """Run for one term."""
+    async def run_steps(self, machine: ControlMachine, announce_quorum: Callable[[Quorum], Awaitable[None]]) -> None:
+        """Run for one term. `announce_quorum` passes a record to `machine`, which sends it to the grantors."""
         while True:
             self._has_work.clear()
             try:
-                self._wait_reason = await self._run_step(machine.membership.list_storage_nodes())
+                stored_data, quorum = await self._read_quorum()
+                await announce_quorum(quorum)
+                self._wait_reason = await self._run_step(machine, stored_data, quorum)
             except ExpungeError as error:
                 self._wait_reason = str(error)
             is_idle = self._wait_reason is None
@@ -82,13 +85,12 @@ class QuorumDriver:
         if self._etcd is not None:
             await self._etcd.close()
 
-    async def _run_step(self, nodes: list[NodeConfig]) -> str | None:
+    async def _run_step(self, machine: ControlMachine, stored_data: bytes | None, quorum: Quorum) -> str | None:
         """Commit the next stage of the current change, or return what it waits for."""
-        stored_data, quorum = await self._read_quorum()
         if quorum.generation <= FIRST_QUORUM_GENERATION:
             return None
         if quorum.generation > self._published_generation:
-            await self._publish_quorum(quorum, nodes)
+            await self._publish_quorum(quorum, machine.membership.list_storage_nodes())
         if (change := quorum.change) is None:
             return await self._reconcile_etcd()
         reports = await self._call_nodes(quorum.list_nodes(), "ledger", GetLedgerReport())
@@ -97,6 +99,8 @@ class QuorumDriver:
         if reason := await self._reconcile_etcd():
             report = (await self._call_nodes([change.node], "supervisor", ExchangeQuorum(quorum))).get(change.node)
             return f"{reason}: {report.etcd_wait_reason}" if report and report.etcd_wait_reason else reason
+        if is_change_applied(quorum) and not machine.grantors.has_handed_over(quorum.generation, time.monotonic()):
+            return "the leases that the old members granted may not have expired"
         await self._commit_quorum(stored_data, advance_change(quorum))
         return None
 

@@ -1,4 +1,4 @@
-"""Finds the members of the three quorums that do not answer: the controllers, the ledger and etcd.
+"""Finds the members of the quorums that do not answer: the controllers, the ledger, the grantors and etcd.
 
 A quorum hides the loss of one member, so without this probe the first symptom would be the outage at the second loss.
 Standbys probe too, so that a new leader has current results. No decision depends on them.
@@ -12,6 +12,8 @@ from functools import partial
 from typing import TYPE_CHECKING
 
 from expunge.config import NodeConfig, ProcessSettings
+from expunge.control.grantor import RenewLease
+from expunge.control.lease import NO_VERSION
 from expunge.errors import ExpungeError, NotLeaderError
 from expunge.protocol import ProbeLeader
 from expunge.storage.ledger_protocol import ReadItems
@@ -62,6 +64,7 @@ class QuorumProbe:
         for node in members:
             probes[f"controller on {node.name}"] = partial(self._probe_controller, node)
             probes[f"ledger on {node.name}"] = partial(self._probe_ledger, node)
+            probes[f"grantor on {node.name}"] = partial(self._probe_grantor, node)
         if connection is not None:
             for url in connection.list_urls():
                 probes[f"etcd at {url}"] = partial(connection.probe_member, url, PROBE_TIMEOUT_SECONDS)
@@ -83,6 +86,11 @@ class QuorumProbe:
         # A standby answers with NotLeaderError.
         with contextlib.suppress(NotLeaderError):
             await self._pool.call(node.host, node.get_port("controller"), ProbeLeader(), PROBE_TIMEOUT_SECONDS)
+
+    async def _probe_grantor(self, node: NodeConfig) -> None:
+        """A grantor answers only after it has reached a leader. It grants nothing for a request without a version."""
+        request = RenewLease("probe", NO_VERSION, NO_VERSION)
+        await self._pool.call(node.host, node.get_port("grantor"), request, PROBE_TIMEOUT_SECONDS)
 
     async def _probe_ledger(self, node: NodeConfig) -> None:
         """A ledger node answers a read only after it has caught up with its peers."""

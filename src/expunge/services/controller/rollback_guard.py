@@ -1,7 +1,7 @@
 """Decides whether a controller may lead a cluster that was at rest, and recovers the cluster if that needs no consent.
 
-Disks are rolled back only while their processes are stopped. A predictor that starts afterwards gets its first lease
-from a leader, so nothing is served until these checks have passed. A controller that has seen another leader run skips
+Disks are rolled back only while their processes are stopped. A grantor that starts afterwards waits for a
+leader, so nothing is served until these checks have passed. A controller that has seen another leader run skips
 them, and an outage of the ledger archive therefore never blocks a failover.
 """
 
@@ -13,10 +13,9 @@ import time
 from collections.abc import Callable, Iterator
 
 from expunge.config import ProcessSettings
-from expunge.control.acknowledgment import MAX_CLOCK_DRIFT
 from expunge.control.recovery_report import describe_findings
 from expunge.errors import ArchiveUnreadableError, RolledBackError, UnavailableError
-from expunge.formats import EPOCH_SHIFT, LedgerHead
+from expunge.formats import LedgerHead
 from expunge.recovery.archive_relation import ArchiveRelation
 from expunge.recovery.commit import create_recovery_commit
 from expunge.recovery.evidence import Evidence, Inventory, OldState
@@ -45,8 +44,6 @@ class RollbackGuard:
         self._store = store
         self._ledger = ledger
         self.archive_client = ArchiveClient(settings, ledger)
-        # A worker is not stopped for a recovery, so its predictor may hold a lease that the new state does not list.
-        self._old_lease_end_time = time.monotonic() + settings.config.serving.lease_seconds * (1 + MAX_CLOCK_DRIFT)
         # The controller clears this once it has seen a leader run.
         self.is_at_rest = True
         # The controller sets this after RollbackSuspectedError. Another leader's commits do not refute a suspicion.
@@ -73,9 +70,6 @@ class RollbackGuard:
         has_missing_entry = await find_missing_entry(self._ledger, state.header.ledger_head, position.commit_number)
         if has_missing_entry or await self._is_any_archive_ahead(search, state) or search.error:
             state = await self._recover_cluster(log, leader_id, state, search)
-        epoch, commit_count = divmod(state.commit_number, 1 << EPOCH_SHIFT)
-        if epoch and commit_count <= 2:  # No leader has followed the recovery.
-            await asyncio.sleep(self._old_lease_end_time - time.monotonic())
         with self._apply_override(), self._report_archive_errors():
             await self.archive_client.prepare_archive(state.header.ledger_head, state.version_history.version)
         self.is_at_rest = self.suspects_rollback = False
@@ -109,7 +103,6 @@ class RollbackGuard:
         evidence = await self._collect_evidence(copies, state, search)
         plan = await asyncio.to_thread(plan_recovery, evidence)
         if plan.refusal:
-            await log.revoke_registrations()
             raise plan.refusal
         await copies.write_chain(self._ledger, evidence, plan)
         if not plan.replaces_state:

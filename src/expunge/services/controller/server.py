@@ -12,7 +12,6 @@ import msgspec
 
 from expunge import formats, protocol
 from expunge.config import ProcessSettings
-from expunge.control.leader_lease import MIN_TAKEOVER_SECONDS
 from expunge.errors import ExpungeError, NotLeaderError, RolledBackError, UnavailableError
 from expunge.services.controller.archive_client import RollbackSuspectedError
 from expunge.services.controller.archive_monitor import ArchiveVerifier, VerifyArchiveAccess
@@ -102,8 +101,6 @@ class Controller:
         position = await read_position(self._store)
         # A leader on this node was an earlier process, which is gone because this one holds its port.
         if self._is_first_election and (position.leader_id or b"").startswith(self._leader_prefix):
-            # The wait covers a replaced machine whose predecessor still runs.
-            await asyncio.sleep(MIN_TAKEOVER_SECONDS)
             # Another controller usually takes over while a large state is read. This one is then a ready standby.
             await standby.start_loading(position)
             if await read_position(self._store) == position:

@@ -13,7 +13,7 @@ from expunge.control.loading import LoadedState, StateLoader
 from expunge.storage.commit_log import CommitLog, Position, read_heartbeat
 from expunge.storage.metadata import MetadataStore
 
-# A standby takes over after it has seen no commit for this long. It must be at least MIN_TAKEOVER_SECONDS.
+# A standby takes over after it has seen no commit for this long.
 TAKEOVER_SECONDS = 2
 # After two missed heartbeats, it starts to load the state, in parallel with the rest of that wait.
 PRELOAD_SECONDS = 0.6

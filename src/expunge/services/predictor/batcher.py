@@ -1,11 +1,10 @@
 """Admits all predictions of one event-loop iteration with one lease check, or makes them wait for a version.
 
-The clock and the sync number are read after the requests were (I5, I7). The applied version never falls, so a request
+The clock and the round number are read after the requests were (I5, I7). The applied version never falls, so a request
 stays admitted while it waits in the scoring queue.
 """
 
 import asyncio
-import bisect
 import functools
 from collections.abc import Sequence
 from typing import Any, NamedTuple
@@ -19,17 +18,13 @@ from expunge.services.predictor.metrics import PredictorMetrics
 from expunge.services.predictor.refusals import RefusalPacer
 from expunge.services.predictor.request_groups import Encoder, RequestGroup
 from expunge.services.predictor.responses import UnpromotedEnsembleError
+from expunge.services.predictor.rounds import RoundRunner
 from expunge.services.predictor.scoring_queue import NO_LEASE_ERROR, ScoringQueue
-from expunge.services.predictor.synchronizer import Synchronizer
-from expunge.services.predictor.version_checker import VersionChecker
 from expunge.services.predictor.versions import VersionLoader
-
-# A request that no version check has admitted after this delay starts a sync.
-SYNC_DELAY_SECONDS = 0.01
 
 
 class WaitLimits(NamedTuple):
-    # Longer than an etcd election.
+    # Longer than the load of a version.
     timeout_seconds: float = 2
     max_request_count: int = 65536
     max_body_bytes: int = 256 * 1024**2
@@ -41,18 +36,14 @@ class PredictionBatcher:
         config: Config,
         lease: Lease,
         loader: VersionLoader,
-        synchronizer: Synchronizer,
-        checker: VersionChecker,
+        rounds: RoundRunner,
         metrics: PredictorMetrics,
         limits: WaitLimits,
         tasks: asyncio.TaskGroup,
     ) -> None:
         self._lease = lease
         self._loader = loader
-        self._synchronizer = synchronizer
-        self._checker = checker
-        self._sync_timer: asyncio.TimerHandle | None = None
-        self._sync_requested_at = 0.0
+        self._rounds = rounds
         self._limits = limits
         self._create_queue = functools.partial(ScoringQueue, config, lease, loader, metrics, RefusalPacer(tasks), tasks)
         self._queue = self._create_queue(ensemble_name=None)
@@ -66,8 +57,7 @@ class PredictionBatcher:
         self._is_flush_scheduled = False
         self._has_state_changed = False
         loader.load_listeners.append(self.check_waiting_requests)
-        synchronizer.finish_listeners.append(self.check_waiting_requests)
-        checker.finish_listeners.append(self.check_waiting_requests)
+        rounds.finish_listeners.append(self.check_waiting_requests)
 
     def submit_request(
         self,
@@ -106,7 +96,7 @@ class PredictionBatcher:
         groups = list(self._new_groups.values())
         self._new_groups.clear()
         for group in groups:
-            group.arrival_sync_number, group.deferred_at = lease.started_sync_number, now
+            group.arrival_round_number = lease.started_round_number
         new_group_count = len(groups)
         if self._has_state_changed:
             groups = self._waiting_groups + groups
@@ -114,13 +104,13 @@ class PredictionBatcher:
             self.waiting_request_count = self._waiting_body_bytes = 0
         ready_groups = []
         for group_index, group in enumerate(groups):
-            if lease.can_answer(group.min_version, group.arrival_sync_number, now):
+            if lease.can_answer(group.min_version, group.arrival_round_number, now):
                 if group.ensemble_name is None:
                     ready_groups.append(group)
                 else:
                     self._submit_named_group(group, group.ensemble_name, now)
             elif self._defer_group(group, now) and group_index >= len(groups) - new_group_count:
-                self._request_admission(group)
+                self._rounds.request_round()
         if ready_groups:
             self._queue.submit_groups(ready_groups, now)
 
@@ -149,29 +139,6 @@ class PredictionBatcher:
                 self._named_queues = {key: queues.get(key) or self._create_queue(ensemble_name=key) for key in names}
             self._named_queues[name].submit_groups([group], now)
 
-    def _request_admission(self, group: RequestGroup) -> None:
-        if group.min_version is not None:
-            # The push of an unknown version may be waiting behind the leader's next commit. A known one is loading.
-            if group.min_version > self._loader.get_known_version():
-                self._synchronizer.request_sync()
-            return
-        self._checker.request_check()
-        if self._sync_timer is None:
-            self._sync_timer = self._loop.call_later(SYNC_DELAY_SECONDS, self._request_overdue_sync)
-
-    def _request_overdue_sync(self) -> None:
-        """Start a sync for the oldest waiting group that has had none, or run again when it is overdue."""
-        self._sync_timer, groups, now = None, self._waiting_groups, read_lease_clock()
-        index = bisect.bisect_left(groups, self._sync_requested_at, key=lambda group: group.deferred_at)
-        if index == len(groups):
-            return
-        delay_seconds = groups[index].deferred_at + self._checker.interval_seconds + SYNC_DELAY_SECONDS - now
-        if delay_seconds > 0:
-            self._sync_timer = self._loop.call_later(max(delay_seconds, 0.001), self._request_overdue_sync)
-        else:
-            self._sync_requested_at = now
-            self._synchronizer.request_sync()
-
     def _defer_group(self, group: RequestGroup, now: float) -> bool:
         """Make `group` wait and return True, or refuse it."""
         limits = self._limits
@@ -179,10 +146,12 @@ class PredictionBatcher:
         if not self._lease.is_held(now):
             error = NO_LEASE_ERROR
         elif now - group.arrived_at >= limits.timeout_seconds:
-            target = "the committed version" if group.min_version is None else f"version {group.min_version}"
+            target = "the latest served version" if group.min_version is None else f"version {group.min_version}"
             error = UnavailableError(f"this predictor did not reach {target} in {limits.timeout_seconds} s")
         elif self.waiting_request_count >= limits.max_request_count or self._waiting_body_bytes > limits.max_body_bytes:
-            error = OverloadedError("too many requests wait for a sync; send Expunge-Min-Version to avoid the wait")
+            error = OverloadedError(
+                "too many requests wait for the grantors; send Expunge-Min-Version to avoid the wait"
+            )
         else:
             self._waiting_groups.append(group)
             self.waiting_request_count += len(group.requests)

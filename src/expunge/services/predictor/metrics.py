@@ -25,8 +25,8 @@ TABLE_FILE_NAME = "expunge-predictor-metrics"
 PREFIX = "expunge_predictor_"
 COUNTERS = {
     "predictions": "Inputs that were scored.",
-    "syncs": "Reads of the committed version that were started.",
-    "sync_errors": "Reads of the committed version that failed.",
+    "syncs": "Rounds of calls to the grantors that were started.",
+    "sync_errors": "Rounds that no majority of the grantors answered in time.",
 }
 GAUGES = {
     "version": "The applied ensemble version.",

@@ -34,9 +34,7 @@ class RequestGroup:
     # The connection, the request index on it, the input count, the body's size and the encoder.
     requests: list[tuple[HttpConnection, int, int, int, Encoder]] = field(default_factory=list)
     inputs: list[Any] = field(default_factory=list)
-    arrival_sync_number: int = 0
-    # When `arrival_sync_number` was read.
-    deferred_at: float = 0
+    arrival_round_number: int = 0
     # None stands for the promoted ensemble.
     ensemble_name: str | None = None
     # The version that was applied when the lease admitted the group. A named ensemble must reach it.

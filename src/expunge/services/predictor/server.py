@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import gc
 import resource
+import secrets
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -15,16 +16,17 @@ from expunge.models.ensemble import create_fusion
 from expunge.models.registry import load_model
 from expunge.services.authorization import Authorizer, ScopeChecker
 from expunge.services.clock import LEASE_CLOCK, read_clock, read_lease_clock
+from expunge.services.grantor.client import GrantorCaller, GrantorClient
 from expunge.services.leader_client import LeaderCaller, LeaderClient
 from expunge.services.listener import Listener
 from expunge.services.predictor.batcher import PredictionBatcher, WaitLimits
 from expunge.services.predictor.connections import HttpLimits, HttpServer
 from expunge.services.predictor.ensemble_loader import LoaderResources, compile_scoring_kernels
 from expunge.services.predictor.metrics import PredictorMetrics
-from expunge.services.predictor.registration import Registration
+from expunge.services.predictor.page_reader import PageReader
+from expunge.services.predictor.rounds import RoundRunner
 from expunge.services.predictor.routes import Routes
-from expunge.services.predictor.synchronizer import Synchronizer
-from expunge.services.predictor.version_checker import VersionChecker
+from expunge.services.predictor.version_poller import VersionPoller
 from expunge.services.predictor.versions import VersionLoader
 from expunge.services.predictor.weight_sharing import DESCRIPTORS_PER_SHARED_MODEL
 from expunge.services.sums.reducer_client import ReducerClient
@@ -32,6 +34,7 @@ from expunge.storage.metadata import MetadataReader
 from expunge.storage.metadata_backends import open_metadata_store
 from expunge.storage.object_backends import open_object_store
 from expunge.storage.objects import ObjectStore
+from expunge.storage.quorum_view import open_quorum_view
 from expunge.transport.rpc import RpcPool
 from expunge.transport.tls import create_server_context
 
@@ -86,6 +89,7 @@ class Predictor:
         self,
         settings: ProcessSettings,
         leader: LeaderCaller,
+        grantors: GrantorCaller,
         metadata_store: MetadataReader,
         object_store: ObjectStore,
         pool: RpcPool,
@@ -98,27 +102,22 @@ class Predictor:
         self._object_store = object_store
         self._reducers = ReducerClient(pool, config.cluster.nodes)
         self._tasks = asyncio.TaskGroup()
-        self._lease = lease = Lease(config.serving.lease_seconds)
+        self._lease = lease = Lease(secrets.token_hex(16), config.serving.lease_seconds)
         resources = LoaderResources(node.name, object_store, self._reducers, self._tasks)
         self._loader = loader = VersionLoader(config, lease, resources)
-        self._synchronizer = synchronizer = Synchronizer(lease, loader, metadata_store, self._tasks)
-        self._checker = VersionChecker(lease, leader)
-        loader.failure_listeners.append(synchronizer.request_sync)
+        self._rounds = rounds = RoundRunner(lease, loader, grantors)
+        self._page_reader = PageReader(lease, loader, rounds, metadata_store)
         url = config.cluster.get_url(node, "predictor")
-        self._registration = Registration(
-            lease, loader, synchronizer, leader, node.name, url, self._set_nodes, self._tasks
-        )
+        self._poller = VersionPoller(lease, loader, rounds, leader, node.name, url, self._set_nodes, self._tasks)
         self._metrics = PredictorMetrics(
             Path(settings.node_directory), settings.process_index, config.serving.processes_per_node
         )
-        self._batcher = PredictionBatcher(
-            config, lease, loader, synchronizer, self._checker, self._metrics, wait_limits, self._tasks
-        )
+        self._batcher = PredictionBatcher(config, lease, loader, rounds, self._metrics, wait_limits, self._tasks)
         routes = Routes(authorizer or Authorizer(settings.secrets), self._batcher, self, config.ensemble.feature_count)
         self._http = HttpServer(routes.route_request, http_limits, self._metrics)
 
     async def serve(self, stop: asyncio.Event) -> None:
-        """Serve until `stop` is set. Then fail readiness, drain the connections, and release the registration."""
+        """Serve until `stop` is set. Then fail readiness, drain the connections, and release the lease."""
         config, node = self._settings.config, self._settings.node
         tls_context = create_server_context(config.cluster.tls)
         is_shared = config.serving.processes_per_node > 1
@@ -126,24 +125,29 @@ class Predictor:
         listener = Listener(http.create_connection, node.host, port, tls_context, is_shared, http.count_free_slots)
         try:
             async with self._tasks:
-                self._tasks.create_task(self._registration.run())
-                self._tasks.create_task(self._checker.run_checks())
+                self._rounds.start_renewals()
+                self._poller.start_polling()
+                self._tasks.create_task(self._page_reader.read_required_versions())
                 self._tasks.create_task(self._run_maintenance())
                 self._tasks.create_task(follow_hardware_clock())
                 await stop.wait()
                 await self._drain_connections(listener)
-                self._synchronizer.stop()
+                self._stop_calls()
                 raise StopRequestedError
         except* StopRequestedError:
             pass
         finally:
-            self._synchronizer.stop()
+            self._stop_calls()
             self._loader.close()
             listener.close()
             for connection in list(self._http.connections):
                 connection.close()
-            await self._registration.release()
+            await asyncio.gather(self._rounds.release_lease(), self._poller.release_predictor())
             self._publish_metrics()
+
+    def _stop_calls(self) -> None:
+        self._rounds.stop_rounds()
+        self._poller.stop_polling()
 
     def is_serving(self) -> bool:
         return not self._http.is_draining and self._lease.is_held(read_lease_clock())
@@ -166,13 +170,12 @@ class Predictor:
         self._object_store.set_nodes(nodes)
         self._reducers.set_nodes(nodes)
         predictor_count = len(nodes) * self._settings.config.serving.processes_per_node
-        self._synchronizer.set_predictor_count(predictor_count)
-        self._checker.set_predictor_count(predictor_count)
+        self._rounds.set_predictor_count(predictor_count)
 
     def _publish_metrics(self) -> None:
         self._metrics.set_values(
-            syncs=self._synchronizer.started_count,
-            sync_errors=self._synchronizer.error_count,
+            syncs=self._lease.started_round_number,
+            sync_errors=self._rounds.late_count,
             version=self._lease.applied_version,
             voting_shards=self.count_voters(None),
             connections=len(self._http.connections),
@@ -187,8 +190,8 @@ class Predictor:
             # The nominal interval, so that a pause of this process does not count against its clients.
             self._http.enforce_timeouts(MAINTENANCE_INTERVAL_SECONDS)
             self._batcher.check_waiting_requests()
-            self._registration.renew_shortened_lease()
-            self._registration.predictions_per_second = self._metrics.sample_prediction_rate()
+            self._rounds.update_stop_reason()
+            self._poller.predictions_per_second = self._metrics.sample_prediction_rate()
             self._publish_metrics()
             await self._loader.release_unused_models()
 
@@ -213,7 +216,8 @@ async def run_predictor(settings: ProcessSettings, stop: asyncio.Event) -> None:
         for resource_owner in (pool, metadata_store, object_store):
             stack.push_async_callback(resource_owner.close)
         leader = LeaderClient(pool, settings)
-        predictor = Predictor(settings, leader, metadata_store, object_store, pool, http_limits, WaitLimits())
+        grantors = GrantorClient(pool, open_quorum_view(settings))
+        predictor = Predictor(settings, leader, grantors, metadata_store, object_store, pool, http_limits, WaitLimits())
         # A full collection would otherwise visit every object of Numba and NumPy, and stall all requests.
         gc.collect()
         gc.freeze()

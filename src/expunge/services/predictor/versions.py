@@ -1,7 +1,8 @@
 """Turns committed versions into the ensembles that answer predictions.
 
-A version is applied only when its promoted ensemble is loaded, and `promoted` and `lease.applied_version` change in one
-step of the event loop. It is confirmed only when no thread still computes on an older version (I6).
+A version is held once its promoted ensemble is loaded, and applied when the lease permits it (I7). `promoted` and
+`lease.applied_version` change in one step of the event loop. A version is confirmed only when no thread still computes
+on an older one (I6).
 
 The other ensembles load each version at their own pace, so a slow one delays no acknowledgment and no lease. A request
 that names one waits until that ensemble has reached the version that was applied at the request's admission (P2).
@@ -10,13 +11,12 @@ that names one waits until that ensemble has reached the version that was applie
 from collections.abc import Callable, Mapping
 from typing import NamedTuple
 
-from expunge.catalog import resolve_catalog
+from expunge.catalog import Catalog, resolve_catalog
 from expunge.config import Config
-from expunge.control.lease import NO_VERSION, Lease
+from expunge.control.lease import MAX_INACTIVE_VERSION_COUNT, NO_VERSION, Lease
 from expunge.formats import VersionHeader, VoterPage
 from expunge.models.ensemble import ServedEnsemble
 from expunge.protocol import VersionUpdate
-from expunge.services.clock import read_lease_clock
 from expunge.services.predictor.committed_versions import CommittedVersion
 from expunge.services.predictor.ensemble_loader import EnsembleLoader, LoaderResources
 from expunge.services.predictor.request_groups import ServedVersion
@@ -34,9 +34,9 @@ class VersionLoader:
         self.catalog = self._founding_catalog = resolve_catalog(None, config)
         self.promoted: LoadedEnsemble | None = None
         self.known_prefetch_number = 0
-        # Called when a value of the predictor's poll changes, such as the confirmed version.
+        # Called when a value of the predictor's polls or rounds may have changed, such as the confirmed version.
         self.progress_listeners: list[Callable[[], None]] = []
-        # Called when any ensemble has loaded a version.
+        # Called when any ensemble answers from a new version.
         self.load_listeners: list[Callable[[], None]] = []
         # Called when a model cannot be loaded. It may have been swept, in which case a newer version exists.
         self.failure_listeners: list[Callable[[], None]] = []
@@ -48,13 +48,15 @@ class VersionLoader:
         # By ensemble id. An ensemble is in `_loaded` from the first version in which it is ready.
         self._loaders: dict[int, EnsembleLoader] = {}
         self._loaded: dict[int, LoadedEnsemble] = {}
+        # By ensemble id and version, in ascending order: what is loaded, and is above the applied version.
+        self._unapplied: dict[int, dict[int, tuple[LoadedEnsemble, Catalog]]] = {}
 
     def close(self) -> None:
         for loader in self._loaders.values():
             loader.close()
 
     def find_ensemble(self, name: str | None) -> LoadedEnsemble | None:
-        """Return the last loaded version of the ensemble `name`, or of the promoted one. Raises NotFoundError."""
+        """Return the last applied version of the ensemble `name`, or of the promoted one. Raises NotFoundError."""
         return self.promoted if name is None else self._loaded.get(self.catalog.get_ensemble(name).id)
 
     def list_loaded_ensemble_ids(self) -> tuple[int, ...]:
@@ -96,7 +98,6 @@ class VersionLoader:
 
     def add_version(self, header: VersionHeader, pages: Mapping[int, VoterPage]) -> bool:
         """Start to load a committed version. Return False, and do nothing, if `pages` lacks a changed page."""
-        self._lease.observe_version(header.version)
         if header.version <= self._latest.version:
             return True
         changed_indexes = self.list_changed_pages(header)
@@ -138,14 +139,31 @@ class VersionLoader:
         threshold = self._default_threshold if version.threshold is None else version.threshold
         shard_count = definition.specification.ensemble.shard_count
         served = ServedVersion(version.version, ensemble.voter_count, shard_count, threshold, definition.name)
-        loaded = self._loaded[ensemble_id] = LoadedEnsemble(ensemble_id, served, ensemble)
-        is_applied = ensemble_id == catalog.promoted_id and version.version > self._lease.applied_version
-        if is_applied:
-            self.promoted, self.catalog = loaded, catalog
-            self._lease.apply_version(version.version, read_lease_clock())
-            self._close_deleted_ensembles()
-        if is_applied or previous is None:
-            _call_listeners(self.progress_listeners)
+        loads = self._unapplied.setdefault(ensemble_id, {})
+        loads[version.version] = LoadedEnsemble(ensemble_id, served, ensemble), catalog
+        if ensemble_id == catalog.promoted_id:
+            self._lease.record_load(version.version)
+        for old_version in list(loads)[:-MAX_INACTIVE_VERSION_COUNT]:
+            if old_version not in self._lease.loaded_versions:
+                del loads[old_version]
+        self._apply_loads(self._lease.select_applicable_version())
+
+    def apply_permitted_version(self) -> None:
+        """Call this when a majority has answered a round."""
+        if (version := self._lease.select_applicable_version()) > self._lease.applied_version:
+            self._apply_loads(version)
+
+    def _apply_loads(self, applied_version: int) -> None:
+        """No ensemble answers from a version above `applied_version`, which the grantors may not know (I7)."""
+        for ensemble_id, loads in self._unapplied.items():
+            for version in [item for item in loads if item <= applied_version]:
+                loaded, catalog = loads.pop(version)
+                self._loaded[ensemble_id] = loaded
+                if ensemble_id == catalog.promoted_id and version == applied_version:
+                    self.promoted, self.catalog = loaded, catalog
+        self._lease.apply_version(applied_version)
+        self._close_deleted_ensembles()
+        _call_listeners(self.progress_listeners)
         _call_listeners(self.load_listeners)
 
     def _close_deleted_ensembles(self) -> None:
@@ -154,6 +172,7 @@ class VersionLoader:
             if ensemble_id <= self.catalog.last_id and self.catalog.find_ensemble(ensemble_id) is None:
                 self._loaders.pop(ensemble_id).close()
                 self._loaded.pop(ensemble_id, None)
+                self._unapplied.pop(ensemble_id, None)
 
     def _record_prefetch(self, ensemble_id: int) -> None:
         if ensemble_id == self.catalog.promoted_id:

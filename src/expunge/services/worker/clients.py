@@ -1,18 +1,21 @@
-"""The leader, the ledger and the stores as a worker reaches them: through the relay of any node."""
+"""The leader, the grantors, the ledger and the stores as a worker reaches them: through the relay of any node."""
 
 import asyncio
+import contextlib
 import secrets
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Collection, Sequence
 
 from expunge.config import NodeConfig
+from expunge.control.grantor import LeaseReply, RenewLease
 from expunge.control.replicas import get_layout, get_placement_group
 from expunge.errors import DiskFullError, ExpungeError, ObjectUnavailableError, UnauthorizedError, UnavailableError
 from expunge.formats import ByteRange, LedgerHead, ObjectReference
 from expunge.protocol import Reply, Request
+from expunge.services.grantor.client import ROUND_TIMEOUT_SECONDS
 from expunge.services.leader_client import RETRY_DELAY_SECONDS
 from expunge.services.node_ledger import ReadCachedAncestors
-from expunge.services.worker.protocol import GetObjectRange, PutObject, ReadServingKeys
+from expunge.services.worker.protocol import GetObjectRange, PutObject, ReadServingKeys, RelayRound
 from expunge.storage.ledger_protocol import LedgerItem
 from expunge.storage.objects import Buffer, compute_digest
 from expunge.transport.quorum import QuorumError, gather_quorum
@@ -21,7 +24,7 @@ from expunge.transport.rpc import RpcPool
 MAX_RELAY_COUNT = 3
 # Above the duration of a long poll, and far enough below the leader's timeouts that a frozen relay costs no job.
 LEADER_HEDGE_SECONDS = 1
-SYNC_HEDGE_SECONDS = 0.2
+SERVING_HEDGE_SECONDS = 0.2
 OBJECT_HEDGE_SECONDS = 2
 CALL_TIMEOUT_SECONDS = 60
 # A transfer extends its hedge delay and its timeout at this rate. Many slots share a worker's network interface.
@@ -102,6 +105,23 @@ class RelayedLedger:
         return await self._relay.call(ReadCachedAncestors(after_sequence, head))
 
 
+class RelayedGrantors:
+    """Implements `GrantorCaller`. The relay calls every grantor, whatever `node_names` says."""
+
+    def __init__(self, relay: RelayClient) -> None:
+        self._relay = relay
+
+    def start_calls(
+        self, request: RenewLease, handle_reply: Callable[[LeaseReply], None], node_names: Collection[str] | None
+    ) -> list[asyncio.Task[None]]:
+        async def call_relay() -> None:
+            with contextlib.suppress(ExpungeError):
+                for reply in await self._relay.call(RelayRound(request), SERVING_HEDGE_SECONDS, ROUND_TIMEOUT_SECONDS):
+                    handle_reply(reply)
+
+        return [asyncio.create_task(call_relay())]
+
+
 class RelayedMetadata:
     """Implements `MetadataReader`."""
 
@@ -109,7 +129,7 @@ class RelayedMetadata:
         self._relay = relay
 
     async def read(self, keys: Sequence[str]) -> list[bytes | None]:
-        return await self._relay.call(ReadServingKeys(list(keys)), SYNC_HEDGE_SECONDS)
+        return await self._relay.call(ReadServingKeys(list(keys)), SERVING_HEDGE_SECONDS)
 
 
 class RelayedObjectStore:

@@ -7,6 +7,7 @@ import msgspec
 from msgspec import Meta, Struct
 
 from expunge.config import Config
+from expunge.control.grantor import LeaseReply, RenewLease
 from expunge.errors import InvalidInputError
 from expunge.formats import ByteRange, ClusterIdentity, ObjectReference
 from expunge.protocol import Request
@@ -69,9 +70,15 @@ class PutObject(BulkRequest[ObjectReference], frozen=True):
 
 
 class ReadServingKeys(Request[list[bytes | None]], frozen=True):
-    """A predictor's sync (I5): `MetadataStore.read` of the version, its voters or a registration."""
+    """`MetadataStore.read` of the version or its voters."""
 
     keys: list[str]
+
+
+class RelayRound(Request[list[LeaseReply]], frozen=True):
+    """Send `request` to every grantor. The relay never caches or merges rounds, because each must start anew (I7)."""
+
+    request: RenewLease
 
 
 class GetTokenDigests(Request[TokenDigests], frozen=True):

@@ -1,6 +1,6 @@
 """Everything that `worker_token` permits. Each store answers these calls, and a worker connects to nothing else.
 
-A worker therefore needs no credential for the controllers, the ledger, the metadata store or the bucket.
+A worker therefore needs no credential for the controllers, the grantors, the ledger, the metadata store or the bucket.
 """
 
 import asyncio
@@ -12,6 +12,7 @@ from expunge.errors import ForbiddenError
 from expunge.formats import ObjectReference, parse_shard_group
 from expunge.protocol import Reply, Request
 from expunge.services.authorization import Authorizer, TokenDigests
+from expunge.services.grantor.client import GrantorClient
 from expunge.services.identity import create_identity
 from expunge.services.leader_client import LeaderClient
 from expunge.services.node_ledger import NodeLedger, ReadCachedAncestors
@@ -20,6 +21,7 @@ from expunge.services.worker.protocol import (
     GetTokenDigests,
     PutObject,
     ReadServingKeys,
+    RelayRound,
     derive_relay_token,
 )
 from expunge.storage.metadata import MetadataStore
@@ -35,10 +37,8 @@ LEADER_REQUEST_TYPES: tuple[type[Request[Any]], ...] = (
     protocol.CommitCheckpoints,
     protocol.FinishShardJob,
     protocol.FailJob,
-    protocol.RegisterPredictor,
     protocol.ReleasePredictor,
     protocol.PollVersion,
-    protocol.GetVersionBound,
 )
 SERVING_KEY_PREFIX = "serving/"
 LEADER_TIMEOUT_SECONDS = 2
@@ -58,6 +58,7 @@ class WorkerRelay:
         self._leader = LeaderClient(pool, settings)
         # In a wave, hundreds of slots ask for the same entries, and the ledger must stay free for acknowledgments.
         self._ledger = NodeLedger(pool, open_quorum_view(settings), settings.node)
+        self._grantors = GrantorClient(pool, open_quorum_view(settings))
         self._metadata_store: MetadataStore | None = None
 
     def get_handlers(self) -> dict[type[Request[Any]], Handler]:
@@ -67,6 +68,7 @@ class WorkerRelay:
             PutObject: self._put_object,
             ReadCachedAncestors: lambda request: self._ledger.read_ancestors(request.after_sequence, request.head),
             ReadServingKeys: self._read_serving_keys,
+            RelayRound: lambda round_: self._grantors.collect_replies(round_.request),
             GetTokenDigests: self._get_token_digests,
         }
 
@@ -75,7 +77,7 @@ class WorkerRelay:
             await self._metadata_store.close()
 
     async def _call_leader(self, request: Request[Reply]) -> Reply:
-        if isinstance(request, protocol.PollJobs | protocol.RegisterPredictor) and not protocol.is_worker_name(
+        if isinstance(request, protocol.PollJobs | protocol.PollVersion) and not protocol.is_worker_name(
             request.node_name
         ):
             raise ForbiddenError(f"a worker's name must start with {protocol.WORKER_NAME_PREFIX!r}")

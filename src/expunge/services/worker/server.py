@@ -18,6 +18,7 @@ from expunge.services.trainer.audit_ledger import AuditLedger
 from expunge.services.trainer.server import Trainer
 from expunge.services.worker.clients import (
     RelayClient,
+    RelayedGrantors,
     RelayedLeader,
     RelayedLedger,
     RelayedMetadata,
@@ -57,7 +58,10 @@ class WorkerServices:
         relay = self._create_relay_client(settings)
         authorizer = DigestAuthorizer(await _fetch_token_digests(relay))
         leader, metadata, objects = RelayedLeader(relay), RelayedMetadata(relay), RelayedObjectStore(relay)
-        predictor = Predictor(settings, leader, metadata, objects, relay.pool, limits, WaitLimits(), authorizer)
+        grantors = RelayedGrantors(relay)
+        predictor = Predictor(
+            settings, leader, grantors, metadata, objects, relay.pool, limits, WaitLimits(), authorizer
+        )
         async with asyncio.TaskGroup() as tasks:
             refresh = tasks.create_task(_follow_token_rotations(relay, authorizer))
             await predictor.serve(stop)

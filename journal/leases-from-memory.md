@@ -1,0 +1,87 @@
+# Leases from memory, and versions that are active only once they are loaded
+
+## The problem
+
+In 0.2.0 a lease was a read of etcd through consensus, and took effect only at the newest committed version. Safety needs neither.
+Two tests of `tests/system/test_uninterrupted_predictions.py` show it, with a lease of 2 s:
+
+| Fault | 0.2.0 | Now |
+|---|---|---|
+| Every etcd member frozen for 12 s | 503 on nodes and on a worker | Every request answered, with and without a token |
+| An erasure commits a version whose models no process has | 503 once the lease ends | The last version is served, and the erasure stays `queued` |
+
+## The design
+
+`docs/architecture.md` describes it. A grantor on each member of the quorum holds `min_version`, `max_version`, a countdown and
+the grants, in memory. It replaces the syncs, the registrations in etcd, the leader's own lease and its version checks. The rules
+had been model-checked within small bounds before any code was written. What follows is what that model left open.
+
+### Which version the predictors load
+
+A version becomes active when half of the predictors hold exactly that one. "That one or a later one" would let a predictor that
+holds only a later version propose it, which stops everybody else if only it can load that.
+
+But a loader skips the versions that arrive during a load, and each predictor skips different ones. `measure_longest_wait` in
+`tests/control/test_activation.py` commits a version every 20 ms for 30 s, with load times within 50% of a mean. The longest wait
+for an activation, in simulated seconds:
+
+| Predictors | Mean load | Every version is offered | One offer, replaced after 0.25 s | One offer, and the 0.25 s double |
+|---|---|---|---|---|
+| 3 | 0.1 s | 0.86 | 0.16 | 0.16 |
+| 16 | 0.02 s | 0.04 | 0.04 | 0.04 |
+| 16 | 0.1 s | 10.2 | 0.15 | 0.15 |
+| 100 | 0.1 s | never | 0.13 | 0.13 |
+| 16 | 0.5 s | never | 3.35 | 0.72 |
+| 16 | 2 s | never | never | 5.03 |
+
+So the leader offers one version at a time. It cannot wait for ever for an offer, because the next version may drop the very model
+that nobody can read. Holding back groups of models would not have been enough, since fences are committed at once.
+
+### One `min_version` at a time
+
+A grant needs `confirmed_version >= min_version`. If the leader raised that with every activation, a predictor that is always one
+version behind in a stream of erasures would never be granted anything, although every acknowledgment waits for it anyway. The leader
+therefore requires the next version only once the last is enforced, or near a deadline. The cost is one more round trip to the
+grantors, and only when two enforcements overlap.
+
+### What clients took for granted
+
+A request without a token used to get the committed version. It now gets at least every earlier reply's, which is all that P3
+says. But programs wait for `retrained`, `is_settled` or the reply to a promotion, and then predict; and the SDK sends the status's
+`version` as its token, which would fail its requests exactly when that version cannot be loaded.
+
+- `retrained` waits until a predictor has applied the version. A majority of the grantors then has it.
+- Replies to status requests and to changes of the catalog are held until then, for 1 s at most.
+- A status that has waited in vain has `is_version_served` and `is_settled` false, and the SDK does not take its version.
+
+The first attempt reported the active version in the status. The fault harness rejected that as a breach of P5: the shards' digests
+in the same reply were those of the committed version.
+
+### Polls beside the commit
+
+The leader applies no request during a commit. The path from a commit to its acknowledgment passes the leader twice more than it
+did (loaded, enforced), and each pass would have waited for up to two commits. The polls of predictors and grantors change nothing
+durable, so they are answered from a snapshot of the last commit at any time.
+
+### Restarts
+
+- A restarted grantor reports nothing for 1.05 leases. That counts from when it bound its port, and not from its first update: its
+  predecessor held the port. A starting cluster spends most of that time starting.
+- `lease_seconds` may have been lowered. The leader commits each grantor's setting before it may grant, and returns the old one.
+- A worker outlives its cluster. If the cluster returns with lower versions, that worker's proposal would raise `max_version` for
+  ever, and its confirmed version would get it a lease. A grantor refuses a version above the committed one that it knows, unless that
+  predictor already has one of its grants. Refusing it always is the design in which only the leader raises `max_version`.
+
+### A new port
+
+Every released port belongs to a process that blocks on a disk (supervisor, store, ledger, controller, etcd), or computes for tens of
+milliseconds (reducer). Passing connections from one of those to the grantor would make each reconnection depend on it. So the
+grantor has port `base_port` + 9, and the upgrade has a step for it. `cluster.json` lists grantors apart: the SDK of 0.2.0 refuses an
+unknown role, and under `controller` or `store`, a script that stops that role everywhere would now stop predictions.
+
+## Mistakes
+
+- A new leader activated the committed version at once, loaded or not. "No erasure is due" was version 0, and "nothing is active"
+  was -1. 2,000 seeds missed it, because the checker excused every predictor for a while after a failover. A scripted test found it.
+- The first checker saw a trap only when a predictor happened to ask at the right moment, and 300 seeds missed three traps of P6 and
+  one of a lowered lease. It now asks, after each update, whether any majority *would* grant too much.

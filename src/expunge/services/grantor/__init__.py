@@ -1,0 +1,1 @@
+"""The grantor process, and its client."""

@@ -1,0 +1,93 @@
+"""The grantor process, which drives `control/grantor.py`.
+
+It is a process of its own, so that no disk, no commit and no restart of a controller can delay a lease.
+"""
+
+import asyncio
+import contextlib
+import logging
+import math
+
+from expunge.config import ProcessSettings
+from expunge.control.grantor import Grantor, LeaseReply, RenewLease
+from expunge.errors import ExpungeError
+from expunge.protocol import GrantorReport, PollGrantor
+from expunge.services.clock import read_clock
+from expunge.services.leader_client import LeaderCaller, LeaderClient
+from expunge.transport.rpc import RpcPool, RpcServer
+
+logger = logging.getLogger(__name__)
+
+RETRY_DELAY_SECONDS = 0.05
+# A linearizable poll waits for a commit, which a slow disk may delay for seconds.
+POLL_TIMEOUT_SECONDS = 10
+
+
+class GrantorService:
+    def __init__(self, node_name: str, lease_seconds: float, leader: LeaderCaller) -> None:
+        self._grantor = Grantor(node_name, lease_seconds, read_clock())
+        self._leader = leader
+        # The report of the newest poll, and the number of the task that sent it.
+        self._report = GrantorReport()
+        self._poller_number = 0
+        self._may_have_changed = asyncio.Event()
+
+    def renew_lease(self, request: RenewLease) -> asyncio.Future[LeaseReply]:
+        reply: asyncio.Future[LeaseReply] = asyncio.get_running_loop().create_future()
+        reply.set_result(self._grantor.renew_lease(request, read_clock()))
+        if request.confirmed_version > self._report.enforced_version < self._grantor.min_version:
+            self._may_have_changed.set()
+        return reply
+
+    async def follow_leader(self) -> None:
+        """Run until cancelled. A new report starts a new poll at once, because an acknowledgment waits for it."""
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._poll_leader(self._poller_number))
+            while True:
+                self._may_have_changed.clear()
+                now = read_clock()
+                if (report := self._grantor.create_report(now)) != self._report:
+                    self._report, self._poller_number = report, self._poller_number + 1
+                    tasks.create_task(self._poll_leader(self._poller_number))
+                delay_seconds = self._grantor.find_next_report_time(now) - now
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(None if delay_seconds == math.inf else max(delay_seconds, 0.001)):
+                        await self._may_have_changed.wait()
+
+    async def _poll_leader(self, poller_number: int) -> None:
+        """A superseded poll is not cancelled, because only a call that stays unanswered detects a frozen leader."""
+        while poller_number == self._poller_number:
+            sent_time = read_clock()
+            poll = self._grantor.create_poll(sent_time)
+            self._report = poll.report
+            self._may_have_changed.set()
+            try:
+                await self._send_poll(poll, sent_time)
+            except ExpungeError as error:
+                logger.debug("a poll failed: %s", error)
+                await asyncio.sleep(RETRY_DELAY_SECONDS)
+        self._may_have_changed.set()
+
+    async def _send_poll(self, poll: PollGrantor, sent_time: float) -> None:
+        update, previous = await self._leader.call(poll, POLL_TIMEOUT_SECONDS), self._grantor.update
+        self._grantor.apply_update(poll, sent_time, update, read_clock())
+        if self._grantor.update is update and (previous is None or previous.generation != update.generation):
+            logger.info("granting leases", extra={"generation": update.generation, "version": update.committed_version})
+
+
+async def run_grantor(settings: ProcessSettings, stop: asyncio.Event) -> None:
+    node, config = settings.node, settings.config
+    pool = RpcPool(settings.secrets.internal_token, config.cluster.tls)
+    tokens = settings.secrets.list_accepted_values("internal_token")
+    server = RpcServer(tokens, config.cluster.tls, {RenewLease: lambda request: service.renew_lease(request)})
+    try:
+        # The grantor's start time must follow the end of its predecessor, which held the port.
+        await server.start(node.host, node.get_port("grantor"))
+        service = GrantorService(node.name, config.serving.lease_seconds, LeaderClient(pool, settings))
+        async with asyncio.TaskGroup() as tasks:
+            following = tasks.create_task(service.follow_leader())
+            await stop.wait()
+            following.cancel()
+    finally:
+        await server.close()
+        await pool.close()

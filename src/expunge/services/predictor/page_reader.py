@@ -1,0 +1,81 @@
+"""Reads the committed version from the metadata store, when the grantors require one that no leader has sent."""
+
+import asyncio
+import logging
+
+import msgspec
+
+from expunge.control.lease import Lease
+from expunge.errors import UnavailableError
+from expunge.formats import VERSION_KEY, VersionHeader, VoterPage, get_voter_page_key
+from expunge.services.predictor.committed_versions import EMPTY_PAGE
+from expunge.services.predictor.rounds import RoundRunner
+from expunge.services.predictor.versions import VersionLoader
+from expunge.storage.metadata import MetadataReader
+
+logger = logging.getLogger(__name__)
+
+# A leader gets this long to send the version. The store has only the latest, which may never become active.
+READ_DELAY_SECONDS = 0.1
+READ_TIMEOUT_SECONDS = 2
+
+
+def decode_header(value: bytes | None) -> VersionHeader:
+    return VersionHeader(0, []) if value is None else msgspec.msgpack.decode(value, type=VersionHeader)
+
+
+class PageReader:
+    def __init__(self, lease: Lease, loader: VersionLoader, rounds: RoundRunner, store: MetadataReader) -> None:
+        self._lease = lease
+        self._loader = loader
+        self._store = store
+        self._is_read_due = asyncio.Event()
+        # A model of the known version may have been swept, in which case a later version exists.
+        self._failed_version: int | None = None
+        rounds.finish_listeners.append(self._request_read)
+        loader.failure_listeners.append(self._record_failure)
+
+    async def read_required_versions(self) -> None:
+        """Run until cancelled."""
+        while True:
+            await self._is_read_due.wait()
+            known_version = self._loader.get_known_version()
+            await asyncio.sleep(READ_DELAY_SECONDS)
+            self._is_read_due.clear()
+            if self._loader.get_known_version() == known_version and self._is_version_missing():
+                self._failed_version = None
+                try:
+                    async with asyncio.timeout(READ_TIMEOUT_SECONDS):
+                        await self._read_version()
+                except (UnavailableError, TimeoutError) as error:
+                    logger.warning("cannot read version %d: %r", self._lease.required_version, error)
+            self._request_read()
+
+    def _is_version_missing(self) -> bool:
+        lease, known_version = self._lease, self._loader.get_known_version()
+        has_failed = self._failed_version == known_version and lease.required_version > lease.applied_version
+        return lease.required_version > known_version or has_failed
+
+    def _request_read(self) -> None:
+        if self._is_version_missing():
+            self._is_read_due.set()
+
+    def _record_failure(self) -> None:
+        self._failed_version = self._loader.get_known_version()
+        self._request_read()
+
+    async def _read_version(self) -> None:
+        header = await self._read_pages([])
+        if header is not None and (header := await self._read_pages(self._loader.list_changed_pages(header))):
+            # More pages changed between the two reads.
+            await self._read_pages(list(range(len(header.page_versions))))
+
+    async def _read_pages(self, page_indexes: list[int]) -> VersionHeader | None:
+        """Start to load the committed version, or return its header if it needs other pages than `page_indexes`."""
+        header_value, *page_values = await self._store.read([VERSION_KEY, *map(get_voter_page_key, page_indexes)])
+        pages = {
+            index: EMPTY_PAGE if value is None else msgspec.msgpack.decode(value, type=VoterPage)
+            for index, value in zip(page_indexes, page_values, strict=True)
+        }
+        header = decode_header(header_value)
+        return None if self._loader.add_version(header, pages) else header

@@ -1,0 +1,180 @@
+"""Runs the rounds that renew the lease (I5), switch versions (I6), and admit the requests without a token (I7)."""
+
+import asyncio
+import functools
+import logging
+import math
+from collections.abc import Callable
+
+from expunge.control.grantor import LeaseReply
+from expunge.control.lease import Lease, Round
+from expunge.services.clock import read_lease_clock
+from expunge.services.grantor.client import GrantorCaller
+from expunge.services.predictor.versions import VersionLoader
+
+logger = logging.getLogger(__name__)
+
+MIN_ROUND_INTERVAL_SECONDS = 0.002
+MAX_CLUSTER_ROUNDS_PER_SECOND = 5000
+# An unanswered round is followed by another after this delay, which doubles with each one in a row.
+MIN_HEDGE_DELAY_SECONDS = 0.01
+MAX_HEDGE_DELAY_SECONDS = 0.2
+RELEASE_TIMEOUT_SECONDS = 0.5
+# A predictor that is behind the others for this long counts as stopped, because requests then time out.
+MAX_LAG_SECONDS = 2
+
+
+class RoundRunner:
+    """Runs rounds back to back while any is requested. A slow or failed round is overtaken by a later one.
+
+    A round for a request calls only the last majority that answered, which saves a third or two fifths of the calls.
+    Every other round calls all grantors.
+    """
+
+    def __init__(self, lease: Lease, loader: VersionLoader, grantors: GrantorCaller) -> None:
+        # Called when a majority has answered a round.
+        self.finish_listeners: list[Callable[[], None]] = []
+        # Called when the predictor gains or loses its lease, and when `stop_reason` changes.
+        self.state_listeners: list[Callable[[], None]] = []
+        self.has_lease = False
+        self.stop_reason: str | None = None
+        self.late_count = 0
+        self._lease = lease
+        self._loader = loader
+        self._grantors = grantors
+        self._calls: set[asyncio.Task[None]] = set()
+        self._min_interval_seconds = MIN_ROUND_INTERVAL_SECONDS
+        self._requested_number = self._finished_number = 0
+        self._last_start_time = self._last_renewal_time = -math.inf
+        self._hedge_seconds = MIN_HEDGE_DELAY_SECONDS
+        self._majority_names: list[str] | None = None
+        # The confirmed and the proposed version of the last round.
+        self._sent_versions: tuple[int, int] | None = None
+        self._timer: asyncio.TimerHandle | None = None
+        self._timer_time = math.inf
+        self._is_running = self._has_served = False
+        self._start_time = self._current_time = read_lease_clock()
+        self._logged_reason: str | None = None
+        loader.progress_listeners.append(self.report_progress)
+
+    def set_predictor_count(self, predictor_count: int) -> None:
+        """Limit this process to its share of the cluster's round rate."""
+        self._min_interval_seconds = max(MIN_ROUND_INTERVAL_SECONDS, predictor_count / MAX_CLUSTER_ROUNDS_PER_SECOND)
+
+    def start_renewals(self) -> None:
+        self._is_running = True
+        self._schedule_round()
+
+    def stop_rounds(self) -> None:
+        self._is_running = False
+        if self._timer is not None:
+            self._timer.cancel()
+
+    async def release_lease(self) -> None:
+        """Stop answering, and tell the grantors. If they do not hear, acknowledgments wait for one lease at most."""
+        self._calls.update(self._grantors.start_calls(self._lease.release_lease(), lambda _: None, None))
+        await asyncio.wait(self._calls, timeout=RELEASE_TIMEOUT_SECONDS)
+        for call in self._calls:
+            call.cancel()
+
+    def request_round(self) -> None:
+        """Make sure that a round starts after this call, and retry until a majority answers one."""
+        if self._requested_number <= self._lease.started_round_number:
+            self._requested_number = self._lease.started_round_number + 1
+            self._schedule_round()
+
+    def report_progress(self) -> None:
+        """Propose or confirm a version at once. The rate of versions bounds that of these rounds."""
+        if self._is_running and self._sent_versions != (
+            self._loader.get_confirmed_version(),
+            self._lease.select_proposal(),
+        ):
+            self._start_round(read_lease_clock(), calls_all=True)
+            self._schedule_round()
+
+    def _schedule_round(self) -> None:
+        """Start the next round if it is due, and set the timer for the one after."""
+        while self._is_running:
+            now = read_lease_clock()
+            is_unanswered = self._finished_number < self._lease.started_round_number
+            due_time = renewal_time = self._last_renewal_time + self._lease.get_renewal_interval_seconds(now)
+            if is_unanswered:
+                due_time = self._last_start_time + max(self._min_interval_seconds, self._hedge_seconds)
+            elif self._requested_number > self._finished_number:
+                due_time = min(due_time, self._last_start_time + self._min_interval_seconds)
+            if now < due_time:
+                self._set_timer(due_time, now)
+                return
+            if is_unanswered:
+                self.late_count += self._hedge_seconds == MAX_HEDGE_DELAY_SECONDS
+                self._hedge_seconds = min(2 * self._hedge_seconds, MAX_HEDGE_DELAY_SECONDS)
+            self._start_round(now, calls_all=is_unanswered or now >= renewal_time)
+
+    def _set_timer(self, due_time: float, now: float) -> None:
+        """A timer that is too early stays, and then sets the next."""
+        if due_time < self._timer_time:
+            if self._timer is not None:
+                self._timer.cancel()
+            # uvloop rounds a delay to whole milliseconds, and would spin on one that rounds to 0.
+            self._timer = asyncio.get_running_loop().call_later(max(due_time - now, 0.001), self._handle_timer)
+            self._timer_time = due_time
+
+    def _handle_timer(self) -> None:
+        self._timer, self._timer_time = None, math.inf
+        self._schedule_round()
+
+    def _start_round(self, now: float, calls_all: bool) -> None:
+        round_ = self._lease.start_round(self._loader.get_confirmed_version(), now)
+        self._sent_versions = (round_.request.confirmed_version, round_.request.proposed_version)
+        node_names = None if calls_all else self._majority_names
+        self._last_start_time = now
+        if node_names is None:
+            self._last_renewal_time = now
+        handle_reply = functools.partial(self._handle_reply, round_, node_names is None)
+        for call in self._grantors.start_calls(round_.request, handle_reply, node_names):
+            self._calls.add(call)
+            call.add_done_callback(self._calls.discard)
+
+    def _handle_reply(self, round_: Round, has_called_all: bool, reply: LeaseReply) -> None:
+        lease = self._lease
+        had_admitted = lease.has_checked_since(round_.number - 1)
+        if not self._is_running or not lease.record_reply(round_, reply, read_lease_clock()):
+            return
+        self._loader.apply_permitted_version()
+        has_admitted = lease.has_checked_since(round_.number - 1)
+        if has_called_all and has_admitted and not had_admitted:
+            replies = round_.replies.values()
+            self._majority_names = [item.node_name for item in replies if item.max_version <= lease.applied_version]
+        # The grantors that were not called may require a lower version.
+        if (has_called_all or has_admitted) and round_.number > self._finished_number:
+            self._finished_number, self._hedge_seconds = round_.number, MIN_HEDGE_DELAY_SECONDS
+        if not self.has_lease:
+            self.update_stop_reason()
+        self.report_progress()
+        self._schedule_round()
+        for listener in self.finish_listeners:
+            listener()
+
+    def update_stop_reason(self) -> None:
+        """Call this periodically."""
+        lease, now = self._lease, read_lease_clock()
+        if lease.required_version <= lease.applied_version:
+            self._current_time = now
+        has_lease, reason = lease.is_held(now), None
+        if not has_lease:
+            reason = lease.describe_lapse(self._loader.get_confirmed_version())
+        elif now >= self._current_time + MAX_LAG_SECONDS:
+            reason = "the version that the other predictors serve is not loaded"
+        self._has_served |= has_lease
+        if reason != self._logged_reason and (self._has_served or now > self._start_time + lease.lease_seconds):
+            self._logged_reason = reason
+            versions = {"applied_version": lease.applied_version, "required_version": lease.required_version}
+            if reason is None:
+                logger.info("answering predictions", extra=versions)
+            else:
+                logger.error("refusing predictions, because %s", reason, extra=versions)
+        state = (has_lease, reason if self._has_served else None)
+        if state != (self.has_lease, self.stop_reason):
+            self.has_lease, self.stop_reason = state
+            for listener in self.state_listeners:
+                listener()

@@ -1,0 +1,66 @@
+"""Activation under a stream of versions, with predictors that skip those that arrive during a load."""
+
+import random
+
+import pytest
+
+from expunge.control import activation
+from expunge.control.activation import PredictorRegistry, VersionActivator, VersionSnapshot
+from expunge.control.lease import NO_VERSION, Lease
+from expunge.formats import VersionHeader
+from tests.support.control import create_version_poll
+
+STEP_SECONDS = 0.01
+STREAM_SECONDS = 30
+
+
+class SkippingPredictor:
+    def __init__(self, name, generator, load_seconds):
+        self.lease, self.known_version = Lease(name, 5), 0
+        self._generator, self._load_seconds = generator, load_seconds
+        self._loading_version, self._load_end_time = 0, 0.0
+
+    def advance_load(self, now):
+        if now >= self._load_end_time:
+            self.lease.record_load(self._loading_version)
+            if self.known_version > self._loading_version:
+                self._loading_version = self.known_version
+                self._load_end_time = now + self._generator.uniform(0.5, 1.5) * self._load_seconds
+        self.lease.apply_version(self.lease.select_proposal())
+
+    def create_poll(self):
+        lease = self.lease
+        fields = {"known_version": self.known_version, "loaded_versions": lease.loaded_versions}
+        return create_version_poll(lease.applied_version, lease.predictor_id, **fields)
+
+
+def measure_longest_wait(predictor_count, load_seconds, commit_interval_seconds, seed=0):
+    """Return the longest time for which a committed version was ahead of the active one, without an activation."""
+    generator, registry = random.Random(seed), PredictorRegistry()
+    activator = VersionActivator(registry, predictor_count, 0)
+    predictors = [SkippingPredictor(str(index), generator, load_seconds) for index in range(predictor_count)]
+    longest_seconds = 0
+    for step in range(round(STREAM_SECONDS / STEP_SECONDS)):
+        now = step * STEP_SECONDS
+        if (version := 1 + int(now / commit_interval_seconds)) > activator.committed_version:
+            activator.record_commit(VersionSnapshot(VersionHeader(version, []), {}), now)
+        for predictor in predictors:
+            predictor.advance_load(now)
+            registry.record_poll(poll := predictor.create_poll(), now)
+            if update := activator.answer_poll(poll, [], False, now):
+                predictor.known_version = max(predictor.known_version, update.header.version)
+                predictor.lease.record_activation(update.active_version)
+        activator.advance_versions(NO_VERSION, now)
+        longest_seconds = max(longest_seconds, now - activator.waiting_since)
+    return longest_seconds
+
+
+@pytest.mark.parametrize("load_seconds", [0.1, 2])
+def test_versions_become_active_although_they_arrive_faster_than_they_load(load_seconds):
+    assert measure_longest_wait(16, load_seconds, 0.02) < 4 * load_seconds
+
+
+def test_no_version_becomes_active_if_every_one_is_offered(monkeypatch):
+    monkeypatch.setattr(activation, "MIN_OFFER_SECONDS", 0)
+    monkeypatch.setattr(activation, "MAX_OFFER_COUNT", 100)
+    assert measure_longest_wait(16, 0.2, 0.02) > STREAM_SECONDS / 2

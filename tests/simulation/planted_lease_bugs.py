@@ -1,0 +1,148 @@
+"""Planted bugs in leases, activation and acknowledgment. Most are designs that look right."""
+
+import math
+from typing import Any, NamedTuple
+from unittest import mock
+
+from msgspec.structs import replace
+
+from expunge.control import grantor, lease
+from expunge.control.acknowledgment import GrantorTracker
+from expunge.control.activation import VersionActivator
+from expunge.control.grantor import Grantor
+from expunge.control.leader import Leader
+from expunge.control.lease import Lease
+from expunge.storage.commit_log import OLD_REGISTRATION_KEY_RANGE, CommitLog
+
+apply_update = Grantor.apply_update
+compute_enforced_version = Grantor.compute_enforced_version
+compute_granted_seconds = Grantor.compute_granted_seconds
+renew_lease = Grantor.renew_lease
+handle_serving_poll = Leader._handle_serving_poll
+
+
+class PlantedBug(NamedTuple):
+    # The properties whose violation shows the bug.
+    expected_properties: str
+    target: Any
+    attribute_name: str
+    replacement: Any
+    first_seed: int = 0
+
+    def plant_bug(self):
+        return mock.patch.object(self.target, self.attribute_name, self.replacement)
+
+
+def initialize_by_waiting(self, poll, sent_time, update, now):
+    """As in PaxosLease, a restarted grantor only waits until its grants have expired."""
+    is_initialized = self.update is not None
+    apply_update(self, poll, sent_time, update, now)
+    if not is_initialized:
+        self.min_version = update.min_version
+
+
+def initialize_from_peers(self, poll, sent_time, update, now):
+    """Both versions are the highest that another grantor of this run has."""
+    is_initialized = self.update is not None
+    apply_update(self, poll, sent_time, update, now)
+    if not is_initialized:
+        peers = [peer for peer in self.list_peers() if peer is not self]
+        self.min_version = self.max_version = max((peer.max_version for peer in peers), default=0)
+
+
+def answer_first_poll_at_once(leader, poll):
+    """The leader also answers before its commit, so it may have been deposed."""
+    handle_serving_poll(leader, poll)
+    if getattr(poll.request, "is_linearizable", False):
+        leader._serving_polls.append(poll)
+
+
+def forget_max_version(self, poll, sent_time, update, now):
+    is_initialized = self.update is not None
+    apply_update(self, poll, sent_time, update, now)
+    if not is_initialized:
+        self.max_version = update.min_version
+
+
+def report_before_old_grants_expire(self, now):
+    return compute_enforced_version(self, now) if now >= self._recovery_time else self.min_version
+
+
+def forget_longer_lease(self, poll, sent_time, update, now):
+    apply_update(self, poll, sent_time, update, now)
+    self._recovery_time = min(self._recovery_time, self._start_time + 1.05 * self._lease_seconds)
+
+
+def ignore_proposals(self, request, now):
+    """Only the leader raises `max_version`, with `min_version`."""
+    return renew_lease(self, replace(request, proposed_version=min(request.proposed_version, self.max_version)), now)
+
+
+def keep_versions_at_new_generation(self, poll, sent_time, update, now):
+    is_initialized, versions = self.update is not None, (self.min_version, self.max_version)
+    apply_update(self, poll, sent_time, update, now)
+    if is_initialized and self.update is update:
+        self.min_version, self.max_version = (max(version, update.min_version) for version in versions)
+
+
+def end_countdown_at_commit(self):
+    return self._requirements[-1].countdown_end_time if self._requirements else math.inf
+
+
+def join_running_round(self, arrival_round_number):
+    """Admit a request by the round that was in progress when it arrived."""
+    joined_numbers = vars(self).setdefault("joined_numbers", set())
+    if self._checked_round_number < arrival_round_number:
+        joined_numbers.add(arrival_round_number)
+    return self._checked_round_number >= arrival_round_number + (arrival_round_number not in joined_numbers)
+
+
+async def delete_old_registrations_only(log):
+    await log._write({}, [OLD_REGISTRATION_KEY_RANGE], log.position)
+
+
+LEASE_BUGS = {
+    "grantor_initializes_by_waiting": PlantedBug("P2 I6", Grantor, "apply_update", initialize_by_waiting),
+    "grantor_initializes_from_peers": PlantedBug("P2 P3 I6 I7", Grantor, "apply_update", initialize_from_peers),
+    "grantor_initializes_from_deposed_leader": PlantedBug(
+        "P2 P3 P6 I6 I7", Leader, "_handle_serving_poll", answer_first_poll_at_once
+    ),
+    "grantor_forgets_max_version": PlantedBug("P3 I7", Grantor, "apply_update", forget_max_version),
+    "report_before_old_grants_expire": PlantedBug(
+        "P2 I6", Grantor, "compute_enforced_version", report_before_old_grants_expire
+    ),
+    "grantor_forgets_longer_lease": PlantedBug("P2 I6", Grantor, "apply_update", forget_longer_lease),
+    "report_ignores_grants": PlantedBug("P2 I6", Grantor, "compute_enforced_version", lambda self, _: self.min_version),
+    "grant_below_min_version": PlantedBug(
+        "P2 I6",
+        Grantor,
+        "compute_granted_seconds",
+        lambda self, request, now: compute_granted_seconds(self, replace(request, confirmed_version=math.inf), now),
+    ),
+    "no_drift_margin": PlantedBug("P2 I6", grantor, "MAX_CLOCK_DRIFT", 0),
+    "only_leader_raises_max_version": PlantedBug("availability P7", Grantor, "renew_lease", ignore_proposals),
+    "countdown_ignored": PlantedBug("P6", Grantor, "compute_countdown_end", lambda *arguments: math.inf),
+    "countdown_from_reply": PlantedBug(
+        "P6", Grantor, "compute_countdown_end", lambda self, update, _, now: now + update.countdown_seconds
+    ),
+    "countdown_ends_at_commit": PlantedBug("P6", GrantorTracker, "_find_countdown_end", end_countdown_at_commit),
+    "queued_before_majority": PlantedBug("P6", GrantorTracker, "get_reported_commit_number", lambda self: math.inf),
+    "acknowledgment_without_reports": PlantedBug(
+        "P2 I6", GrantorTracker, "get_enforced_version", lambda self: self.min_version
+    ),
+    "quorum_change_without_handover": PlantedBug("P2 P3 P6 I6 I7", GrantorTracker, "has_handed_over", lambda *_: True),
+    "upgrade_without_wait": PlantedBug("P3 I7", CommitLog, "_retire_old_predictors", delete_old_registrations_only),
+    "activation_before_load": PlantedBug("availability", VersionActivator, "is_version_loaded", lambda *_: True),
+    "proposal_before_activation": PlantedBug(
+        "availability", Lease, "select_proposal", lambda self: self._find_loaded_version(math.inf)
+    ),
+    "version_applied_before_majority": PlantedBug("P3 I7", Lease, "select_applicable_version", Lease.select_proposal),
+    "lease_from_minority": PlantedBug("P2 P3 P6 I6 I7", lease, "compute_majority_size", lambda member_count: 1),
+    "lease_timed_from_reply": PlantedBug(
+        "P2 I6", Lease, "compute_expiry", lambda self, round_, granted_seconds, now: now + granted_seconds
+    ),
+    "no_lease_check": PlantedBug("P2 I6", Lease, "is_held", lambda self, now: self.applied_version > 0),
+    "no_round_without_token": PlantedBug("P3", Lease, "has_checked_since", lambda self, number: True),
+    "earlier_round_reused": PlantedBug("P3", Lease, "has_checked_since", join_running_round),
+    "token_ignored": PlantedBug("P3", Lease, "has_reached", lambda self, min_version: True),
+}
