@@ -17,9 +17,18 @@ from expunge.models.fused_ensemble import Fusion
 from expunge.models.registry import load_model
 from expunge.protocol import Request
 from expunge.services.node_ledger import EntryCache, NodeLedger, ReadCachedAncestors
+from expunge.services.reducer.known_voters import KnownVoters
 from expunge.services.reducer.sum_service import SumService
 from expunge.services.store.concurrency import repeat_forever
-from expunge.services.sums.protocol import EncodedStripe, GetClusterLayout, GetSum, ReduceStripe, SumModels, VoterSet
+from expunge.services.sums.protocol import (
+    EncodedStripe,
+    GetClusterLayout,
+    GetSum,
+    ReduceStripe,
+    StripeId,
+    SumModels,
+    VoterSet,
+)
 from expunge.services.sums.reducer_client import ReducerClient
 from expunge.services.sums.result_cache import ResultCache
 from expunge.services.worker.relay import list_relay_tokens
@@ -43,6 +52,7 @@ class Reducer:
         self._ledger = NodeLedger(pool, open_quorum_view(settings), None)
         self._entries = EntryCache(self._ledger)
         self._reducers = ReducerClient(pool, cluster.nodes)
+        self._known_voters = KnownVoters()
         # By ensemble id. A plug-in may import large libraries, so it is loaded only once a request needs it.
         self._services: ResultCache[int, SumService] = ResultCache(2 * MAX_ENSEMBLE_COUNT, MAX_ENSEMBLE_COUNT)
         handlers: dict[type[Request[Any]], Handler] = {
@@ -102,10 +112,12 @@ class Reducer:
         # A worker may send this request, and may not read records.
         if not all(is_model_key(voter.reference.key) for voter in request.voters):
             raise ForbiddenError("a voter's object is not a model")
-        return await (await self._find_service(request.voters)).get_sum(request.voters)
+        voters = self._known_voters.add_voters(request.voters)
+        return await (await self._find_service(voters)).get_sum(voters)
 
     async def _reduce_stripe(self, request: ReduceStripe) -> EncodedStripe:
-        return await (await self._find_service(request.stripe_id.voters)).reduce_stripe(request.stripe_id)
+        voters = await self._known_voters.resolve_voters(request.voters)
+        return await (await self._find_service(voters)).reduce_stripe(StripeId(voters, request.index, request.count))
 
     async def _sum_models(self, request: SumModels) -> EncodedStripe:
         return await (await self._find_service(request.stripe_id.voters)).sum_models(request.stripe_id)

@@ -7,18 +7,27 @@ P8: a sum is tainted like its models. It is never written to a disk, and leaves 
 """
 
 import asyncio
-import functools
 import logging
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from typing import Any, NamedTuple
 
 from expunge.config import NodeConfig
 from expunge.control.replicas import get_placement_group
-from expunge.errors import UnavailableError
+from expunge.errors import UnavailableError, UnreadableModelsError
+from expunge.formats import Voter
 from expunge.models.fused_ensemble import Fusion
+from expunge.models.weights import Buffer
 from expunge.services.model_reads import read_missing_models
+from expunge.services.reducer.known_voters import compute_voters_digest
 from expunge.services.reducer.partial_sums import PartialSum, derive_sum
-from expunge.services.sums.protocol import EncodedStripe, ReduceStripe, StripeId, SumModels, VoterSet
+from expunge.services.sums.protocol import (
+    EncodedStripe,
+    ReduceStripe,
+    StripeId,
+    SumModels,
+    UnknownVotersError,
+    VoterSet,
+)
 from expunge.services.sums.reducer_client import CallLevel, ReducerClient
 from expunge.services.sums.result_cache import ResultCache
 from expunge.services.sums.stripes import (
@@ -99,13 +108,16 @@ class SumService:
         return await self._encode_stripe(await self._get_own_stripe(stripe_id))
 
     async def _gather_stripes(self, voters: VoterSet) -> list[EncodedStripe]:
-        default_names = list(self._reducers.nodes)[:MAX_STRIPE_COUNT]
+        default_names, digest = list(self._reducers.nodes)[:MAX_STRIPE_COUNT], compute_voters_digest(voters)
 
         async def fetch_stripe(node: NodeConfig, index: int) -> tuple[int, EncodedStripe]:
             stripe_id = StripeId(voters, index, len(default_names))
             if node.name == self._node_name:
                 return index, await self.reduce_stripe(stripe_id)
-            encoded = await self._reducers.call_reducer(node, ReduceStripe(stripe_id))
+            try:
+                encoded = await self._reducers.call_reducer(node, ReduceStripe(digest, index, stripe_id.count))
+            except UnknownVotersError:
+                encoded = await self._reducers.call_reducer(node, ReduceStripe(voters, index, stripe_id.count))
             await self._decode_stripe(encoded, stripe_id)
             return index, encoded
 
@@ -138,19 +150,31 @@ class SumService:
 
     async def _get_own_stripe(self, stripe_id: StripeId) -> Stripe:
         key = StripeId(stripe_id.voters, 0, stripe_id.count)
-        split_sum = await self._partial_sums.get_result(key, functools.partial(self._compute_partial_sum, key))
+        split_sum = await self._partial_sums.get_result(key, lambda: self._read_and_sum_models(key))
         return split_sum.stripes[stripe_id.index]
 
-    async def _compute_partial_sum(self, stripe_id: StripeId) -> _SplitSum:
-        voters = stripe_id.voters
-        sums = [PartialSum({}, self._layout.zeros), *(item.partial_sum for item in self._partial_sums.results.values())]
+    def _list_partial_sums(self) -> list[PartialSum]:
+        return [PartialSum({}, self._layout.zeros), *(item.partial_sum for item in self._partial_sums.results.values())]
+
+    async def _read_and_sum_models(self, stripe_id: StripeId) -> _SplitSum:
+        voters, sums = stripe_id.voters, self._list_partial_sums()
         models = {voter: known.models[voter] for known in sums for voter in voters.intersection(known.models)}
-        await read_missing_models(voters, models, self._objects.get)
-        base = min(sums, key=lambda partial_sum: partial_sum.count_changes(voters))
+        try:
+            await read_missing_models(voters, models, self._objects.get)
+        except UnreadableModelsError:
+            # A retry then reads only the others, and the version without them needs exactly this sum.
+            readable_id = StripeId(frozenset(models), 0, stripe_id.count)
+            self._partial_sums.store_result(readable_id, await self._compute_partial_sum(models, stripe_id.count))
+            raise
+        return await self._compute_partial_sum(models, stripe_id.count)
+
+    async def _compute_partial_sum(self, models: Mapping[Voter, Buffer], stripe_count: int) -> _SplitSum:
+        voters = frozenset(models)
+        base = min(self._list_partial_sums(), key=lambda partial_sum: partial_sum.count_changes(voters))
 
         def derive_and_split_sum() -> _SplitSum:
             partial_sum = derive_sum(self._fusion, base, models)
-            return _SplitSum(partial_sum, self._layout.split_sum(partial_sum.accumulators, stripe_id.count))
+            return _SplitSum(partial_sum, self._layout.split_sum(partial_sum.accumulators, stripe_count))
 
         split_sum = await run_arithmetic(base.count_changes(voters) * self._layout.sum_bytes, derive_and_split_sum)
         try:

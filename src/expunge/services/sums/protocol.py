@@ -1,16 +1,23 @@
 """The calls that a reducer answers.
 
-A request names its voters in full, so it needs no earlier request, and any reducer can answer it. A call raises
+A request can name its voters in full, so it needs no earlier one, and any reducer can answer it. A call raises
 UnreadableModelsError if no copy of some models can be read, and OverloadedError if too many sums are in progress.
 """
 
 from expunge.catalog import Catalog
 from expunge.config import NodeConfig
+from expunge.errors import NotFoundError
 from expunge.formats import Message, Voter
 from expunge.protocol import Request
 from expunge.transport.rpc import BulkRequest
 
 VoterSet = frozenset[Voter]
+
+
+class UnknownVotersError(NotFoundError):
+    """Repeat the request with the voters in place of their digest."""
+
+    code = "unknown_voters"
 
 
 class StripeId(Message, frozen=True):
@@ -24,8 +31,8 @@ class StripeId(Message, frozen=True):
 class EncodedStripe(Message, frozen=True):
     # Of every stripe of the sum, by index.
     checksums: list[int]
-    # 0 if `values` is not compressed.
-    uncompressed_size: int
+    is_compressed: bool
+    # The byte planes of each accumulator's range.
     values: memoryview
 
 
@@ -36,9 +43,14 @@ class GetSum(BulkRequest[list[EncodedStripe]], frozen=True):
 
 
 class ReduceStripe(BulkRequest[EncodedStripe], frozen=True):
-    """Return a stripe, added up from the partial sums of the voters' owners."""
+    """Return a stripe, added up from the partial sums of the voters' owners.
 
-    stripe_id: StripeId
+    With the digest of the voters in their place, this raises UnknownVotersError unless the reducer knows them.
+    """
+
+    voters: VoterSet | bytes
+    index: int
+    count: int
 
 
 class SumModels(BulkRequest[EncodedStripe], frozen=True):

@@ -5,22 +5,25 @@ verify one stripe without the others, and knows which reducer sent a wrong one.
 """
 
 import asyncio
-from collections.abc import Callable, Sequence
+import functools
+from collections.abc import Callable, Iterator, Sequence
 from typing import NamedTuple, TypeVar
 
 import numpy as np
+import pyarrow as pa
 
 from expunge.errors import UnavailableError
+from expunge.models.base import Array
 from expunge.models.checksums import CHECKSUM_MODULUS, compute_range_checksum
 from expunge.models.fused_ensemble import Accumulators, Fusion, copy_accumulators
-from expunge.models.weights import decode_weights, encode_weights
-from expunge.services.sums.compression import compress_accumulators, decompress_accumulators
+from expunge.models.kernels.byte_planes import join_byte_planes, split_byte_planes
 from expunge.services.sums.protocol import EncodedStripe, StripeId, VoterSet
 
 Result = TypeVar("Result")
 
 # Arithmetic on up to this many bytes takes less time than the transfer to a thread and back.
 MAX_INLINE_BYTES = 1536 * 1024
+_CODEC = pa.Codec("zstd", compression_level=1)
 
 
 class Stripe(NamedTuple):
@@ -34,44 +37,43 @@ class StripeLayout:
 
     def __init__(self, fusion: Fusion) -> None:
         self.zeros = fusion.create_accumulators()
-        self.sum_bytes = sum(array.nbytes for array in self.zeros.values())
+        self.sum_bytes = _count_bytes(self.zeros)
 
     def split_sum(self, accumulators: Accumulators, stripe_count: int) -> list[Stripe]:
-        parts = [
-            {name: array.ravel()[self._get_range(name, index, stripe_count)] for name, array in accumulators.items()}
-            for index in range(stripe_count)
-        ]
+        parts = [self._select_stripe(accumulators, index, stripe_count) for index in range(stripe_count)]
         checksums = [self._compute_checksum(values, index, stripe_count) for index, values in enumerate(parts)]
         return [Stripe(values, checksums) for values in parts]
 
-    def decode_stripe(self, encoded: EncodedStripe, stripe_id: StripeId) -> Stripe:
-        """Raise UnavailableError if `encoded` is not the stripe `stripe_id`."""
+    def decode_stripe(self, encoded: EncodedStripe, stripe_id: StripeId, output: Accumulators | None = None) -> Stripe:
+        """Raise UnavailableError if `encoded` is not that stripe. With `output`, the result is a view of that sum."""
+        index, count = stripe_id.index, stripe_id.count
+        values = self._select_stripe(self.zeros if output is None else output, index, count)
+        if output is None:
+            values = {name: np.empty_like(array) for name, array in values.items()}
         try:
-            if encoded.uncompressed_size:
-                values = decompress_accumulators(encoded.uncompressed_size, encoded.values)
-            else:
-                # The copy aligns the arrays, which start at any offset of a frame.
-                values = copy_accumulators(decode_weights(encoded.values))
-            checksum = self._compute_checksum(values, stripe_id.index, stripe_id.count)
-            is_valid = checksum == encoded.checksums[stripe_id.index]
-        except (ValueError, LookupError, TypeError, OSError) as error:
-            raise UnavailableError(f"stripe {stripe_id.index} of a sum cannot be decoded: {error}") from error
+            data = _CODEC.decompress(encoded.values, _count_bytes(values)) if encoded.is_compressed else encoded.values
+            for array, planes in _iterate_planes(values, np.frombuffer(data, np.uint8)):
+                join_byte_planes(planes, array)
+            is_valid = self._compute_checksum(values, index, count) == encoded.checksums[index]
+        except (ValueError, IndexError, OSError) as error:
+            raise UnavailableError(f"stripe {index} of a sum cannot be decoded: {error}") from error
         if not is_valid:
-            raise UnavailableError(f"stripe {stripe_id.index} of a sum does not match its checksum")
+            raise UnavailableError(f"stripe {index} of a sum does not match its checksum")
         verify_checksums(encoded.checksums, stripe_id.voters)
         return Stripe(values, encoded.checksums)
 
-    def decode_sum(self, encoded_stripes: Sequence[EncodedStripe], voters: VoterSet) -> Accumulators:
-        """Raise UnavailableError if `encoded_stripes` are not the sum of `voters`."""
-        stripes = [
-            self.decode_stripe(encoded, StripeId(voters, index, len(encoded_stripes)))
-            for index, encoded in enumerate(encoded_stripes)
+    def decode_sum(self, stripes: Sequence[EncodedStripe], voters: VoterSet) -> Accumulators:
+        """Raise UnavailableError if `stripes` are not the sum of `voters`."""
+        accumulators = copy_accumulators(self.zeros)
+        checksums = [
+            self.decode_stripe(encoded, StripeId(voters, index, len(stripes)), accumulators).checksums[index]
+            for index, encoded in enumerate(stripes)
         ]
-        verify_checksums([stripe.checksums[index] for index, stripe in enumerate(stripes)], voters)
-        return {
-            name: np.concatenate([stripe.values[name] for stripe in stripes]).reshape(zeros.shape)
-            for name, zeros in self.zeros.items()
-        }
+        verify_checksums(checksums, voters)
+        return accumulators
+
+    def _select_stripe(self, accumulators: Accumulators, index: int, count: int) -> Accumulators:
+        return {name: accumulators[name].ravel()[self._get_range(name, index, count)] for name in self.zeros}
 
     def _compute_checksum(self, values: Accumulators, index: int, count: int) -> int:
         checksums = (
@@ -85,10 +87,16 @@ class StripeLayout:
         return slice(size * index // count, size * (index + 1) // count)
 
 
-def verify_checksums(stripe_checksums: Sequence[int], voters: VoterSet) -> None:
-    """Raise UnavailableError unless they add up to those of `voters`. A model of release 0.1.0 has no checksum."""
+@functools.lru_cache(maxsize=16)
+def _add_voter_checksums(voters: VoterSet) -> int | None:
+    """Return None if a voter has none, like a model of release 0.1.0 that has not been migrated."""
     checksums = [voter.checksum for voter in voters if voter.checksum is not None]
-    if len(checksums) == len(voters) and (sum(checksums) - sum(stripe_checksums)) % CHECKSUM_MODULUS:
+    return sum(checksums) if len(checksums) == len(voters) else None
+
+
+def verify_checksums(stripe_checksums: Sequence[int], voters: VoterSet) -> None:
+    """Raise UnavailableError unless they add up to the checksums of `voters`."""
+    if (expected := _add_voter_checksums(voters)) is not None and (expected - sum(stripe_checksums)) % CHECKSUM_MODULUS:
         raise UnavailableError(f"the sum of {len(voters)} voters does not match their checksums")
 
 
@@ -103,9 +111,23 @@ def add_stripes(stripes: Sequence[Stripe]) -> Stripe:
 
 
 def encode_stripe(stripe: Stripe, should_compress: bool) -> EncodedStripe:
-    if should_compress:
-        return EncodedStripe(stripe.checksums, *compress_accumulators(stripe.values))
-    return EncodedStripe(stripe.checksums, 0, memoryview(encode_weights(stripe.values)))
+    data = np.empty(_count_bytes(stripe.values), np.uint8)
+    for array, planes in _iterate_planes(stripe.values, data):
+        split_byte_planes(array, planes)
+    values = _CODEC.compress(data, asbytes=True) if should_compress else data.data
+    return EncodedStripe(stripe.checksums, should_compress, memoryview(values))
+
+
+def _count_bytes(values: Accumulators) -> int:
+    return sum(array.nbytes for array in values.values())
+
+
+def _iterate_planes(values: Accumulators, data: Array) -> Iterator[tuple[Array, Array]]:
+    """Yield each array of `values` with its part of `data`, which has one row for each byte of an element."""
+    offset = 0
+    for array in values.values():
+        yield array, data[offset : offset + array.nbytes].reshape(array.itemsize, array.size)
+        offset += array.nbytes
 
 
 async def run_arithmetic(byte_count: int, function: Callable[..., Result], *arguments: object) -> Result:
