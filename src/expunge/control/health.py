@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from expunge.api import ClusterStatus, Health, Problem, Severity, StatusErrorBody
 from expunge.control.quorum import MIN_MEMBER_COUNT
+from expunge.control.zones import find_zone_risk
 from expunge.errors import ExpungeError
 
 # "down": predictions or erasures fail. "degraded": a guarantee or the redundancy is at risk. "notice": no fault.
@@ -28,6 +29,7 @@ PROBLEM_SEVERITIES: dict[str, Severity] = {
     "no_trainers": "degraded",
     "quorum_member_down": "degraded",
     "quorum_too_small": "degraded",
+    "zone_at_risk": "degraded",
     "store_down": "degraded",
     "trainers_down": "degraded",
     "predictors_down": "degraded",
@@ -55,6 +57,7 @@ PROBLEM_SEVERITIES: dict[str, Severity] = {
     "archive_moving": "notice",
     "node_slow": "notice",
     "disk_slow": "notice",
+    "zones_incomplete": "notice",
     "node_draining": "notice",
     "quorum_changing": "notice",
     "no_records": "notice",
@@ -81,6 +84,7 @@ def add_verdict(status: ClusterStatus, leader_problems: Iterable[Problem] = ()) 
     """
     problems = [
         *_list_process_problems(status),
+        *_list_zone_problems(status),
         *_list_storage_problems(status),
         *_list_erasure_problems(status),
         *_list_shard_problems(status),
@@ -139,6 +143,18 @@ def _list_process_problems(status: ClusterStatus) -> Iterator[Problem]:
 
 def _format_node_counts(counts: Iterable[tuple[str, int]]) -> str:
     return ", ".join(f"{count:,} on {node_name}" for node_name, count in counts if count)
+
+
+def _list_zone_problems(status: ClusterStatus) -> Iterator[Problem]:
+    if not any(node.zone for node in status.nodes):
+        return
+    risk = find_zone_risk(status.nodes, status.quorum.members if status.quorum else [])
+    risk_message = f"The cluster cannot survive the loss of a zone. {risk}" if risk else ""
+    # A notice, so that `--wait-healthy` lets the rolling restart that gives the zones continue.
+    if names := [node.name for node in status.nodes if not node.zone]:
+        yield create_problem("zones_incomplete", f"No zone is set for {', '.join(names)}. {risk_message}".rstrip())
+    elif risk:
+        yield create_problem("zone_at_risk", risk_message)
 
 
 def _list_storage_problems(status: ClusterStatus) -> Iterator[Problem]:
