@@ -100,6 +100,7 @@ iteration, individual erasure and ingest job.
 - [The subword model and `count_weighted`](subword-model.md)
 - [Features and learning rates of the built-in models](model-defaults.md)
 - [The training kernel](model-kernels.md)
+- [Numba's cache and code from other files](kernel-cache.md)
 - [Shard count, placement and aggregation: their effect on accuracy](sharding-and-aggregation.md)
 - [The confidence weights](confidence-weights.md)
 - [Keeping a campaign under `id_block` with a model that is not linear](output-aggregation.md)

@@ -87,3 +87,27 @@ Three samples (CSV, TSV, JSON Lines) were saved again in 181 ways, as spreadshee
   text is valid, so `import` now reports how many there are.
 - A no-break space inside a text is kept. That is intended: text is never normalized.
 - `a, b, c` is refused, because the ids would keep their padding.
+
+## Sixteen bytes as an id
+
+A column of 16-byte values may hold UUIDs, GUIDs in .NET's byte order, MySQL's swapped UUIDs or MD5 hashes. Printing all of them as UUIDs
+would give three of the four a spelling that no erasure names. So the variant and version bits of every value must be those of RFC 9562,
+and a column that has its version where the other orders put it is refused. A file of very few rows can pass that check by chance.
+
+## Files as other programs save them
+
+Five record files (CSV, TSV, JSON Lines, a JSON array and a CSV export) and three erasure lists were each saved again in 11 to 67 ways,
+such as other separators, line ends, header spellings and locales. Files written by pandas, Polars, DuckDB, delta-rs and PyIceberg were read
+too. Two faults appeared. The column `cell_escape` was not recognized as `Cell Escape` or with `APOSTROPHE`, which left the apostrophes in the
+texts; now only the value `none` turns it off. And `erase --dry-run` crashed on an id that an ASCII locale cannot print.
+
+## Cost of the checks for escapes, deleted rows and missing ids
+
+CPU time under cProfile to read 3 million generated records in one thread, one run each on a busy machine (load average about 60), where
+whole runs varied by more than these figures.
+
+| Check | First version | Now | Of a read of |
+|---|---|---|---|
+| Escapes, in a CSV file with an export's columns | 0.18 s | 0.002 s, by testing the dialect and the single user before any cell | 3.4 s |
+| `NULL` and `None` among ids, in Parquet | not measured | 0.04 s; only an id with the last byte of such a word is hashed | 1.0 s |
+| Two marker columns, in Parquet | 0.09 s | 0.06 s, by converting only their distinct values to text | 1.3 s |

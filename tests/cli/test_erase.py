@@ -1,4 +1,5 @@
 import asyncio
+import io
 import json
 import subprocess
 from collections.abc import AsyncIterator
@@ -6,6 +7,7 @@ from pathlib import Path
 
 import pytest
 
+from expunge.cli.output import print_result
 from tests.support.commands import run_expunge
 from tests.support.fake_cluster import TOKEN, FakeCluster, run_fake_cluster
 
@@ -73,3 +75,10 @@ async def test_unusable_results_path_sends_nothing(cluster: FakeCluster, tmp_pat
     path.write_text("7\n")
     assert (await run_erase(cluster, "--file", path, "--results", tmp_path / results_name)).returncode == 1
     assert (cluster.gateways[0].requests, path.read_text()) == ([], "7\n")
+
+
+@pytest.mark.parametrize(("as_json", "expected"), [(False, b"zo\\xeb\n"), (True, '"zoë"\n'.encode())])
+def test_result_is_printed_in_an_ascii_locale(monkeypatch, as_json, expected):
+    monkeypatch.setattr("sys.stdout", stream := io.TextIOWrapper(io.BytesIO(), "ascii"))
+    print_result("zoë", "zoë", as_json)
+    assert stream.buffer.getvalue() == expected

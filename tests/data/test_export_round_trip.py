@@ -89,6 +89,14 @@ def test_export_has_a_revision_to_raise_and_no_cell_that_a_spreadsheet_evaluates
     assert not [cell for cell in cells if cell.startswith(tuple("=+-@\t\r＝"))]
 
 
+@pytest.mark.parametrize(
+    ("name", "value"), [("Cell Escape", "apostrophe"), ("cell_escape", " APOSTROPHE"), ("cell_escape", "")]
+)
+def test_respelled_escape_column_still_applies(tmp_path, name, value):
+    (tmp_path / "user.csv").write_text(f"User ID,Text,Label,{name}\nu1,'@bo hi,0,{value}\n")
+    assert read_file(tmp_path / "user.csv")[0]["text"] == "@bo hi"
+
+
 @pytest.mark.parametrize("has_revisions", [False, True])
 @pytest.mark.parametrize("user_id", USER_IDS)
 def test_csv_of_the_previous_release_imports_unless_another_program_saved_it(tmp_path, user_id, has_revisions):

@@ -13,8 +13,13 @@ Rows = TypeVar("Rows", bound=Sized)
 
 
 def print_result(result: object, text: str, as_json: bool) -> None:
-    """Print `result` as JSON if `as_json` is set, and `text` otherwise."""
-    print(msgspec.json.encode(result, enc_hook=str).decode() if as_json else text, flush=True)
+    """Print `result` as JSON in UTF-8 if `as_json` is set, and otherwise `text`, escaping what the locale lacks."""
+    data = (
+        msgspec.json.encode(result, enc_hook=str) if as_json else text.encode(sys.stdout.encoding, "backslashreplace")
+    )
+    sys.stdout.flush()
+    sys.stdout.buffer.write(data + b"\n")
+    sys.stdout.flush()
 
 
 def print_error(message: str, code: str, as_json: bool) -> None:

@@ -6,6 +6,7 @@ import pyarrow.compute as pc
 
 from expunge.api import MAX_ID_BYTES
 from expunge.config import IdType
+from expunge.data.columns import get_packed_values
 from expunge.data.ids import DAMAGE_PATTERNS, NULL_MARKERS, VERBATIM_ADVICE, normalize_id
 from expunge.errors import InvalidInputError
 
@@ -34,14 +35,23 @@ NULL_WORD_REASON = (
 
 def find_null_words(ids: pa.ChunkedArray) -> list[int]:
     """Return the indexes of words such as None, if no other of the string `ids` may be a user name."""
-    ids = ids.cast(pa.large_binary())  # They may not be valid UTF-8.
-    if not pc.any(pc.less_equal(pc.binary_length(ids), max(map(len, _NULL_WORDS)))).as_py():
+    is_null_word = _match_words(ids, _NULL_WORDS)
+    if not is_null_word.any():
         return []
-    is_null_word = pc.is_in(ids, pa.array(_NULL_WORDS, ids.type))
-    if not pc.any(is_null_word).as_py():
-        return []
-    are_generated = pc.all(pc.match_substring_regex(ids.filter(pc.invert(is_null_word)), "[0-9@]")).as_py()
-    return np.flatnonzero(is_null_word).tolist() if are_generated else []
+    # The ids may not be valid UTF-8.
+    are_generated = pc.all(pc.match_substring_regex(ids.cast(pa.large_binary()).filter(~is_null_word), "[0-9@]"))
+    return np.flatnonzero(is_null_word).tolist() if are_generated.as_py() else []
+
+
+def _match_words(ids: pa.Array | pa.ChunkedArray, words: tuple[str, ...]) -> np.ndarray:
+    """Return whether each of `ids` is in `words`. Only an id that ends like one of them is hashed."""
+    data, offsets = get_packed_values(ids)
+    is_last_byte = np.zeros(256, np.bool_)
+    is_last_byte[[ord(word[-1]) for word in words]] = True
+    is_match = is_last_byte.take(data.take(offsets[1:] - 1, mode="clip")) if len(data) else np.zeros(len(ids), np.bool_)
+    if len(rows := np.flatnonzero(is_match)):
+        is_match[rows] = pc.is_in(ids.take(rows).cast(pa.large_binary()), pa.array(words, pa.large_binary()))
+    return is_match
 
 
 def normalize_id_column(
@@ -73,11 +83,11 @@ def _select_candidates(ids: pa.Array, id_type: IdType, is_verbatim: bool) -> pa.
     if id_type in _CANONICAL_PATTERNS:
         return pc.or_(has_invalid_size, pc.invert(_match_patterns(ids, [_CANONICAL_PATTERNS[id_type]])))
     patterns = [*(() if is_verbatim else DAMAGE_PATTERNS.values()), *(_AUTO_PATTERNS if id_type == "auto" else ())]
-    # The commonest ids, which are numbers, need no regular expression.
-    if not patterns or not pc.ascii_is_decimal(ids).false_count:
+    if not patterns:
         return has_invalid_size
+    # The commonest ids, which are numbers, need no regular expression.
     if not pc.ascii_is_alnum(ids).false_count:
-        return pc.or_(has_invalid_size, pc.is_in(ids, pa.array(NULL_MARKERS, ids.type)))
+        return pc.or_(has_invalid_size, _match_words(ids, NULL_MARKERS))
     if len(ids) < MIN_VECTORIZED_ROW_COUNT:
         return ids.is_valid()
     return pc.or_(has_invalid_size, _match_patterns(ids, patterns))

@@ -19,6 +19,7 @@ SIMILAR_NAMES = {
     "label": ("class", "target", "category", "spam", "isspam", "toxic", "y"),
 }
 _MAX_LISTED_COLUMNS = 20
+ESCAPE_MARKER = MARKER_PREFIX + ESCAPE_COLUMN
 
 
 class ColumnFinder:
@@ -81,13 +82,14 @@ class ColumnFinder:
         used_indexes = {index for indexes in columns.values() for index in indexes}
         for index, name in enumerate(names):
             if index not in used_indexes and self.is_marker(name):
-                columns.setdefault(MARKER_PREFIX + name, []).append(index)
+                columns.setdefault(get_marker_key(name), []).append(index)
         return columns
 
     def is_marker(self, name: str) -> bool:
-        if self._mapping.keep_deleted_rows or not (name or self._mapping.no_header):
-            return name == ESCAPE_COLUMN
-        return name == ESCAPE_COLUMN or may_mark_deletions(name)
+        if get_marker_key(name) == ESCAPE_MARKER:
+            return True
+        is_pandas_index = not (name or self._mapping.no_header)
+        return not (self._mapping.keep_deleted_rows or is_pandas_index) and may_mark_deletions(name)
 
     def find_missing_fields(self, names: Sequence[str]) -> list[str]:
         """Return the fields that are required or named by a flag, and that `names` lack."""
@@ -105,9 +107,13 @@ class ColumnFinder:
         return [_match_name(names, field)]
 
 
+def get_marker_key(name: str) -> str:
+    return ESCAPE_MARKER if _match_name([name], ESCAPE_COLUMN) else MARKER_PREFIX + name
+
+
 def list_ignored_columns(names: Sequence[str], columns: dict[str, list[int]]) -> list[str]:
     """Return the `names` that the result `columns` of `find_columns` does not use."""
-    fields = (field for field in columns if field == MARKER_PREFIX + ESCAPE_COLUMN or MARKER_PREFIX not in field)
+    fields = (field for field in columns if field == ESCAPE_MARKER or MARKER_PREFIX not in field)
     used_indexes = {index for field in fields for index in columns[field]}
     return [name or f"column {index + 1}" for index, name in enumerate(names) if index not in used_indexes]
 

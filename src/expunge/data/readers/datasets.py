@@ -23,7 +23,7 @@ def list_record_files(path: Path) -> list[Path]:
     if path.is_dir():
         import pyarrow.dataset  # It takes about 0.1 s to import.
 
-        _check_not_in_table(path.resolve(), path)
+        _check_not_in_table({path.resolve()}, path)
         if any((path / "_temporary").rglob("part-*")):
             raise InvalidInputError(f"{path}: {_UNFINISHED_REASON}")
         names = [] if path.name == "_spark_metadata" else pyarrow.dataset.dataset(path, schema=pyarrow.schema([])).files
@@ -35,16 +35,15 @@ def list_record_files(path: Path) -> list[Path]:
         files = [] if (is_marker and path.exists()) or is_empty_part else [path]
     # A text file in a table's directory is not part of the table.
     table_files = (file for file in files if not has_known_format(file) or get_file_format(file) == "parquet")
-    for directory in sorted({file.resolve().parent for file in table_files}):
-        _check_not_in_table(directory, path)
+    _check_not_in_table({file.resolve().parent for file in table_files}, path)
     if any("_temporary" in file.absolute().parts for file in files):
         raise InvalidInputError(f"{path}: {_UNFINISHED_REASON}")
     return files
 
 
-def _check_not_in_table(directory: Path, argument: Path) -> None:
-    """Refuse a `directory` at or below the root of a table. Only the table's log says which of its rows exist."""
-    for root in (directory, *directory.parents):
+def _check_not_in_table(directories: set[Path], argument: Path) -> None:
+    """Refuse `directories` at or below the root of a table. Only the table's log says which of its rows exist."""
+    for root in sorted(directories.union(*(directory.parents for directory in directories))):
         if any(any(root.glob(pattern)) for pattern in _TABLE_LOG_PATTERNS):
             raise InvalidInputError(f"{argument}: {root} is {TABLE_REASON}")
 

@@ -36,8 +36,11 @@ def may_mark_deletions(name: str) -> bool:
 
 
 def find_deleted_row(name: str, column: pa.Array) -> int | None:
-    """Return the index of the first row that `column`, an array of strings, marks as deleted."""
-    values, words = column.unique().drop_null(), _split_words(name)
+    """Return the index of the first row that `column` marks as deleted."""
+    try:
+        values, words = column.unique().cast(pa.large_string()).drop_null(), _split_words(name)
+    except (pa.ArrowNotImplementedError, pa.ArrowInvalid):
+        return None  # A nested or binary column is no marker.
     if _FLAG_NAME.fullmatch(words):
         deleted_values = (value for value in values if not _UNSET_VALUE.fullmatch(value.as_py().strip().lower()))
     elif len(values) <= _MAX_OPERATION_COUNT:
@@ -53,4 +56,4 @@ def find_deleted_row(name: str, column: pa.Array) -> int | None:
     else:
         return None
     value = next(deleted_values, None)
-    return None if value is None else int(pc.index(column, value).as_py())
+    return None if value is None else int(pc.index(column.cast(pa.large_string()), value).as_py())

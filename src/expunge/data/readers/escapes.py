@@ -14,9 +14,10 @@ from expunge.data.readers.blocks import ParsedBlock, RowErrors
 from expunge.data.spreadsheet_cells import APOSTROPHE_ESCAPE, ESCAPE_COLUMN, escape_cell, unescape_cell
 
 _ESCAPED_FIELDS = ("user_id", "record_id", "text")
+_NO_ESCAPE = "none"
 _AMBIGUOUS_REASON = (
     f"starts with an apostrophe that `expunge export` may have added; add a column {ESCAPE_COLUMN} with the value"
-    f" {APOSTROPHE_ESCAPE} if it did, or none if the apostrophe is part of the value"
+    f" {APOSTROPHE_ESCAPE} if it did, or {_NO_ESCAPE} if the apostrophe is part of the value"
 )
 
 
@@ -34,7 +35,9 @@ def remove_escapes(block: ParsedBlock, declared_escapes: pa.Array | None) -> Row
 
     `declared_escapes` is the file's ESCAPE_COLUMN, if it has one.
     """
-    if declared_escapes is None and not block.has_export_columns:
+    # An export of 0.2.0 has its dialect, one user, and no cell that lacks an escape.
+    property_count = block.has_export_columns and block.has_export_dialect + _has_one_value(block.columns["user_id"][0])
+    if declared_escapes is None and not property_count:
         return {}
     columns = {
         field: arrays[0].cast(pa.large_string())
@@ -43,21 +46,21 @@ def remove_escapes(block: ParsedBlock, declared_escapes: pa.Array | None) -> Row
     }
     masks = {field: _create_escaped_mask(column) for field, column in columns.items()}
     if declared_escapes is not None:
-        is_declared = np.asarray(pc.equal(declared_escapes, APOSTROPHE_ESCAPE).fill_null(False))
-        masks = {field: mask & is_declared for field, mask in masks.items()}
-    elif not any(mask.any() for mask in masks.values()):
+        # A row that was added to an export has an empty cell here, and is escaped like the others.
+        is_plain = pc.equal(pc.ascii_lower(pc.utf8_trim_whitespace(declared_escapes.fill_null(""))), _NO_ESCAPE)
+        masks = {field: mask & ~np.asarray(is_plain) for field, mask in masks.items()}
+    elif not any(map(np.any, masks.values())) or (property_count := property_count + _is_fully_escaped(columns)) == 1:
         return {}
-    else:
-        # An export has all three properties. A file with two may be one that another program has saved again.
-        property_count = block.has_export_dialect + (len(columns["user_id"].unique()) == 1)
-        if not property_count or (property_count := property_count + _is_fully_escaped(columns)) == 1:
-            return {}
-        if property_count == 2:
-            return {row: (field, _AMBIGUOUS_REASON) for field in masks for row in np.flatnonzero(masks[field]).tolist()}
+    elif property_count == 2:  # It may be an export that another program has saved again.
+        return {row: (field, _AMBIGUOUS_REASON) for field in masks for row in np.flatnonzero(masks[field]).tolist()}
     for field, mask in masks.items():
         if mask.any():
             block.columns[field] = [pc.if_else(mask, pc.utf8_slice_codeunits(columns[field], 1), columns[field])]
     return {}
+
+
+def _has_one_value(column: pa.Array) -> bool:
+    return bool(column[0] == column[-1] and len(column.unique()) == 1)
 
 
 def _create_escaped_mask(column: pa.Array) -> np.ndarray:

@@ -16,7 +16,7 @@ from expunge.data.columns import is_string_column
 from expunge.data.id_columns import NULL_WORD_REASON, find_null_words
 from expunge.data.parallel import map_in_threads
 from expunge.data.readers.blocks import MARKER_PREFIX, BlockParser, ParsedBlock, RecordBlock, RejectedRow, RowErrors
-from expunge.data.readers.columns import ColumnFinder
+from expunge.data.readers.columns import ESCAPE_MARKER, ColumnFinder, get_marker_key
 from expunge.data.readers.datasets import list_record_files, read_partition_values
 from expunge.data.readers.dates import convert_dates
 from expunge.data.readers.deletions import find_deleted_row
@@ -25,7 +25,7 @@ from expunge.data.readers.formats import get_file_format
 from expunge.data.readers.json_lines import split_json_lines_file
 from expunge.data.readers.parquet import split_parquet_file
 from expunge.data.readers.request_tables import TOTAL_LABEL
-from expunge.data.readers.values import NULL_SPELLINGS, LabelConverter, convert_features, replace_with_null
+from expunge.data.readers.values import NULL_SPELLINGS, LabelConverter, convert_features
 from expunge.data.record_mapping import RecordMapping
 from expunge.data.records import (
     ID_FIELDS,
@@ -36,7 +36,6 @@ from expunge.data.records import (
     get_record_schema,
     validate_records,
 )
-from expunge.data.spreadsheet_cells import ESCAPE_COLUMN
 from expunge.errors import InvalidInputError
 
 _TOTAL_REASON = "the row looks like a spreadsheet's total; delete it"
@@ -82,14 +81,14 @@ def read_blocks(
         yield from map_in_threads(read_block, parsers)
     except UnicodeError:
         raise InvalidInputError(f"{path}: the text is not in --encoding {mapping.encoding}") from None
-    except (InvalidInputError, OSError, pa.ArrowInvalid) as error:
+    except (InvalidInputError, OSError, pa.ArrowInvalid, pa.ArrowNotImplementedError) as error:
         raise InvalidInputError(f"{path}: {error}") from error
 
 
 def _add_partitions(block: ParsedBlock, finder: ColumnFinder, values: dict[str, str | None]) -> ParsedBlock:
     """Add a constant column for each partition that is a marker, or a record field that the file lacks."""
     used_names = {field: name for field, name in finder.partitions.items() if field not in block.columns}
-    markers = {MARKER_PREFIX + name: name for name in values.keys() - used_names.values() if finder.is_marker(name)}
+    markers = {get_marker_key(name): name for name in values.keys() - used_names.values() if finder.is_marker(name)}
     for field, name in (used_names | markers).items():
         block.columns[field] = [pa.repeat(pa.scalar(values[name], pa.large_string()), len(block.positions))]
     block.ignored_columns = [*block.ignored_columns, *(name for name in values if name not in used_names.values())]
@@ -102,13 +101,9 @@ def _apply_markers(block: ParsedBlock) -> RowErrors:
     for key in [key for key in block.columns if key.startswith(MARKER_PREFIX)]:
         name = key.removeprefix(MARKER_PREFIX)
         for column in block.columns.pop(key):
-            try:
-                texts = column.cast(pa.large_string())
-            except (pa.ArrowNotImplementedError, pa.ArrowInvalid):
-                continue  # A nested or binary column is no marker.
-            if name == ESCAPE_COLUMN:
-                declared_escapes = texts
-            elif (row_index := find_deleted_row(name, texts)) is not None:
+            if key == ESCAPE_MARKER:
+                declared_escapes = column.cast(pa.large_string())
+            elif (row_index := find_deleted_row(name, column)) is not None:
                 # Leaving out only this row would keep the earlier rows of its record.
                 raise InvalidInputError(
                     f"{block.position_unit} {block.positions[row_index]}: column {name or '(unnamed)'} marks a deleted"
@@ -197,9 +192,11 @@ def _convert_columns(
             elif field == "features":
                 array = convert_features(columns)
             elif field == "record_id" and is_string_column(array):
-                array = replace_with_null(array, [""])
+                array = _replace_with_null(array, pc.equal(pc.binary_length(array.cast(pa.large_string())), 0))
             elif field == "revision" and is_string_column(array):
-                array = replace_with_null(pc.ascii_lower(array.cast(pa.large_string())), NULL_SPELLINGS)
+                array = _replace_with_null(
+                    array, pc.is_in(pc.ascii_lower(array.cast(pa.large_string())), pa.array(NULL_SPELLINGS))
+                )
         except UuidLayoutError as error:
             raise InvalidInputError(f"field {field}: {error}") from None
         except (pa.ArrowNotImplementedError, pa.ArrowInvalid):
@@ -211,3 +208,7 @@ def _convert_columns(
         for index, reason in reasons.items():
             errors.setdefault(index, (field, reason))
     return pa.table(arrays)
+
+
+def _replace_with_null(column: pa.Array, is_null: pa.Array) -> pa.Array:
+    return pc.if_else(is_null, None, column.cast(pa.large_string())) if is_null.true_count else column

@@ -1,7 +1,6 @@
 """Converts labels and feature vectors from their spellings in a file to the types of a record."""
 
 import re
-from collections.abc import Sequence
 
 import numpy as np
 import pyarrow as pa
@@ -50,12 +49,6 @@ class LabelConverter:
             index: "is missing" if spellings[encoded.indices[index].as_py()] in NULL_SPELLINGS else self._reason
             for index in pc.indices_nonzero(labels.is_null()).to_pylist()
         }
-
-
-def replace_with_null(column: pa.Array, spellings: Sequence[str]) -> pa.Array:
-    column = column.cast(pa.large_string())
-    is_null = pc.is_in(column, pa.array(spellings, column.type))
-    return pc.if_else(is_null, None, column) if is_null.true_count else column
 
 
 def _normalize_label(spelling: str) -> str:
