@@ -56,7 +56,7 @@ def measure_seed(profile: Profile, seed: int) -> dict[str, float]:
     specifications = [hashed, blocked]
     if profile.model_name == "subword":
         ensemble = EnsembleConfig(profile.shard_count, seed, aggregation="count_weighted")
-        specifications = [TrainingSpecification(ensemble, ModelConfig("subword"))]
+        specifications = [TrainingSpecification(ensemble, ModelConfig("subword", version=2))]
     unsharded = tune_unsharded_model(data.iterate_chunks(), held_out, specifications[0])
     result = {"unsharded_recall": unsharded.metrics.recall_at_1_percent_fpr}
     for specification in specifications:

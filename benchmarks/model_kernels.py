@@ -22,10 +22,11 @@ from expunge.models.weights import encode_weights
 from expunge.training.audit import train_records
 
 CASES = (
-    ("subword", "count_weighted"),
-    ("logistic", "mean_logit"),
-    ("logistic", "confidence_weighted"),
-    ("network", "mean_logit"),
+    ("subword", 2, "count_weighted"),
+    ("subword", 1, "count_weighted"),
+    ("logistic", 1, "mean_logit"),
+    ("logistic", 1, "confidence_weighted"),
+    ("network", 1, "mean_logit"),
 )
 HELD_OUT_COUNT = 64_000
 BATCH_COUNT = 1000
@@ -66,10 +67,10 @@ def run_benchmark(*, scale: float = 0.001, shard_count: int = 16, seed: int = 0)
     table = pa.concat_tables(data.iterate_chunks())
     table = table.take(np.random.default_rng(seed).permutation(len(table)))
     held_out = data.generate_held_out(HELD_OUT_COUNT)
-    for name, aggregation in CASES:
+    for name, version, aggregation in CASES:
         ensemble = EnsembleConfig(shard_count=shard_count, aggregation=aggregation)
-        result = measure_model(TrainingSpecification(ensemble, ModelConfig(name)), table, held_out)
-        print(json.dumps({"model": name, "aggregation": aggregation, **result}))
+        result = measure_model(TrainingSpecification(ensemble, ModelConfig(name, version=version)), table, held_out)
+        print(json.dumps({"model": name, "version": version, "aggregation": aggregation, **result}))
 
 
 if __name__ == "__main__":

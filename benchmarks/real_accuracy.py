@@ -30,7 +30,11 @@ from expunge.models.ensemble import create_ensemble
 from expunge.models.metrics import compute_decision_metrics, compute_metrics
 from expunge.training.audit import train_records
 
-AGGREGATIONS: dict[str, Aggregation] = {"subword": "count_weighted", "logistic": "mean_logit"}
+MODELS: dict[str, tuple[ModelConfig, Aggregation]] = {
+    "subword": (ModelConfig("subword", version=2), "count_weighted"),
+    "subword_v1": (ModelConfig("subword", version=1), "count_weighted"),
+    "logistic": (ModelConfig("logistic"), "mean_logit"),
+}
 PEERS = ("tfidf", "fasttext")
 SMALL_RECORD_COUNT = 2000
 OBFUSCATIONS = {
@@ -53,12 +57,12 @@ def obfuscate_texts(texts: list[str], name: str, seed: int) -> list[str]:
 
 def measure_model(name: str, split: Split, seed: int) -> dict[str, float]:
     labels, texts = split.held_out["label"].to_numpy(), split.held_out["text"].to_pylist()
-    result = {}
+    (model, aggregation), result = MODELS[name], {}
     cases: dict[str, tuple[pa.Table, int]] = {f"{count}_shards": (split.training, count) for count in (1, 16, 128)}
     cases[f"{SMALL_RECORD_COUNT}_records"] = (split.training.slice(0, SMALL_RECORD_COUNT), 16)
     for case, (training, shard_count) in cases.items():
-        config = EnsembleConfig(shard_count, seed, aggregation=AGGREGATIONS[name])
-        specification = TrainingSpecification(config, ModelConfig(name))
+        config = EnsembleConfig(shard_count, seed, aggregation=aggregation)
+        specification = TrainingSpecification(config, model)
         voters = train_records(validate_records(training, config), specification)
         ensemble = create_ensemble(specification).replace_voters(voters)
         scores = ensemble.compute_scores(pack_texts(texts))
@@ -93,7 +97,7 @@ def run_benchmark() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("data_directory", type=Path)
     parser.add_argument("--datasets", nargs="+", choices=READERS, default=list(READERS))
-    parser.add_argument("--systems", nargs="+", choices=[*AGGREGATIONS, *PEERS], default=[*AGGREGATIONS, *PEERS])
+    parser.add_argument("--systems", nargs="+", choices=[*MODELS, *PEERS], default=[*MODELS, *PEERS])
     parser.add_argument("--seed", type=int, default=0, help="the first seed")
     parser.add_argument("--seed-count", type=int, default=3, help="the number of consecutive seeds, run in parallel")
     parser.add_argument("--json", action="store_true", help="print the result as JSON")

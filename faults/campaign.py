@@ -65,6 +65,7 @@ aggregation = "{options.aggregation}"
 undated_slice_count = 1
 [model]
 name = "{model_name}"
+version = {model_version}
 [erasure]
 deadline_seconds = {options.deadline_seconds}
 [serving]
@@ -109,6 +110,7 @@ class Campaign:
         lease_seconds = options.scenario.lease_seconds if options.scenario else DEFAULT_LEASE_SECONDS
         config_text = _CONFIG_TEMPLATE.format(
             model_name="subword" if options.aggregation == "count_weighted" else "logistic",
+            model_version=2 if options.aggregation == "count_weighted" else 1,
             slot_count=slot_count,
             lease_seconds=lease_seconds,
             id_block_size=ID_BLOCK_SIZE,

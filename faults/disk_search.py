@@ -18,6 +18,8 @@ from faults.records import TOKEN_PATTERN
 
 _TOKEN_EXPRESSION = re.compile(TOKEN_PATTERN)
 _DELTA_MAGIC = b"EXPDELTA"
+# By array name, the type that spans one feature, and whether the array belongs to a model or else to a checkpoint.
+_WEIGHT_ARRAYS = {"weights": ("<i2", True), "codes": ("u1", True), "parameters": ("<u8", False), "rows": ("<u4", False)}
 _NO_INDEXES = np.empty(0, np.int64)
 
 
@@ -61,7 +63,7 @@ def _decode_pack(data: memoryview, tokens: set[str]) -> FileContents:
 
 
 def _decode_delta(data: memoryview) -> tuple[int, np.ndarray, bool]:
-    """The last section is that of `parameters`. Each lists its rows in a bitmap or as 32-bit indexes."""
+    """The last section is that of `parameters` or `rows`. Each lists its rows in a bitmap or as 32-bit indexes."""
     words, position = np.frombuffer(data, "<u8", len(data) // 8), 2
     while position == 2 or 8 * position < words[1]:
         row_bytes, row_count, bitmap_words = words[position : position + 3].tolist()
@@ -81,13 +83,12 @@ def _decode_safetensors(data: memoryview) -> tuple[int, np.ndarray, bool]:
         start, end = header[name]["data_offsets"]
         return np.frombuffer(data[header_end + start : header_end + end], dtype)
 
-    if "weights" in header:
-        return size, np.flatnonzero(read_array("weights", "<i2")), True
-    if "weights/indexes" in header:
-        return size, read_array("weights/indexes", "<u4"), True
-    # A checkpoint has 8 bytes for each weight. A delta of format 1 marks the changed blocks of 64, then their weights.
-    if "parameters" in header:
-        return size, np.flatnonzero(read_array("parameters", "<u8")), False
+    for name, (dtype, is_model) in _WEIGHT_ARRAYS.items():
+        if name in header:
+            return size, np.flatnonzero(read_array(name, dtype)), is_model
+        if f"{name}/indexes" in header:
+            return size, read_array(f"{name}/indexes", "<u4"), is_model
+    # A delta of format 1 marks the changed blocks of 64, then their weights.
     blocks = np.flatnonzero(np.unpackbits(read_array("parameters/blocks", "u1")))
     positions = np.flatnonzero(np.unpackbits(read_array("parameters/masks", "u1"), bitorder="little"))
     # A truncated bitmap leaves masks without a block, and so without weight indexes.

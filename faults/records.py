@@ -100,8 +100,8 @@ class RecordFactory:
 
     def _find_weight_indexes(self, text: str) -> list[int]:
         self._model.train_slice(self._state, pack_texts([text]), np.ones(1, np.int8))
-        parameters = self._state["parameters"]
-        indexes = np.flatnonzero(parameters.view(np.uint64) != 0)
-        parameters[indexes] = 0
+        rows = self._state[self._model.sparse_array_names[0]]
+        indexes = np.flatnonzero(rows.view(f"u{rows[0].nbytes}") != 0)
+        rows[indexes] = 0
         self._state["bias"][:] = 0
         return indexes.tolist()

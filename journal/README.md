@@ -98,6 +98,7 @@ iteration, individual erasure and ingest job.
 ## Models and accuracy
 
 - [The subword model and `count_weighted`](subword-model.md)
+- [Version 2 of `subword`](subword-version-2.md)
 - [Features and learning rates of the built-in models](model-defaults.md)
 - [The training kernel](model-kernels.md)
 - [Numba's cache and code from other files](kernel-cache.md)

@@ -80,6 +80,8 @@ class ModelConfig(SpecificationSection, frozen=True):
     # A built-in name, or an import path of the form "package.module:ClassName".
     name: str = _define_encoded_default("logistic")
     options: dict[str, Any] = _define_encoded_default({})
+    # Selects among the versions of `subword`. Every other model has one.
+    version: Annotated[int, Meta(ge=1)] = 1
 
 
 class TrainingSpecification(Section, frozen=True):

@@ -8,7 +8,7 @@ import pytest
 
 from expunge.cluster.deployment import read_stored_cluster, resolve_local_deployment, store_deployment
 from expunge.cluster.founding import load_founding_config
-from expunge.config import Config, EnsembleConfig
+from expunge.config import Config, EnsembleConfig, ModelConfig, TrainingSpecification
 from expunge.errors import InvalidInputError
 from tests.support.machines import NODE_NAMES, MachineCluster
 from tests.support.system import MODEL_TABLE
@@ -60,6 +60,38 @@ def test_default_model_suits_the_configured_keys(config_text, expected_name, exp
     path.write_text(config_text)
     specification = resolve_local_deployment(tmp_path, path).config.get_specification()
     assert (specification.model.name, specification.ensemble.aggregation) == (expected_name, expected_aggregation)
+
+
+@pytest.mark.parametrize(
+    ("config_text", "expected_version"),
+    [("", 2), ('name = "subword"', 2), ("version = 1", 1), ("version = 2\noptions.learning_rate = 1", 2)],
+)
+def test_new_cluster_gets_the_latest_subword_unless_it_names_a_version(config_text, expected_version, tmp_path):
+    path = tmp_path / "config.toml"
+    path.write_text(f"[model]\n{config_text}")
+    model = resolve_local_deployment(tmp_path, path).config.model
+    assert (model.name, model.version) == ("subword", expected_version)
+
+
+def test_cluster_of_subword_version_1_keeps_it(tmp_path):
+    path = tmp_path / "config.toml"
+    path.write_text("model.version = 1")
+    store_deployment(resolve_local_deployment(tmp_path, path), "1")
+    assert msgspec.json.encode(read_stored_cluster(tmp_path).config.model) == b'{"name":"subword","options":{}}'
+    for config_text in ("", 'model.name = "subword"'):
+        path.write_text(config_text)
+        assert resolve_local_deployment(tmp_path, path).config.model.version == 1
+    path.write_text("model.version = 2")
+    with pytest.raises(InvalidInputError, match="version from 1 to 2"):
+        resolve_local_deployment(tmp_path, path)
+
+
+def test_new_directory_may_inherit_version_1_after_it_stored_the_default(tmp_path):
+    deployment = resolve_local_deployment(tmp_path)
+    store_deployment(deployment, "2")
+    source = TrainingSpecification(deployment.config.ensemble, ModelConfig("subword"))
+    store_deployment(deployment.inherit_specification(source), "1")
+    assert resolve_local_deployment(tmp_path).config.model.version == 1
 
 
 def test_replaced_model_name_gets_its_own_default_aggregation():

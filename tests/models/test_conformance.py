@@ -9,10 +9,12 @@ from expunge.models.registry import BUILT_IN_MODELS
 
 
 @pytest.mark.parametrize(
-    ("name", "feature_count"), [*((name, 0) for name in BUILT_IN_MODELS), ("logistic", 5), ("network", 5)]
+    ("name", "version", "feature_count"),
+    [*((name, 1, 0) for name in BUILT_IN_MODELS), ("subword", 2, 0), ("logistic", 1, 5), ("network", 1, 5)],
 )
-def test_built_in_model_conforms(name, feature_count):
-    results = check_model(TrainingSpecification(EnsembleConfig(feature_count=feature_count), ModelConfig(name)))
+def test_built_in_model_conforms(name, version, feature_count):
+    ensemble = EnsembleConfig(feature_count=feature_count)
+    results = check_model(TrainingSpecification(ensemble, ModelConfig(name, version=version)))
     assert {result.name: result.error for result in results} == dict.fromkeys(CHECKS)
 
 

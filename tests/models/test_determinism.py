@@ -27,13 +27,14 @@ texts = pack_texts([" ".join(f"W{row * word % 97}{'é世'[: row % 3]}" for word 
 vectors = (np.arange(999 * 37).reshape(999, 37) ** 2 % 101 / 50 - 1).astype(np.float32)
 labels = (np.arange(999) % 7 % 2).astype(np.int8)
 results = {}
-subword_results = {}
+subword_results = {1: {}, 2: {}}
 cases = [("logistic", "mean_logit"), ("logistic", "confidence_weighted"), ("network", "mean_probability")]
-for name, aggregation in [*cases, ("subword", "count_weighted")]:
-    arrays = subword_results if name == "subword" else results
+cases = [(*case, 1) for case in cases] + [("subword", "count_weighted", version) for version in (1, 2)]
+for name, aggregation, version in cases:
+    arrays = subword_results[version] if name == "subword" else results
     for feature_count, inputs in [(0, texts)] if name == "subword" else [(0, texts), (37, vectors)]:
         ensemble = EnsembleConfig(aggregation=aggregation, feature_count=feature_count)
-        specification = TrainingSpecification(ensemble, ModelConfig(name))
+        specification = TrainingSpecification(ensemble, ModelConfig(name, version=version))
         model = load_model(specification)
         state = model.create_state()
         voters = {}
@@ -43,11 +44,12 @@ for name, aggregation in [*cases, ("subword", "count_weighted")]:
         scores = create_ensemble(specification).replace_voters(voters).compute_scores(inputs)
         for key, array in {**state, "served": voters[2][next(iter(voters[2]))], "scores": scores}.items():
             arrays[f"{name} {model.version} {aggregation} {feature_count} {key}"] = array
-print(compute_weights_digest(results).hex(), compute_weights_digest(subword_results).hex())
+print(*(compute_weights_digest(arrays).hex() for arrays in (results, *subword_results.values())))
 """
 # If a change to a built-in model alters these, raise that model's `version`: stored checkpoints no longer apply.
 EXPECTED_DIGEST = "aeb531626a764a19c6da12594278de623e572d63ccbf8ab186f49115a4be16fc"
-EXPECTED_SUBWORD_DIGEST = "d3528d53eb427f8538c85b4b792638d03762189dab59badc8cd4cf54607a87af"
+EXPECTED_SUBWORD_DIGEST = "843c721313f8a29a10df37d4885ee6271e1438e2cd64d8bc5c9f9f53ecc1a0ba"
+EXPECTED_SUBWORD_V1_DIGEST = "d3528d53eb427f8538c85b4b792638d03762189dab59badc8cd4cf54607a87af"
 
 
 @pytest.mark.parametrize("cpu_name", ["host", "generic", "haswell"])
@@ -59,7 +61,7 @@ def test_weights_and_scores_do_not_depend_on_cpu(cpu_name, tmp_path):
         # Without an empty feature list, Numba adds the host's features to the named CPU.
         environment |= {"NUMBA_CPU_NAME": cpu_name, "NUMBA_CPU_FEATURES": "", "NUMBA_CACHE_DIR": str(tmp_path)}
     output = subprocess.check_output([sys.executable, "-c", DIGEST_SCRIPT], env=environment, text=True)
-    assert output.split() == [EXPECTED_DIGEST, EXPECTED_SUBWORD_DIGEST]
+    assert output.split() == [EXPECTED_DIGEST, EXPECTED_SUBWORD_V1_DIGEST, EXPECTED_SUBWORD_DIGEST]
 
 
 def assert_same_state(state, reference):

@@ -22,6 +22,9 @@ PLUG_IN = "tests.support.model_plugins:ByteModel"
         (EnsembleConfig(aggregation="confidence_weighted"), ModelConfig(PLUG_IN), "only with model"),
         (EnsembleConfig(aggregation="count_weighted"), ModelConfig(), "only with model"),
         (EnsembleConfig(feature_count=3), ModelConfig("subword"), "takes texts"),
+        (EnsembleConfig(feature_count=3), ModelConfig("subword", version=2), "takes texts"),
+        (EnsembleConfig(), ModelConfig("subword", version=3), "accepts at most 2"),
+        (EnsembleConfig(), ModelConfig(PLUG_IN, version=2), "accepts at most 1"),
         (EnsembleConfig(placement="id_block", aggregation="count_weighted"), ModelConfig("subword"), "campaign"),
     ],
 )

@@ -1,4 +1,4 @@
-"""The subword model in plain Python. It shares no code with the kernels."""
+"""Both versions of the subword model in plain Python. It shares no code with the kernels."""
 
 import math
 import re
@@ -7,19 +7,18 @@ from itertools import pairwise
 
 from tests.support.reference_trainer import (
     MASK,
-    REPLACEMENTS,
     compute_sigmoid,
     estimate_inverse_root,
     hash_token,
+    replace_characters,
     round_float32,
 )
 
 
-def list_canonical_words(text: str) -> list[bytes]:
-    text = re.sub("[\U00020000-\U0010ffff]", r" \g<0> ", text).translate(REPLACEMENTS)
-    data = text.encode().lower().translate(bytes.maketrans(b"01l34@5$7", b"oiieaasst"))
+def list_canonical_words(text: str, version: int) -> list[bytes]:
+    data = replace_characters(text, version).translate(bytes.maketrans(b"l@", b"ia"))
     words, max_gap = [], -1
-    for gap, token in re.findall(rb"([^a-z0-9\x80-\xff]*)([a-z0-9\x80-\xff]+)", data):
+    for gap, token in re.findall(rb"([^a-z0-9$\x80-\xff]*)([a-z0-9$\x80-\xff]+)", data):
         is_letter = len(token) <= 2 and len(token.decode()) == 1
         if is_letter and len(gap) <= max_gap:
             words[-1] += token
@@ -27,7 +26,9 @@ def list_canonical_words(text: str) -> list[bytes]:
         else:
             words.append(token)
             max_gap = len(data) if is_letter else -1
-    return words
+    table = bytes.maketrans(b"01345$7", b"oieasst")
+    is_kept = re.compile(rb"[0-9$]+" if version == 2 else b"").fullmatch
+    return [word.replace(b"$", b"\xc0") if is_kept(word) else word.translate(table) for word in words]
 
 
 def hash_ngram(ngram: bytes) -> int:
@@ -35,9 +36,9 @@ def hash_ngram(ngram: bytes) -> int:
     return (value ^ value >> 15 ^ ngram[4]) * 0x85EBCA6B % 2**32 >> 14
 
 
-def compute_subword_features(text: str) -> tuple[list[int], list[int], list[int]]:
+def compute_subword_features(text: str, version: int = 1) -> tuple[list[int], list[int], list[int]]:
     """Return the indexes of the words, the word pairs and the 5-grams."""
-    words = list_canonical_words(text)
+    words = list_canonical_words(text, version)
     hashes = list(map(hash_token, words))
     pairs = [value >> 46 ^ 0x2B5A7 for value in hashes[:1]]
     pairs += [(first * 0x94D049BB133111EB + second & MASK) >> 46 for first, second in pairwise(hashes)]
@@ -46,7 +47,7 @@ def compute_subword_features(text: str) -> tuple[list[int], list[int], list[int]
     return [value >> 46 for value in hashes], pairs, ngrams
 
 
-class ReferenceSubwordTrainer:
+class ReferenceSubwordTrainerV1:
     def __init__(self) -> None:
         self.weights: dict[int, float] = defaultdict(float)
         self.counts: dict[int, list[int]] = defaultdict(lambda: [0, 0])
@@ -79,3 +80,33 @@ class ReferenceSubwordTrainer:
             accumulator = counts[0] * squares[0] + counts[1] * squares[1] + int(0.005 * 2**24)
             change = round_float32(scale * step * estimate_inverse_root(accumulator))
             self.weights[index] = round_float32(self.weights[index] - change)
+
+
+def list_distinct_features(text: str) -> dict[int, int]:
+    """Return the value of each feature of version 2: 2 for a word, and 1 for a word pair or a 5-gram."""
+    words, pairs, ngrams = compute_subword_features(text, 2)
+    features = [feature for word, pair in zip(words, pairs, strict=True) for feature in [(word, 2), (pair, 1)]]
+    return dict(reversed(features + [(ngram, 1) for ngram in ngrams]))
+
+
+class ReferenceSubwordTrainer:
+    def __init__(self, learning_rate: float) -> None:
+        self.learning_rate = learning_rate
+        self.weights: dict[int, int] = defaultdict(int)
+        self.counts: dict[int, int] = defaultdict(int)
+        self.bias = self.bias_accumulator = 0.0
+
+    def train_text(self, text: str, label: int) -> None:
+        features = list_distinct_features(text)
+        value = 1 / math.sqrt(len(features) + 12)
+        total = sum(self.weights[index] * scale for index, scale in features.items())
+        error = label - compute_sigmoid(self.bias + total * (self.learning_rate / 512) * value)
+        self.bias_accumulator += error * error
+        self.bias += error * estimate_inverse_root(self.bias_accumulator + 0.005)
+        step = round_float32(error * (value * (512 * 280 * 256)))
+        words, pairs, ngrams = compute_subword_features(text, 2)
+        for index, scale in features.items():
+            self.counts[index] = min(self.counts[index] + (1 if label else 32), 2**16 - 2)
+            change = scale * int(round_float32(step * estimate_inverse_root(self.counts[index] + 384)))
+            dither = (index + words[0] + (ngrams or pairs)[-1]) % 256
+            self.weights[index] = min(max(self.weights[index] + (change + dither) // 256, -32767), 32767)

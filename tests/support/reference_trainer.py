@@ -1,5 +1,6 @@
 """The logistic model in plain Python, one character and one float at a time. It shares no code with the kernels."""
 
+import lzma
 import math
 import re
 import struct
@@ -13,17 +14,18 @@ def round_float32(value: float) -> float:
     return struct.unpack("f", struct.pack("f", value))[0]
 
 
-def read_replacements() -> dict[int, str]:
-    replacements = {}
-    for line in files("expunge.models").joinpath("character_table.txt").read_text().splitlines()[2:]:
-        first, count, entry, step = (int(field, 16) for field in line.split())
-        for offset in range(count):
-            is_standalone, code = divmod(entry + step * offset, 2**24)
-            replacements[first + offset] = f" {chr(code)} " if is_standalone else chr(code) if code else ""
-    return replacements
+def read_replacements(table_number: int) -> dict[int, str]:
+    data = lzma.decompress(files("expunge.models").joinpath(f"character_table_{table_number}.xz").read_bytes())
+    entries = zip([*range(0x20000), *range(0xE0000, 0xE0200)], data.split(b"\n"), strict=True)
+    return {code: entry.decode("utf-8", "surrogatepass") for code, entry in entries if code >= 0x80}
 
 
-REPLACEMENTS = read_replacements()
+REPLACEMENTS = {number: read_replacements(number) for number in (1, 2)}
+
+
+def replace_characters(text: str, table_number: int) -> bytes:
+    text = re.sub("[\U00020000-\U000dffff\U000e0200-\U0010ffff]", r" \g<0> ", text)
+    return text.translate(REPLACEMENTS[table_number]).encode().lower()
 
 
 def hash_token(token: bytes) -> int:
@@ -37,8 +39,7 @@ def hash_token(token: bytes) -> int:
 
 def compute_features(text: str) -> list[tuple[int, int]]:
     """Return the unigram and the bigram index of each token."""
-    text = re.sub("[\U00020000-\U0010ffff]", r" \g<0> ", text).translate(REPLACEMENTS)
-    hashes = [hash_token(token) for token in re.findall(rb"[a-z0-9\x80-\xff]+", text.encode().lower())]
+    hashes = [hash_token(token) for token in re.findall(rb"[a-z0-9\x80-\xff]+", replace_characters(text, 1))]
     features = []
     for index, value in enumerate(hashes):
         bigram = (hashes[index - 1] * 0x94D049BB133111EB + value & MASK) >> 46 if index else value >> 46 ^ 0x2B5A7

@@ -32,6 +32,7 @@ def test_default_model_is_usable_and_forgets_exactly(start_cluster, tmp_path):
     result = get_json_output("evaluate", tmp_path / "held_out.parquet", *connection)
 
     assert (specification.model.name, specification.ensemble.aggregation) == ("subword", "count_weighted")
+    assert specification.model.version == 2
     remaining = records.filter(pc.invert(pc.is_in(records["user_id"], erased_ids)))
     expected = create_ensemble(specification).replace_voters(train_records(remaining, specification))
     expected_scores = expected.compute_scores(get_inputs(held_out))

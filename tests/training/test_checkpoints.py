@@ -13,6 +13,7 @@ from tests.support.delta_v1 import DeltaEncoderV1
 from tests.support.in_memory_shard import InMemoryShard, compute_expected_digest, create_record
 
 SPECIFICATIONS = [TrainingSpecification(EnsembleConfig(), ModelConfig(name=name)) for name in BUILT_IN_MODELS]
+SPECIFICATIONS.append(TrainingSpecification(EnsembleConfig(), ModelConfig("subword", version=2)))
 
 
 @pytest.mark.parametrize(("encoder_class", "apply"), [(DeltaEncoder, apply_delta), (DeltaEncoderV1, apply_delta_v1)])

@@ -267,8 +267,8 @@ def resolve_node_deployment(
 def store_deployment(deployment: Deployment, model_version: str) -> None:
     """Record `deployment` in its data directory, or raise InvalidInputError if `model_version` has changed."""
     stored = read_stored_cluster(deployment.data_directory)
-    # An omitted model name changes when a new directory inherits it from its peers or from a backup.
-    if stored and stored.config.model.name == deployment.config.model.name and stored.model_version != model_version:
+    # An omitted model name or version changes when a new directory inherits it from its peers or from a backup.
+    if stored and stored.config.model == deployment.config.model and stored.model_version != model_version:
         raise InvalidInputError(
             f"the cluster was trained with model version {stored.model_version!r}, and this build has {model_version!r}"
         )

@@ -38,13 +38,15 @@ def create_founding_specification(config: Config, omitted_keys: Collection[str])
     ensemble = replace(config.ensemble, user_id_type="auto", aggregation=None)
     model = replace(config.model, name=_select_model_name(config, omitted_keys))
     if model.name == "subword":
-        ensemble = replace(ensemble, aggregation="count_weighted")
+        ensemble, model = replace(ensemble, aggregation="count_weighted"), replace(model, version=2)
     return TrainingSpecification(ensemble, model)
 
 
 def _select_model_name(config: Config, omitted_keys: Collection[str]) -> str:
     if "model.name" not in omitted_keys:
         return config.model.name
+    if "model.version" not in omitted_keys:
+        return "subword"  # No other model has several versions.
     ensemble = config.ensemble
     # A file that has another aggregation or options, but no name, was written for the first release's default model.
     if "ensemble.aggregation" not in omitted_keys:
@@ -81,7 +83,7 @@ def load_founding_config(config_path: Path | None, model_name: str | None = None
     omitted_keys = set(list_omitted_keys(config_path))
     if model_name is not None and model_name != _select_model_name(config, omitted_keys):
         config = replace(config, model=ModelConfig(model_name))
-        omitted_keys.discard("model.name")
+        omitted_keys = omitted_keys - {"model.name"} | {"model.version"}
     return fill_omitted_keys(config, omitted_keys, None)
 
 

@@ -1,28 +1,28 @@
-"""The mapping of characters beyond ASCII that precedes tokenization.
+"""The mappings of characters beyond ASCII that precede tokenization.
 
-It is part of the built-in models' version. It comes from a file because `unicodedata` changes with Python's version.
-An entry is the code point that replaces the character: a space for punctuation, or IGNORED for an invisible character.
+A table is part of its models' version. It comes from a file because `unicodedata` changes with Python's version.
+An entry holds the UTF-8 that replaces the character, up to eight bytes, little-endian and padded with zeros: a space
+for punctuation, nothing for an invisible character, and spaces around a character that is a token by itself.
 """
 
+import lzma
 from importlib.resources import files
 
 import numpy as np
 from numpy.typing import NDArray
 
-# Every character above the table is a token by itself.
-TABLE_SIZE = 0x20000
-IGNORED = 0
-# Marks a character that is a token by itself: a symbol, or a letter of a script that is written without spaces.
-STANDALONE_FLAG = 1 << 24
+# A table has the code points below DIRECT_CODE_COUNT, and then the tags and variation selectors from FIRST_TAG_CODE on.
+# Every other character is a token by itself.
+DIRECT_CODE_COUNT = 0x20000
+FIRST_TAG_CODE = 0xE0000
 
 
-def _read_character_table() -> NDArray[np.int32]:
-    table = np.arange(TABLE_SIZE, dtype=np.int32)
-    for line in files(__package__).joinpath("character_table.txt").read_text().splitlines():
-        if not line.startswith("#"):
-            first, count, entry, step = (int(field, 16) for field in line.split())
-            table[first : first + count] = entry + step * np.arange(count)
-    return table
+def _read_character_table(number: int) -> NDArray[np.uint64]:
+    data = lzma.decompress(files(__package__).joinpath(f"character_table_{number}.xz").read_bytes())
+    return np.array(data.split(b"\n"), "S8").view("<u8")
 
 
-CHARACTER_TABLE = _read_character_table()
+# It folds case, and the styles that NFKC maps to one character.
+CHARACTER_TABLE = _read_character_table(1)
+# It also removes accents, folds lookalikes of Latin letters, and gives NFC and NFD the same result.
+SKELETON_TABLE = _read_character_table(2)

@@ -11,7 +11,9 @@ from expunge.models.logistic import LogisticModel
 from expunge.models.logistic_fusions import ConfidenceWeightedFusion, MeanLogitFusion
 from expunge.models.registry import load_model
 from expunge.models.subword import SubwordModel
-from expunge.models.subword_fusion import CountWeightedFusion
+from expunge.models.subword_fusion import CountWeightedFusion, SubwordMeanLogitFusion
+from expunge.models.subword_v1 import SubwordModelV1
+from expunge.models.subword_v1_fusion import CountWeightedFusionV1
 from expunge.models.voter_ensemble import VoterEnsemble
 
 
@@ -45,9 +47,13 @@ def create_fusion(specification: TrainingSpecification, model: Model) -> Fusion 
     if type(model) is LogisticModel and aggregation == "confidence_weighted":
         return ConfidenceWeightedFusion(model)
     if type(model) is SubwordModel and aggregation == "mean_logit":
-        return MeanLogitFusion(model)
+        return SubwordMeanLogitFusion(model)
     if type(model) is SubwordModel and aggregation == "count_weighted":
         return CountWeightedFusion(model, specification.ensemble.shard_count)
+    if type(model) is SubwordModelV1 and aggregation == "mean_logit":
+        return MeanLogitFusion(model)
+    if type(model) is SubwordModelV1 and aggregation == "count_weighted":
+        return CountWeightedFusionV1(model, specification.ensemble.shard_count)
     return None
 
 

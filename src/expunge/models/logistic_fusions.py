@@ -9,11 +9,12 @@ from functools import partial
 import numpy as np
 
 from expunge.errors import InvalidInputError
-from expunge.models.base import Weights
+from expunge.models.base import Array, Weights
 from expunge.models.fused_ensemble import Accumulators, ScoreFunction
 from expunge.models.kernels import fixed_point
 from expunge.models.logistic import CONFIDENCE_SCALE, LogisticModel
 from expunge.models.subword import SubwordModel
+from expunge.models.subword_v1 import SubwordModelV1
 
 # The total confidence at which a merged weight is half of the voters' weighted mean.
 CONFIDENCE_PRIOR = 0.1
@@ -34,20 +35,20 @@ def compute_mean_bias(accumulators: Accumulators, voter_count: int) -> float:
     return int(accumulators["bias"][0]) * _BIAS_SCALE / voter_count
 
 
-def check_weight_count(weights: Weights, expected_count: int) -> None:
-    if weights["weights"].shape != (expected_count,):
-        raise InvalidInputError(f"weights have the shape {weights['weights'].shape}, not {(expected_count,)}")
+def check_weight_count(weights: Array, expected_count: int) -> None:
+    if weights.shape != (expected_count,):
+        raise InvalidInputError(f"weights have the shape {weights.shape}, not {(expected_count,)}")
 
 
 class MeanLogitFusion:
-    def __init__(self, model: LogisticModel | SubwordModel) -> None:
+    def __init__(self, model: LogisticModel | SubwordModel | SubwordModelV1) -> None:
         self._model = model
 
     def create_accumulators(self) -> Accumulators:
         return {"weights": np.zeros(self._model.weight_count, np.int32), "bias": np.zeros(1, np.int64)}
 
     def add_terms(self, accumulators: Accumulators, weights: Weights, sign: int) -> None:
-        check_weight_count(weights, self._model.weight_count)
+        check_weight_count(weights["weights"], self._model.weight_count)
         add_bias_term(accumulators, weights, sign)
         (np.add if sign > 0 else np.subtract)(accumulators["weights"], weights["weights"], out=accumulators["weights"])
 
@@ -74,7 +75,7 @@ class ConfidenceWeightedFusion:
         }
 
     def add_terms(self, accumulators: Accumulators, weights: Weights, sign: int) -> None:
-        check_weight_count(weights, self._model.weight_count)
+        check_weight_count(weights["weights"], self._model.weight_count)
         add_bias_term(accumulators, weights, sign)
         fixed_point.add_weighted(
             accumulators["products"], accumulators["confidences"], weights["weights"], weights["confidences"], sign

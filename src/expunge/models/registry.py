@@ -5,6 +5,7 @@ import pkgutil
 import platform
 import re
 import sys
+from itertools import chain
 from pathlib import Path
 
 import msgspec
@@ -14,10 +15,11 @@ from expunge.config import TrainingSpecification
 from expunge.errors import InvalidInputError
 from expunge.models.base import Model
 
+# The class for each value of `[model] version`, from 1 on.
 BUILT_IN_MODELS = {
-    "subword": "expunge.models.subword:SubwordModel",
-    "logistic": "expunge.models.logistic:LogisticModel",
-    "network": "expunge.models.network:NetworkModel",
+    "subword": ("expunge.models.subword_v1:SubwordModelV1", "expunge.models.subword:SubwordModel"),
+    "logistic": ("expunge.models.logistic:LogisticModel",),
+    "network": ("expunge.models.network:NetworkModel",),
 }
 
 
@@ -28,9 +30,12 @@ def load_model(specification: TrainingSpecification) -> Model:
         raise InvalidInputError(
             f"model.name {name!r} is neither one of {sorted(BUILT_IN_MODELS)} nor of the form package.module:ClassName"
         )
+    class_paths, version = BUILT_IN_MODELS.get(name, (name,)), specification.model.version
+    if version > len(class_paths):
+        raise InvalidInputError(f"model.version is {version}, but model {name!r} accepts at most {len(class_paths)}")
     _check_aggregation(specification)
     try:
-        model_class = pkgutil.resolve_name(BUILT_IN_MODELS.get(name, name))
+        model_class = pkgutil.resolve_name(class_paths[version - 1])
     except (ImportError, AttributeError, ValueError) as error:
         raise InvalidInputError(
             f"model.name {name!r} cannot be imported: {error}. Install its package, or add its directory to PYTHONPATH"
@@ -61,7 +66,7 @@ def describe_environment(model: Model) -> str:
 
     The libraries are NumPy and the distributions that the plug-in lists in its optional attribute `libraries`.
     """
-    if f"{type(model).__module__}:{type(model).__name__}" in BUILT_IN_MODELS.values():
+    if f"{type(model).__module__}:{type(model).__name__}" in chain(*BUILT_IN_MODELS.values()):
         return ""
     libraries = sorted({"numpy", *getattr(model, "libraries", ())})
     versions = [f"{library} {importlib.metadata.version(library)}" for library in libraries]
@@ -86,7 +91,7 @@ def _check_aggregation(specification: TrainingSpecification) -> None:
         )
     if aggregation == "count_weighted" and specification.model.name != "subword":
         raise InvalidInputError(
-            f'aggregation "count_weighted" needs the class counts of each feature, and works only with model '
+            f'aggregation "count_weighted" needs the record count of each feature, and works only with model '
             f'"subword", not {specification.model.name!r}'
         )
     if aggregation == "confidence_weighted" and specification.model.name != "logistic":

@@ -1,80 +1,61 @@
-"""The default model for text: logistic regression on hashed words, word pairs and byte 5-grams."""
-
-from typing import Annotated
+"""The default model for text: version 2 of logistic regression on hashed words, word pairs and byte 5-grams."""
 
 import numpy as np
-from msgspec import Meta
 
-from expunge.config import Section, TrainingSpecification
-from expunge.errors import InvalidInputError
-from expunge.models.base import Array, Inputs, State, Weights, check_inputs, parse_options
-from expunge.models.character_table import CHARACTER_TABLE
+from expunge.config import TrainingSpecification
+from expunge.models.base import Array, Inputs, State, Weights, check_inputs
+from expunge.models.character_table import SKELETON_TABLE
 from expunge.models.incremental import train_all_rows
-from expunge.models.kernels import fixed_point, subword
+from expunge.models.kernels import feature_codes, subword
 from expunge.models.kernels.text import INDEX_COUNT
+from expunge.models.subword_options import parse_learning_rate
 
-_MAX_WEIGHT_UNITS = 2**15 - 1
-
-
-class SubwordOptions(Section, frozen=True):
-    learning_rate: Annotated[float, Meta(gt=0, le=1000)] = 0.5
+# A mean over this many shards removes the noise of a higher learning rate.
+_MIN_SHARDS_FOR_HIGH_RATE = 8
+_HIGH_LEARNING_RATE = 0.9
+_LOW_LEARNING_RATE = 0.35
 
 
 class SubwordModel:
-    """Exports integers, which ensembles can add and subtract exactly (I8).
+    """Exports one byte for each feature, from which ensembles compute exact integer terms (I8).
 
-    `weights` holds multiples of `weight_scale`, clamped to ±32.
-    `negative_counts` and `positive_counts` hold each feature's occurrences with label 0 and 1, and are below 2^15.
+    `codes` holds each feature's weight, in multiples of `weight_scale`, and its count (see `feature_codes`).
+    `bias` keeps its full precision, so that a record too small to change a code still changes the digest.
     `record_counts` holds the number of records with each label.
     """
 
-    version = "1"
-    sparse_array_names: tuple[str, ...] = ("parameters",)
+    version = "2"
+    sparse_array_names: tuple[str, ...] = ("rows",)
     weight_count = INDEX_COUNT
-    weight_scale = 2.0**-10
 
     def __init__(self, specification: TrainingSpecification) -> None:
-        if feature_count := specification.ensemble.feature_count:
-            raise InvalidInputError(
-                f'model "subword" takes texts, but ensemble.feature_count is {feature_count}. Use model "logistic"'
-            )
-        self.learning_rate = parse_options(specification, SubwordOptions).learning_rate
+        has_many_shards = specification.ensemble.shard_count >= _MIN_SHARDS_FOR_HIGH_RATE
+        default_rate = _HIGH_LEARNING_RATE if has_many_shards else _LOW_LEARNING_RATE
+        # The unit of a weight follows the learning rate, so that every rate has the same range and resolution.
+        self.weight_scale = (parse_learning_rate(specification) or default_rate) / subword.UNITS_PER_LEARNING_RATE
 
     def create_state(self) -> State:
-        return {
-            "parameters": np.zeros((INDEX_COUNT, 2), np.uint32),
-            "bias": np.zeros(2),
-            "label_totals": np.zeros((2, 2)),
-        }
+        return {"rows": np.zeros(INDEX_COUNT, np.int32), "bias": np.zeros(2), "record_counts": np.zeros(2, np.int64)}
 
     def train_slice(self, state: State, inputs: Inputs, labels: Array) -> None:
         train_all_rows(self, state, inputs, labels)
 
     def train_ranges(self, state: State, inputs: Inputs, labels: Array, ranges: Array, changed_rows: Array) -> None:
         check_inputs(inputs, 0, labels)
-        arrays = state["parameters"].reshape(-1), state["bias"], state["label_totals"]
+        arrays = state["rows"], state["bias"], state["record_counts"]
         subword.train_texts(
-            *arrays, inputs[0], inputs[1], CHARACTER_TABLE, labels, self.learning_rate, ranges, changed_rows
+            *arrays, inputs[0], inputs[1], SKELETON_TABLE, labels, self.weight_scale, ranges, changed_rows
         )
 
     def export_weights(self, state: State) -> Weights:
-        weights = np.empty(INDEX_COUNT, np.int16)
-        fixed_point.quantize_weights(
-            state["parameters"].view(np.float32), self.weight_scale, _MAX_WEIGHT_UNITS, weights
-        )
-        counts = state["parameters"].view("<u2")[:, 2:]
-        return {
-            "weights": weights,
-            "bias": state["bias"][:1].copy(),
-            "negative_counts": counts[:, 0].copy(),
-            "positive_counts": counts[:, 1].copy(),
-            "record_counts": state["label_totals"][:, 0].astype(np.int64),
-        }
+        codes = np.empty(INDEX_COUNT, np.uint8)
+        feature_codes.encode_rows(state["rows"], codes)
+        return {"codes": codes, "bias": state["bias"][:1].copy(), "record_counts": state["record_counts"].copy()}
 
     def compute_logits(self, weights: Weights, inputs: Inputs) -> Array:
-        return self.evaluate_inputs(weights["weights"], self.weight_scale, weights["bias"][0], False, inputs)
+        return self.evaluate_inputs(weights["codes"], self.weight_scale, weights["bias"][0], False, inputs)
 
     def evaluate_inputs(self, weights: Array, scale: float, bias: float, as_probability: bool, inputs: Inputs) -> Array:
-        """Return the logit or the probability of each input under the weights `scale * weights`."""
+        """Return the logit or the probability of each input. `weights` holds codes or int32, in units of `scale`."""
         check_inputs(inputs, 0)
-        return subword.evaluate_texts(weights, scale, bias, as_probability, inputs[0], inputs[1], CHARACTER_TABLE)
+        return subword.evaluate_texts(weights, scale, bias, as_probability, inputs[0], inputs[1], SKELETON_TABLE)

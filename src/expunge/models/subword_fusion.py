@@ -1,37 +1,47 @@
-"""The aggregation `count_weighted`. journal/subword-model.md has the measurements behind its constants.
+"""The fusions of `subword` version 2. journal/subword-version-2.md has the measurements behind the constants.
 
 With 4,096 = 2^12 voters, sums of weights and of counts (16 bits each) fit int32.
 """
 
 import math
-from decimal import Context
 from functools import partial
 
 import numpy as np
 
 from expunge.models.base import Weights
 from expunge.models.fused_ensemble import Accumulators, ScoreFunction
-from expunge.models.kernels.count_weights import scale_weights, sum_weighted_squares
-from expunge.models.logistic_fusions import check_weight_count
+from expunge.models.kernels.count_weights import compute_log_odds, compute_normalizing_scale, scale_rare_weights
+from expunge.models.kernels.feature_codes import CODE_COUNTS, CODE_WEIGHTS, add_decoded_values
+from expunge.models.kernels.subword import NEGATIVE_COUNT_UNITS
+from expunge.models.logistic_fusions import MeanLogitFusion, add_bias_term, check_weight_count
 from expunge.models.subword import SubwordModel
 
-# The root mean square of the served weights, over the feature occurrences of the records with label 0.
-NEGATIVE_WEIGHT_RMS = 0.7
-# From this shard count on, most voters have never seen a rare feature, and a second factor of IDF offsets their zeros.
-MIN_SHARDS_FOR_SQUARED_IDF = 8
-# The offset is added to a feature's absolute log ratio. That ratio suppresses noisy weights but distorts exact ones, so
-# the offset grows with the ensemble's record count until the ratio no longer matters.
-MIN_RATIO_OFFSET = 0.25
-MAX_RATIO_OFFSET = 32
-RECORDS_PER_RATIO_OFFSET = 1e6
-_FEATURE_ARRAY_NAMES = ("weights", "negative_counts", "positive_counts")
+# A feature's mean weight is multiplied by this factor of its mean count, because the mean dilutes what few voters saw:
+# (count + UPPER_COUNT_OFFSET) / (count + LOWER_COUNT_OFFSET / shard_count)
+UPPER_COUNT_OFFSET = 16 * NEGATIVE_COUNT_UNITS
+LOWER_COUNT_OFFSET = 8 * NEGATIVE_COUNT_UNITS
+# A voter with a weight has a count, so that product is at most 513 * 2^15, and these units of it fit int32.
+_MERGED_UNITS = 64
+# The root mean square of the served weights, weighted by the counts.
+WEIGHT_RMS = 0.5
+# The bias is this share of the labels' log-odds. If both labels occur, a multiple of the root of a record's mean
+# feature count is subtracted, so that a text must stand out from the typical ones to be flagged.
+LOG_ODDS_SHARE = 0.25
+BIAS_PER_ROOT_FEATURE_COUNT = 0.105
+
+
+class SubwordMeanLogitFusion(MeanLogitFusion):
+    def add_terms(self, accumulators: Accumulators, weights: Weights, sign: int) -> None:
+        check_weight_count(weights["codes"], SubwordModel.weight_count)
+        add_bias_term(accumulators, weights, sign)
+        add_decoded_values(accumulators["weights"], weights["codes"], CODE_WEIGHTS, sign)
 
 
 class CountWeightedFusion:
-    """Each weight is the voters' mean to the power 3/4, times a factor for the feature's class ratio and rarity.
+    """Each weight is the voters' mean, times a factor for the feature's rarity in their summed counts.
 
-    The factor comes from the voters' summed counts, which do not depend on how the records are sharded. The weights are
-    then normalized, and the bias is the log-odds of the labels, so a threshold holds at any record and voter count.
+    The weights are then normalized, and the bias follows from the record counts, so a threshold holds at any record and
+    voter count. The factor uses no class ratio, which many copies of a few texts would shift for every feature.
     """
 
     def __init__(self, model: SubwordModel, shard_count: int) -> None:
@@ -40,36 +50,25 @@ class CountWeightedFusion:
 
     def create_accumulators(self) -> Accumulators:
         accumulators: Accumulators = {"record_counts": np.zeros(2, np.int64)}
-        return accumulators | {name: np.zeros(self._model.weight_count, np.int32) for name in _FEATURE_ARRAY_NAMES}
+        return accumulators | {name: np.zeros(self._model.weight_count, np.int32) for name in ("weights", "counts")}
 
     def add_terms(self, accumulators: Accumulators, weights: Weights, sign: int) -> None:
-        check_weight_count(weights, self._model.weight_count)
-        for name, accumulator in accumulators.items():
-            (np.add if sign > 0 else np.subtract)(accumulator, weights[name], out=accumulator)
+        check_weight_count(weights["codes"], self._model.weight_count)
+        accumulators["record_counts"] += sign * weights["record_counts"]
+        add_decoded_values(accumulators["weights"], weights["codes"], CODE_WEIGHTS, sign)
+        add_decoded_values(accumulators["counts"], weights["codes"], CODE_COUNTS, sign)
 
     def merge_accumulators(self, accumulators: Accumulators, voter_count: int) -> ScoreFunction:
-        weight_sums, negative_counts, positive_counts = (accumulators[name] for name in _FEATURE_ARRAY_NAMES)
-        negative_record_count, positive_record_count = accumulators["record_counts"].tolist()
-        negative_total, positive_total = int(negative_counts.sum()), int(positive_counts.sum())
-        record_count = negative_record_count + positive_record_count
-        # This is extrapolated from the voters, so that it stays about the same while shards are dropped.
-        settled_record_count = record_count * self._shard_count / voter_count
+        counts, record_counts = accumulators["counts"], accumulators["record_counts"].tolist()
+        count_total = int(counts.sum())
         weights = np.empty(self._model.weight_count, np.int32)
-        scale_weights(
-            weight_sums,
-            negative_counts,
-            positive_counts,
-            np.float32((positive_total + 1) / (negative_total + 1)),
-            np.float32(record_count),
-            np.float32(min(MIN_RATIO_OFFSET + settled_record_count / RECORDS_PER_RATIO_OFFSET, MAX_RATIO_OFFSET)),
-            self._shard_count >= MIN_SHARDS_FOR_SQUARED_IDF,
-            np.float32(1 / voter_count),
-            weights,
-        )
-        square_sum = sum_weighted_squares(weights, negative_counts)
-        # Without a feature of label 0 there is nothing to compare a text with, and the bias alone is the logit.
-        scale = NEGATIVE_WEIGHT_RMS * math.sqrt(negative_total / square_sum) if square_sum else 0.0
-        # Unlike libm's logarithm, that of `decimal` is correctly rounded on every platform.
-        context = Context(prec=17)
-        bias = float(context.ln(context.divide(positive_record_count + 1, negative_record_count + 1)))
+        upper_offset = np.float32(voter_count * UPPER_COUNT_OFFSET)
+        lower_offset = np.float32(voter_count * LOWER_COUNT_OFFSET / self._shard_count)
+        gain = np.float32(_MERGED_UNITS / voter_count)
+        scale_rare_weights(accumulators["weights"], counts, upper_offset, lower_offset, gain, weights)
+        scale = compute_normalizing_scale(weights, counts, count_total, WEIGHT_RMS)
+        bias = LOG_ODDS_SHARE * compute_log_odds(*record_counts)
+        if all(record_counts):
+            mean_feature_count = count_total / (NEGATIVE_COUNT_UNITS * record_counts[0] + record_counts[1])
+            bias -= BIAS_PER_ROOT_FEATURE_COUNT * math.sqrt(mean_feature_count)
         return partial(self._model.evaluate_inputs, weights, scale, bias, True)

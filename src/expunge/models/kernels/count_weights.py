@@ -1,12 +1,15 @@
 """The merge step of `count_weighted`. It runs for every version on every predictor, so its loops are vectorized."""
 
+import math
+from decimal import Context
+
 import numpy as np
 from numba import boolean, float32
 
 from expunge.models.base import Array
 from expunge.models.kernels.compiler import compile_kernel, declare_input, declare_output, inline_kernel
 
-# A feature's class ratio is smoothed with this many occurrences at the ratio of all features.
+# In version 1, a feature's class ratio is smoothed with this many occurrences at the ratio of all features.
 RATIO_PRIOR = 16
 # A mean weight is below 2^15, and its factor is below 2^15 for up to 2^40 records, so the output fits int32.
 _OUTPUT_UNITS = np.float32(16)
@@ -15,6 +18,12 @@ _LN_2 = np.float32(0.6931472)
 _ONE = np.float32(1)
 # The number of independent partial sums. It is part of the summation order, so it must not depend on the CPU.
 _LANE_COUNT = 256
+
+
+def compute_log_odds(negative_count: int, positive_count: int) -> float:
+    """Unlike libm's logarithm, that of `decimal` is correctly rounded on every platform."""
+    context = Context(prec=17)
+    return float(context.ln(context.divide(positive_count + 1, negative_count + 1)))
 
 
 @inline_kernel
@@ -30,6 +39,22 @@ def _compute_logarithm(value: np.float32) -> np.float32:
     return np.float32(np.float32(exponent) * _LN_2 + ratio * series)
 
 
+@compile_kernel((declare_input(np.int32), declare_input(np.int32), float32, float32, float32, declare_output(np.int32)))
+def scale_rare_weights(
+    weight_sums: Array,
+    counts: Array,
+    upper_offset: np.float32,
+    lower_offset: np.float32,
+    gain: np.float32,
+    output: Array,
+) -> None:
+    """Version 2: write `gain * weight_sum * (count + upper_offset) / (count + lower_offset)` as integers."""
+    for index in range(len(output)):
+        count = np.float32(counts[index])
+        factor = gain * (count + upper_offset) / (count + lower_offset)
+        output[index] = np.int32(np.rint(np.float32(weight_sums[index]) * factor))
+
+
 @compile_kernel((*[declare_input(np.int32)] * 3, float32, float32, float32, boolean, float32, declare_output(np.int32)))
 def scale_weights(
     weight_sums: Array,
@@ -42,7 +67,7 @@ def scale_weights(
     inverse_voter_count: np.float32,
     output: Array,
 ) -> None:
-    """Write `mean_weight^(3/4) * (ratio_offset + abs(log_ratio)) * idf`, or the same with `idf^2`, as integers."""
+    """Version 1: write `mean_weight^(3/4) * (ratio_offset + abs(log_ratio)) * idf`, or with `idf^2`, as integers."""
     negative_prior = np.float32(RATIO_PRIOR) / (_ONE + positive_odds)
     positive_prior = negative_prior * positive_odds
     for index in range(len(output)):
@@ -56,7 +81,7 @@ def scale_weights(
 
 
 @compile_kernel((declare_input(np.int32), declare_input(np.int32)), allocates=True)
-def sum_weighted_squares(values: Array, counts: Array) -> float:
+def _sum_weighted_squares(values: Array, counts: Array) -> float:
     """Return the sum of `counts * values^2`. Their length is a multiple of _LANE_COUNT."""
     partial_sums = np.zeros(_LANE_COUNT)
     for start in range(0, len(values), _LANE_COUNT):
@@ -67,3 +92,12 @@ def sum_weighted_squares(values: Array, counts: Array) -> float:
     for lane in range(_LANE_COUNT):
         total += partial_sums[lane]
     return total
+
+
+def compute_normalizing_scale(weights: Array, counts: Array, count_total: int, rms: float) -> float:
+    """Return the factor that gives `weights` the root mean square `rms`, weighted by `counts`.
+
+    Without a counted weight there is nothing to compare a text with, so the factor is 0, and the bias is the logit.
+    """
+    square_sum = _sum_weighted_squares(weights, counts)
+    return rms * math.sqrt(count_total / square_sum) if square_sum else 0.0

@@ -1,12 +1,11 @@
-"""Logistic regression on the features of `subword_text`, one record at a time.
+"""Version 2 of `subword`: logistic regression on the distinct features of `subword_text`, one record at a time.
 
-`parameters` is uint32[INDEX_COUNT, 2]. A row holds the bits of a float32 weight, and then two counts: the feature's
-occurrences with label 0 in the low 16 bits, and with label 1 in the high 16 bits. AdaGrad's sum of squared gradients
-is estimated from those counts and each label's mean squared error. That is as accurate as storing it, and halves the
-state and the checkpoints (journal/subword-model.md).
+`rows` is int32[INDEX_COUNT]. The high 16 bits of a row are the feature's weight, and the low 16 bits its count:
+NEGATIVE_COUNT_UNITS for each record of label 0 that had the feature, and 1 for each record of label 1. The count sets
+the step size, in place of AdaGrad's sum of squared gradients, and the fusion needs it too. So the state is 1 MiB, and
+the model is a function of it (journal/subword-version-2.md).
 
-`bias` is float64[2]: the bias and its sum of squared gradients. `label_totals` is float64[2, 2]: for each label, the
-number of records and the sum of their squared errors.
+`bias` is float64[2]: the bias and its sum of squared gradients. `record_counts` is int64[2], by label.
 """
 
 import numpy as np
@@ -16,80 +15,86 @@ from expunge.models.base import Array
 from expunge.models.kernels.arithmetic import compute_feature_value, compute_sigmoid, estimate_inverse_root
 from expunge.models.kernels.changed_rows import RANGE_ARGUMENTS, mark_row
 from expunge.models.kernels.compiler import compile_kernel, declare_input, declare_output, inline_kernel
-from expunge.models.kernels.intrinsics import prefetch_address
-from expunge.models.kernels.subword_text import create_subword_workspaces, featurize_subword_block, get_ngram_range
-from expunge.models.kernels.text import TEXT_ARGUMENTS
+from expunge.models.kernels.feature_codes import CODE_WEIGHTS
+from expunge.models.kernels.subword_text import (
+    NgramWorkspace,
+    create_subword_workspaces,
+    featurize_subword_block,
+    get_ngram_range,
+)
+from expunge.models.kernels.text import INDEX_COUNT, TEXT_ARGUMENTS, Workspace
 
-# The value of a word relative to that of a word pair or a 5-gram.
-_WORD_SCALE = 2
+UNITS_PER_LEARNING_RATE = 512
+# A feature that only records of label 1 have, as those of a spam campaign, stays rare and keeps a large step.
+NEGATIVE_COUNT_UNITS = 32
 # Added to a text's feature count before normalization, so that the features of a very short text do not dominate.
-_FEATURE_COUNT_OFFSET = 32
-# The squared value of a typical feature, which converts a squared error to a squared gradient.
-_SQUARED_VALUE = 0.005
-_ACCUMULATOR_OFFSET = 0.005
-# The estimated accumulator is an integer, with this many units for 1.0.
-_ACCUMULATOR_UNITS = 2.0**24
-_OFFSET_UNITS = np.uint64(_ACCUMULATOR_OFFSET * _ACCUMULATOR_UNITS)
-_COUNT_BITS = np.uint64(16)
-_COUNT_MASK = np.uint64(0xFFFF)
-# When either count reaches 2^15, both are halved, which keeps their ratio.
-_OVERFLOW_MASK = np.uint64(0x80008000)
-_HALVED_MASK = np.uint64(0x7FFF7FFF)
-_PREFETCH_DISTANCE = 96
+_FEATURE_COUNT_OFFSET = 12
+# A step is the gradient times `learning_rate * _STEP_GAIN / sqrt(count + _COUNT_OFFSET)`.
+_STEP_GAIN = 280
+_COUNT_OFFSET = 12 * NEGATIVE_COUNT_UNITS
+_BIAS_ACCUMULATOR_OFFSET = 0.005
+# A step is computed with this many fractional bits, which dithering then rounds.
+_DITHER_BITS = 8
+_MAX_WEIGHT = 2**15 - 1
+_MAX_COUNT = 2**16 - 2
+# Replaces a row while a record is trained on, so that a repetition of the feature is recognized and has the weight 0.
+_VISITED_ROW = _MAX_COUNT + 1
+# A call with this many records changes most rows, so it marks all of them.
+_MIN_RECORDS_TO_MARK_ALL_ROWS = 2000
 
 
 @inline_kernel
-def _load_weight(parameters: Array, indexes: Array, position: int) -> np.float32:
-    next_index = np.int64(indexes[np.uint64(position + _PREFETCH_DISTANCE)])
-    prefetch_address(np.int64(parameters.ctypes.data) + 8 * next_index)
-    return np.uint32(parameters[np.uint64(2) * indexes[np.uint64(position)]]).view(np.float32)
+def _list_features(workspace: Workspace, ngram_workspace: NgramWorkspace, row: int, features: Array) -> tuple[int, int]:
+    """Write the words and word pairs of text `row` in alternation, and then its 5-grams. Return both parts' ends."""
+    start, pairs_end = workspace[1][row], workspace[1][row + 1] - workspace[1][row]
+    for position in range(pairs_end):
+        features[np.uint64(position)] = workspace[0][np.uint64(start + position)]
+    start, end = get_ngram_range(ngram_workspace[1], row)
+    for position in range(end - start):
+        features[np.uint64(pairs_end + position)] = ngram_workspace[0][np.uint64(start + position)]
+    return pairs_end, pairs_end + end - start
 
 
 @inline_kernel
-def _sum_weights(parameters: Array, indexes: Array, start: int, end: int) -> tuple[np.float32, np.float32]:
-    """Return the float32 sums, in order, of the weights at the even and at the odd offsets from `start`."""
-    even_sum = odd_sum = np.float32(0)
-    while start + 1 < end:
-        even_sum += _load_weight(parameters, indexes, start)
-        odd_sum += _load_weight(parameters, indexes, start + 1)
-        start += 2
-    if start < end:
-        even_sum += _load_weight(parameters, indexes, start)
-    return even_sum, odd_sum
+def _get_value_shift(position: int, pairs_end: int) -> int:
+    """A word has twice the value of a word pair or a 5-gram."""
+    return int(position < pairs_end) & ~position
 
 
 @inline_kernel
-def _update_feature(
-    parameters: Array,
-    changed_rows: Array,
-    index: int,
-    step: np.float32,
-    count_increment: np.uint64,
-    squared_gradients: tuple[np.uint64, np.uint64],
+def _train_record(
+    rows: Array, bias: Array, features: Array, values: Array, pairs_end: int, end: int, label: int, weight_scale: float
 ) -> None:
-    mark_row(changed_rows, index)
-    offset = np.uint64(2) * np.uint64(index)
-    counts = parameters[offset + np.uint64(1)] + count_increment
-    if counts & _OVERFLOW_MASK:
-        counts = counts >> np.uint64(1) & _HALVED_MASK
-    parameters[offset + np.uint64(1)] = counts
-    accumulator = (counts & _COUNT_MASK) * squared_gradients[0] + (counts >> _COUNT_BITS) * squared_gradients[1]
-    change = step * estimate_inverse_root(np.float32(np.int64(accumulator + _OFFSET_UNITS)))
-    parameters[offset] = np.float32(np.uint32(parameters[offset]).view(np.float32) - change).view(np.uint32)
+    total = distinct_count = 0
+    for position in range(end):
+        values[position] = row = rows[features[position]]
+        rows[features[position]] = _VISITED_ROW
+        total += row >> 16 << _get_value_shift(position, pairs_end)
+        distinct_count += row != _VISITED_ROW
+    value = compute_feature_value(distinct_count + _FEATURE_COUNT_OFFSET)
+    error = label - compute_sigmoid(bias[0] + total * weight_scale * value)
+    bias[1] += error * error
+    bias[0] += error * estimate_inverse_root(np.float32(bias[1] + _BIAS_ACCUMULATOR_OFFSET))
 
-
-@inline_kernel
-def _estimate_squared_gradient(label_totals: Array, label: int) -> np.uint64:
-    """The mean includes one assumed record with the error 0.5, so that it exists before the first real one."""
-    mean_squared_error = (label_totals[label, 1] + 0.25) / (label_totals[label, 0] + 1)
-    return np.uint64(np.int64(mean_squared_error * (_SQUARED_VALUE * _ACCUMULATOR_UNITS)))
+    step = np.float32(error * (value * (UNITS_PER_LEARNING_RATE * _STEP_GAIN << _DITHER_BITS)))
+    # The dither depends on the text alone, so that a new record does not change how the later ones are rounded.
+    seed = np.int64(features[0] + features[max(end - 1, 0)])
+    for position in range(end):
+        count = min((values[position] & 0xFFFF) + (1 if label else NEGATIVE_COUNT_UNITS), _MAX_COUNT)
+        change = np.int32(step * estimate_inverse_root(np.float32(count + _COUNT_OFFSET)))
+        dither = features[position] + seed & (1 << _DITHER_BITS) - 1
+        weight = (values[position] >> 16) + ((change << _get_value_shift(position, pairs_end)) + dither >> _DITHER_BITS)
+        values[position] = min(max(weight, -_MAX_WEIGHT), _MAX_WEIGHT) << 16 | count
+    # The first occurrence of a feature has its real row, so it is written last.
+    for position in range(end - 1, -1, -1):
+        rows[features[np.uint64(position)]] = values[np.uint64(position)]
 
 
 @compile_kernel(
     (
-        declare_output(np.uint32),
+        declare_output(np.int32),
         declare_output(np.float64),
-        declare_output(np.float64, 2),
+        declare_output(np.int64),
         *TEXT_ARGUMENTS,
         declare_input(np.int8),
         float64,
@@ -98,82 +103,71 @@ def _estimate_squared_gradient(label_totals: Array, label: int) -> np.uint64:
     allocates=True,
 )
 def train_texts(
-    parameters: Array,
+    rows: Array,
     bias: Array,
-    label_totals: Array,
+    record_counts: Array,
     data: Array,
     offsets: Array,
     character_table: Array,
     labels: Array,
-    learning_rate: float,
+    weight_scale: float,
     ranges: Array,
     changed_rows: Array,
 ) -> None:
-    """Train on the texts in `ranges` in one pass. `parameters` is flattened, which makes its row size a constant."""
+    """Train on the texts in `ranges` in one pass."""
     workspace, ngram_workspace = create_subword_workspaces(offsets[ranges[0, 0] : ranges[-1, 1] + 1])
-    indexes, bounds = workspace[:2]
-    ngram_indexes, ngram_bounds = ngram_workspace[:2]
+    features, values = np.empty(2 * len(workspace[0]), np.uint32), np.empty(2 * len(workspace[0]), np.int32)
+    marks_all_rows = ranges[-1, 1] - ranges[0, 0] >= _MIN_RECORDS_TO_MARK_ALL_ROWS
+    if marks_all_rows:
+        changed_rows.fill(~np.uint64(0))
     for range_index in range(len(ranges)):
         first_row, end_row = ranges[range_index, 0], ranges[range_index, 1]
         range_offsets = offsets[: end_row + 1]
         while first_row < end_row:
             text_count = featurize_subword_block(
-                data, range_offsets, character_table, first_row, workspace, ngram_workspace
+                data, range_offsets, character_table, True, first_row, workspace, ngram_workspace
             )
             for row in range(text_count):
-                start, end, label = bounds[row], bounds[row + 1], np.uint64(labels[first_row + row] != 0)
-                ngram_start, ngram_end = get_ngram_range(ngram_bounds, row)
-                value = compute_feature_value(end - start + ngram_end - ngram_start + _FEATURE_COUNT_OFFSET)
-                squares = _estimate_squared_gradient(label_totals, 0), _estimate_squared_gradient(label_totals, 1)
-                word_sum, pair_sum = _sum_weights(parameters, indexes, start, end)
-                even_sum, odd_sum = _sum_weights(parameters, ngram_indexes, ngram_start, ngram_end)
-                total = _WORD_SCALE * np.float64(word_sum) + pair_sum + even_sum + odd_sum
-                error = compute_sigmoid(bias[0] + value * float(total)) - float(label)
-
-                bias[1] += error * error
-                bias[0] -= error * estimate_inverse_root(np.float32(bias[1] + _ACCUMULATOR_OFFSET))
-                label_totals[label, 0] += 1
-                label_totals[label, 1] += error * error
-
-                step = np.float32(learning_rate * _ACCUMULATOR_UNITS**0.5 * value * error)
-                word_step = np.float32(_WORD_SCALE) * step
-                increment = np.uint64(1) << _COUNT_BITS * label
-                while start < end:
-                    _update_feature(parameters, changed_rows, indexes[np.uint64(start)], word_step, increment, squares)
-                    _update_feature(parameters, changed_rows, indexes[np.uint64(start + 1)], step, increment, squares)
-                    start += 2
-                for position in range(ngram_start, ngram_end):
-                    index = ngram_indexes[np.uint64(position)]
-                    _update_feature(parameters, changed_rows, index, step, increment, squares)
+                label = int(labels[first_row + row] != 0)
+                record_counts[label] += 1
+                pairs_end, end = _list_features(workspace, ngram_workspace, row, features)
+                _train_record(rows, bias, features, values, pairs_end, end, label, weight_scale)
+                for position in range(0 if marks_all_rows else end):
+                    mark_row(changed_rows, features[position])
             first_row += text_count
 
 
 @compile_kernel(
-    *[(declare_input(dtype), float64, float64, boolean, *TEXT_ARGUMENTS) for dtype in (np.int16, np.int32)],
+    *[(declare_input(dtype), float64, float64, boolean, *TEXT_ARGUMENTS) for dtype in (np.uint8, np.int32)],
     allocates=True,
 )
 def evaluate_texts(
     weights: Array, scale: float, bias: float, as_probability: bool, data: Array, offsets: Array, character_table: Array
 ) -> Array:
-    """Return the logit or the probability of each text. A weight is `scale` times the integer in `weights`."""
+    """Return the logit or the probability of each text. A weight is `scale` times the integer or code in `weights`."""
     results = np.empty(len(offsets) - 1)
     workspace, ngram_workspace = create_subword_workspaces(offsets)
-    indexes, bounds = workspace[:2]
-    ngram_indexes, ngram_bounds = ngram_workspace[:2]
+    features, visited_bitmap = np.empty(2 * len(workspace[0]), np.uint32), np.zeros(INDEX_COUNT // 64, np.uint64)
     first_row = 0
     while first_row < len(results):
-        text_count = featurize_subword_block(data, offsets, character_table, first_row, workspace, ngram_workspace)
+        text_count = featurize_subword_block(
+            data, offsets, character_table, True, first_row, workspace, ngram_workspace
+        )
         for row in range(text_count):
-            start, end = bounds[row], bounds[row + 1]
-            ngram_start, ngram_end = get_ngram_range(ngram_bounds, row)
-            value = compute_feature_value(end - start + ngram_end - ngram_start + _FEATURE_COUNT_OFFSET)
-            total = 0
-            while start < end:
-                total += _WORD_SCALE * weights[indexes[np.uint64(start)]] + weights[indexes[np.uint64(start + 1)]]
-                start += 2
-            for position in range(ngram_start, ngram_end):
-                total += weights[ngram_indexes[np.uint64(position)]]
-            logit = bias + total * scale * value
+            pairs_end, end = _list_features(workspace, ngram_workspace, row, features)
+            total = distinct_count = 0
+            for position in range(end):
+                index = features[position]
+                is_first = int(~visited_bitmap[index >> 6] >> np.uint64(index & 63) & 1)
+                mark_row(visited_bitmap, index)
+                weight = int(
+                    CODE_WEIGHTS[np.uint8(weights[index])] if weights.itemsize == 1 else np.int32(weights[index])
+                )
+                total += is_first * weight << _get_value_shift(position, pairs_end)
+                distinct_count += is_first
+            for position in range(end):
+                visited_bitmap[features[position] >> 6] = 0
+            logit = bias + total * scale * compute_feature_value(distinct_count + _FEATURE_COUNT_OFFSET)
             results[first_row + row] = compute_sigmoid(logit) if as_probability else logit
         first_row += text_count
     return results

@@ -1,16 +1,28 @@
 """The features of `subword`: the words, word pairs and byte 5-grams of a text's canonical form.
 
-The canonical form is the text's tokens (see `text`) after `replace_lookalikes`, with one space around each, except
-that consecutive tokens of one letter are joined, up to a gap that is wider than the one before it.
+The canonical form is the text's tokens (see `text`) with one space around each, except that consecutive tokens of one
+letter are joined, up to a gap that is wider than the one before it. Lookalikes are replaced by their letters.
 Both `FR33 m.o.n.e.y!` and `f r e e  m o n e y` become ` free money `.
+
+With `keeps_numbers`, as in version 2, a word of only digits and dollar signs is not changed.
 """
 
 import numpy as np
-from numba import int64, types
+from numba import boolean, int64, types
 
 from expunge.models.base import Array
 from expunge.models.kernels.compiler import compile_kernel, declare_input, declare_output, inline_kernel
-from expunge.models.kernels.intrinsics import FOLD_SIZE, TOKEN_COPY_SIZE, copy_token_chunk, replace_lookalikes
+from expunge.models.kernels.intrinsics import (
+    DOLLAR_BYTE,
+    FOLD_SIZE,
+    NUMBER_LOOKALIKES,
+    TOKEN_COPY_SIZE,
+    copy_token_chunk,
+    count_trailing_zeros,
+    find_number_bytes,
+    replace_all_lookalikes,
+    replace_letter_lookalikes,
+)
 from expunge.models.kernels.text import (
     INDEX_BITS,
     SPACE,
@@ -29,7 +41,10 @@ _NGRAM_SIZE = 5
 _FIRST_MULTIPLIER = np.uint32(0x9E3779B1)
 _SECOND_MULTIPLIER = np.uint32(0x85EBCA6B)
 _INDEX_SHIFT = np.uint32(32 - INDEX_BITS)
-_FIRST_LEAD_BYTE = 0xC0
+_FIRST_LEAD_BYTE = 0xC2
+# The replacement of each byte of a number in a word, and 0 for every other byte.
+_NUMBER_LETTERS = np.zeros(256, np.uint8)
+_NUMBER_LETTERS[[*b"0123456789", DOLLAR_BYTE]] = [ord(NUMBER_LOOKALIKES.get(key, key)) for key in "0123456789$"]
 
 # The results `ngram_indexes` and `ngram_bounds`, and the buffer of the canonical form.
 NgramWorkspace = tuple[Array, Array, Array]
@@ -73,6 +88,21 @@ def _append_canonical_text(
 
 
 @inline_kernel
+def _replace_numbers_in_words(canonical: Array, size: int) -> None:
+    """Replace the lookalikes in each run of digits and dollar signs that is not a whole word."""
+    position = 0
+    while position < size:
+        mask = find_number_bytes(int64(canonical.ctypes.data) + position)
+        start = position = position + count_trailing_zeros(mask)
+        if mask and start < size:
+            while _NUMBER_LETTERS[canonical[np.uint64(position)]]:
+                position += 1
+            if canonical[np.uint64(start - 1)] != SPACE or canonical[np.uint64(position)] != SPACE:
+                for index in range(start, position):
+                    canonical[np.uint64(index)] = _NUMBER_LETTERS[canonical[np.uint64(index)]]
+
+
+@inline_kernel
 def _hash_ngrams(canonical: Array, size: int, ngram_indexes: Array) -> None:
     """Hash the 5-gram at each position, also where it spans two texts, so that the loop is vectorized."""
     for position in range(size):
@@ -96,11 +126,12 @@ def create_subword_workspaces(offsets: Array) -> tuple[Workspace, NgramWorkspace
     return workspace, (np.empty_like(workspace[0]), np.empty_like(workspace[1]), np.empty_like(workspace[2]))
 
 
-@compile_kernel((*TEXT_ARGUMENTS, int64, WORKSPACE_TYPE, _NGRAM_WORKSPACE_TYPE))
+@compile_kernel((*TEXT_ARGUMENTS, boolean, int64, WORKSPACE_TYPE, _NGRAM_WORKSPACE_TYPE))
 def featurize_subword_block(
     data: Array,
     offsets: Array,
     character_table: Array,
+    keeps_numbers: bool,
     first_row: int,
     workspace: Workspace,
     ngram_workspace: NgramWorkspace,
@@ -110,7 +141,10 @@ def featurize_subword_block(
     ngram_indexes, ngram_bounds, canonical = ngram_workspace
     text_count = copy_texts(data, offsets, first_row, character_table, buffer, bounds)
     for start in range(0, bounds[text_count], FOLD_SIZE):
-        replace_lookalikes(int64(buffer.ctypes.data) + start)
+        if keeps_numbers:
+            replace_letter_lookalikes(int64(buffer.ctypes.data) + start)
+        else:
+            replace_all_lookalikes(int64(buffer.ctypes.data) + start)
     find_edges(buffer, bounds[text_count], edges, edge_masks, edge_counts)
     canonical[0] = SPACE
     ngram_bounds[0] = first_edge = position = edge_count = int64(0)
@@ -120,6 +154,8 @@ def featurize_subword_block(
             buffer, edges, first_edge, end_edge, canonical, position, edge_count
         )
         bounds[row + 1], ngram_bounds[row + 1], first_edge = edge_count, position, end_edge
+    if keeps_numbers:
+        _replace_numbers_in_words(canonical, position)
     hash_tokens(canonical, edges, edge_count, indexes, int64(data.ctypes.data) + offsets[first_row + text_count])
     for row in range(text_count):
         indexes[bounds[row] + 1] = indexes[bounds[row]] ^ START_MASK

@@ -11,17 +11,19 @@ import numpy as np
 from numba import int64, types
 
 from expunge.models.base import Array
-from expunge.models.character_table import IGNORED, STANDALONE_FLAG
+from expunge.models.character_table import DIRECT_CODE_COUNT, FIRST_TAG_CODE
 from expunge.models.kernels.compiler import compile_kernel, declare_input, declare_output, inline_kernel
 from expunge.models.kernels.intrinsics import (
     COPY_SIZE,
     FOLD_SIZE,
     copy_chunk,
+    count_leading_zeros,
     count_set_bits,
     count_trailing_zeros,
     fold_chunk,
     load_uint64,
     prefetch_address,
+    store_uint64,
 )
 
 INDEX_BITS = 18
@@ -43,7 +45,7 @@ START_MASK = np.uint32(0x2B5A7)
 _CHUNK_MASKS = np.frombuffer(b"".join((b"\xff" * size).ljust(16, b"\0") for size in range(17)), "<u8").reshape(17, 2)
 
 # The arguments `data`, `offsets` and `character_table`.
-TEXT_ARGUMENTS = (declare_input(np.uint8), declare_input(np.int64), declare_input(np.int32))
+TEXT_ARGUMENTS = (declare_input(np.uint8), declare_input(np.int64), declare_input(np.uint64))
 
 # `indexes` and `bounds`, which are the results, and then the buffers of the passes.
 Workspace = tuple[Array, Array, Array, Array, Array, Array]
@@ -86,40 +88,29 @@ def _normalize_text(data: Array, source: int, end: int, character_table: Array, 
     """Write `data[source:end]`, mapped by `character_table`, at `position`, and return the position after it."""
     while source < end:
         code = int64(data[np.uint64(source)])
-        source += 1
         if code < 0x80:
             buffer[np.uint64(position)] = code
+            source += 1
             position += 1
             continue
-        continuation_count = 1 if code < 0xE0 else 2 if code < 0xF0 else 3
-        if source + continuation_count > end:
+        size = 2 if code < 0xE0 else 3 if code < 0xF0 else 4
+        if source + size > end:
             break
-        code &= 0x3F >> continuation_count
-        for _ in range(continuation_count):
-            code = code << 6 | int64(data[np.uint64(source)]) & 0x3F
-            source += 1
-        entry = character_table[np.uint64(code)] if code < len(character_table) else code | STANDALONE_FLAG
-        if entry & STANDALONE_FLAG:
-            buffer[np.uint64(position)] = SPACE
-            position = _write_character(entry ^ STANDALONE_FLAG, buffer, position + 1)
-            buffer[np.uint64(position)] = SPACE
-            position += 1
-        elif entry != IGNORED:
-            position = _write_character(entry, buffer, position)
+        encoded = code
+        code &= 0x7F >> size
+        for offset in range(1, size):
+            code = code << 6 | int64(data[np.uint64(source + offset)]) & 0x3F
+            encoded |= int64(data[np.uint64(source + offset)]) << 8 * offset
+        source += size
+        if code < DIRECT_CODE_COUNT:
+            entry = character_table[np.uint64(code)]
+        elif 0 <= code - FIRST_TAG_CODE < len(character_table) - DIRECT_CODE_COUNT:
+            entry = character_table[np.uint64(code - FIRST_TAG_CODE + DIRECT_CODE_COUNT)]
+        else:
+            entry = np.uint64(SPACE | encoded << 8 | SPACE << 40)
+        store_uint64(int64(buffer.ctypes.data) + position, entry)
+        position += 8 - (count_leading_zeros(entry) >> 3)
     return position
-
-
-@inline_kernel
-def _write_character(code: int, buffer: Array, position: int) -> int:
-    """Write `code` as UTF-8, and return the position after it."""
-    if code < 0x80:
-        buffer[np.uint64(position)] = code
-        return position + 1
-    continuation_count = 1 if code < 0x800 else 2 if code < 0x10000 else 3
-    buffer[np.uint64(position)] = (0xFF80 >> continuation_count | code >> 6 * continuation_count) & 0xFF
-    for index in range(1, continuation_count + 1):
-        buffer[np.uint64(position + index)] = 0x80 | code >> 6 * (continuation_count - index) & 0x3F
-    return position + continuation_count + 1
 
 
 @inline_kernel
