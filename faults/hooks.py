@@ -37,7 +37,7 @@ CRASH_POINTS = {
     "erasure_archive": CrashPoint("storage.ledger:Ledger.put_erasures"),
     "commit": CrashPoint("storage.commit_log:CommitLog.commit", lambda log, changes: bool(changes.state)),
     "version_commit": CrashPoint("storage.commit_log:CommitLog.commit", lambda log, changes: bool(changes.serving)),
-    "version_bound": CrashPoint("control.leader_lease:LeaderLease.get_version_bound"),
+    "grantor_update": CrashPoint("control.grantor:Grantor.apply_update"),
     "batch_write": CrashPoint("services.gateway.ingest:Ingestor._write_batch"),
     "batch_commit": CrashPoint("services.gateway.ingest:Ingestor._commit_batch"),
     "erasure_submission": CrashPoint("services.gateway.erasures:ErasureService._submit_group"),

@@ -88,6 +88,7 @@ iteration, individual erasure and ingest job.
 - [The predictor's lease and version loading](predictor-lease.md)
 - [Requests without a token: version checks](version-checks.md)
 - [Leases from memory, and versions that are active only once they are loaded](leases-from-memory.md)
+- [An idle leader that writes nothing, and outlasts a stalled etcd](idle-leader.md)
 - [The slowest predictions during a wave](predictor-tail-latency.md)
 - [Fairness and overload](overload.md)
 - [Failover in the SDK](sdk-failover.md)

@@ -568,5 +568,14 @@ class GetVersionHistory(Request[VersionHistory], frozen=True):
     """Return the history that the leader has not yet moved to the ledger."""
 
 
+class WatchLeader(Request[int | None], frozen=True):
+    """A standby's call. Return the last commit's number, or None if the next is late. Raises NotLeaderError."""
+
+    node_name: str
+    leader_id: bytes
+    # The standby's previous call got a number, so it is not about to take over.
+    has_heard: bool
+
+
 class ProbeLeader(Request[ClusterIdentity], frozen=True):
-    """Raises NotLeaderError unless this controller leads and has committed recently."""
+    """Raises NotLeaderError unless this controller leads, and no commit of it is overdue."""

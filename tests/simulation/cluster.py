@@ -12,6 +12,7 @@ from expunge.config import (
     QuorumChange,
     ServingConfig,
 )
+from expunge.control.leader import MAX_COMMIT_SECONDS
 from expunge.control.write_batch import Changes
 from expunge.storage.commit_log import COMMIT_NUMBER_KEY, LEADER_KEY, _get_entry_key
 from tests.simulation.archive import ArchiveServer
@@ -113,7 +114,9 @@ class Cluster:
         return [self.world.processes[name] for name in self.names[role]]
 
     def list_leaders(self):
-        return [process for process in self.list_processes("controller") if process.term and process.is_alive]
+        """Return the controllers that would answer ProbeLeader."""
+        controllers = (process for process in self.list_processes("controller") if process.term and process.is_alive)
+        return [process for process in controllers if process.term.get_commit_seconds() <= MAX_COMMIT_SECONDS]
 
     def get_node(self, name):
         return next(node for node in self.config.cluster.nodes if node.name == name)

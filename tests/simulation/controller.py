@@ -1,5 +1,6 @@
 """A controller: the real Leader and CommitLog, with a driver that only executes their commands."""
 
+import math
 from functools import partial
 
 from expunge.control import events
@@ -16,6 +17,7 @@ from tests.simulation.storage import CALL_TIMEOUT_SECONDS, MetadataClient
 
 TAKEOVER_SECONDS = 2
 STANDBY_POLL_SECONDS = 0.5
+WATCH_TIMEOUT_SECONDS = 0.9
 # The archive is slower than the ledger, so an acknowledgment often has to wait for it.
 MAX_ARCHIVE_DELAY_SECONDS = 0.1
 NOT_LEADER = NotLeaderError("this controller does not lead")
@@ -39,6 +41,13 @@ class Controller(Process):
         else:
             self.term.handle_request(request, send_reply)
 
+    def handle_watch(self, request, send_reply):
+        if (term := self.term) is None or request[0] != self.log.position.leader_id:
+            return send_reply(NOT_LEADER)
+        if request[1]:
+            term.watch_time = self.world.time
+        return send_reply(self.log.position if term.get_commit_seconds() < WATCH_TIMEOUT_SECONDS else NOT_LEADER)
+
     async def _run_elections(self):
         while True:
             store = MetadataClient(self)
@@ -59,12 +68,15 @@ class Controller(Process):
 
     async def _wait_for_vacancy(self, log):
         """Follow the log as services/controller/standby.py does, up to the position from which to take over."""
-        position, unchanged_poll_count = log.position, 0
+        position, unchanged_poll_count, has_heard = log.position, 0, False
         while position.leader_id and unchanged_poll_count < TAKEOVER_SECONDS / STANDBY_POLL_SECONDS:
             await self.sleep(STANDBY_POLL_SECONDS)
-            previous_position, position = position, await read_position(log.store)
+            leader = self.world.processes[position.leader_id.decode().partition("/")[0]]
+            reply = await self.call(leader.handle_watch, (position.leader_id, has_heard), 0.2)
+            has_heard = not isinstance(reply, UnavailableError)
+            previous_position, position = position, reply if has_heard else await read_position(log.store)
             log.position = position
-            unchanged_poll_count = unchanged_poll_count + 1 if position == previous_position else 0
+            unchanged_poll_count = unchanged_poll_count + 1 if position == previous_position and not has_heard else 0
             if self.is_takeover_forced:
                 self.is_takeover_forced = False
                 break
@@ -91,6 +103,8 @@ class Term:
         )
         self.leader = Leader(machine, key_fingerprint=b"")
         self.start_time = process.world.time
+        # When the standby last said that it hears from this leader.
+        self.watch_time = -math.inf
         self._announced_quorum = process.cluster.quorum
         self.end = Future()
         # Whether the machine may have changed since the checker last saw it.
@@ -99,6 +113,9 @@ class Term:
 
     def handle_request(self, request, send_reply):
         self._handle_event(events.RequestReceived(request, send_reply))
+
+    def get_commit_seconds(self):
+        return self.leader.get_commit_seconds(self._process.read_clock())
 
     def _advance_quorum(self):
         """A step of services/controller/quorum_driver.py, in which only the grantors can delay a change."""
@@ -143,7 +160,9 @@ class Term:
             await self._tick_timer
             self._tick_timer = None
             self._advance_quorum()
-            self._handle_event(events.Tick())
+            needs_heartbeats = self._process.world.time > self.watch_time + WATCH_TIMEOUT_SECONDS
+            self._process.cluster.checker.counters["tick without heartbeats"] += not needs_heartbeats
+            self._handle_event(events.Tick(needs_heartbeats))
 
     async def _commit_changes(self, command):
         self._log.store.changes = command.changes

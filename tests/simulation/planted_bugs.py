@@ -50,13 +50,13 @@ def purge_without_archive(tracker, erasures, filtered_sequence, archive, *times)
     advance_erasures(tracker, erasures, filtered_sequence, ArchiveProgress(False, 0), *times)
 
 
-def reply_before_commit(leader, clock):
-    start_iteration(leader, clock)
+def reply_before_commit(leader, clock, must_commit):
+    start_iteration(leader, clock, must_commit)
     leader._release_replies(clock.monotonic_time)
 
 
-def answer_erasure_before_commit(leader, clock):
-    start_iteration(leader, clock)
+def answer_erasure_before_commit(leader, clock, must_commit):
+    start_iteration(leader, clock, must_commit)
     leader.admission.handle_commit(leader._commit_number)
 
 

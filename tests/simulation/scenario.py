@@ -129,6 +129,7 @@ def run_seed(seed):
         (node, "time", clock),
         (node, "LedgerDatabase", InMemoryDatabase),
         (sweeper.logger, "disabled", True),
+        (commit_log.logger, "disabled", True),
     ]
     if world.random.random() < 0.4:
         # Cancelling a job is only an optimization (I3).

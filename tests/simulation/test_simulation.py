@@ -42,6 +42,7 @@ EXPECTED_PATHS = {
     "speculative attempt",
     "stale predictor",
     "takeover",
+    "tick without heartbeats",
     "unloadable version",
     "upgrade",
     "vanished worker",

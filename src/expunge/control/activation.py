@@ -110,10 +110,9 @@ _NO_SNAPSHOT = VersionSnapshot(VersionHeader(NO_VERSION, []), {})
 
 class VersionActivator:
     def __init__(self, predictors: PredictorRegistry, expected_predictor_count: int, now: float) -> None:
-        """Until the predictors have had time to find this leader, `expected_predictor_count` stands for them."""
         self._predictors = predictors
         self._expected_predictor_count = expected_predictor_count
-        self._discovery_end_time = now + PREDICTOR_TIMEOUT_SECONDS
+        self.expect_predictors(now)
         self._committed = self._active = self._offer = _NO_SNAPSHOT
         self.announcement = Announcement(0, {})
         # The offers that are not yet active, oldest first.
@@ -134,6 +133,10 @@ class VersionActivator:
     @property
     def committed_version(self) -> int:
         return self._committed.version
+
+    def expect_predictors(self, now: float) -> None:
+        """Call this after a stall. Until the predictors have had time to poll, their expected count stands for them."""
+        self._discovery_end_time = now + PREDICTOR_TIMEOUT_SECONDS
 
     def record_commit(self, snapshot: VersionSnapshot, now: float) -> None:
         self._committed = snapshot

@@ -113,6 +113,9 @@ Command = SendReply | Commit | StepDown | LedgerCommand | ArchiveCommand
 class Tick(Struct, frozen=True):
     """Runs an iteration. The driver sends one periodically, and soon after `Leader.needs_iteration` becomes true."""
 
+    # False while every standby hears from this leader directly, so that an idle leader need not commit.
+    needs_heartbeats: bool = True
+
 
 class RequestReceived(Struct, frozen=True):
     request: Request[Any]

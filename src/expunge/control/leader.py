@@ -41,8 +41,10 @@ from expunge.errors import (
     UnavailableError,
 )
 
-# The leader commits at least this often, which is how the standbys know that it is alive.
+# Unless every standby hears from it directly, the leader commits at least this often, to show that it is alive.
 HEARTBEAT_SECONDS = 0.25
+# A leader whose commit takes longer may have been deposed, so its callers should look for another.
+MAX_COMMIT_SECONDS = 2
 POLL_SECONDS = 0.5
 MAX_UNANSWERED_REQUESTS = 20_000
 # A reply that shows a version waits this long at most until a predictor serves that version.
@@ -108,7 +110,7 @@ class Leader:
         # The clocks before the commit in progress was sent, or None between commits.
         self._commit_start: ClockReading | None = None
         # When the last commit that has landed was sent.
-        self.last_commit_time = machine.now
+        self._last_commit_time = machine.now
         # When the watermark write in progress times out, or None between writes.
         self._watermark_deadline: float | None = None
         self._has_new_watermark = False
@@ -125,15 +127,20 @@ class Leader:
         has_input |= self._archive.needs_iteration
         return has_input or self.admission.needs_iteration or self._history.needs_iteration
 
+    def get_commit_seconds(self, now: float) -> float:
+        """Return the age of the commit in progress, or 0."""
+        return 0 if self._commit_start is None else now - self._commit_start.monotonic_time
+
     def handle_event(self, event: Event, clock: ClockReading) -> list[Command]:
         if clock.monotonic_time > self._last_event_time + STALL_SECONDS:
             self._stall_start_time, self._stall_end_time = self._last_event_time, clock.monotonic_time
+            self.machine.activation.expect_predictors(clock.monotonic_time)
         self._last_event_time = clock.monotonic_time
         match event:
             case events.RequestReceived():
                 self._handle_request(event.request, event.caller, clock)
             case events.Tick():
-                self._handle_tick(clock)
+                self._handle_tick(event, clock)
             case events.Committed():
                 self._handle_commit(event.commit_number, clock)
             case events.WatermarkWritten():
@@ -235,18 +242,18 @@ class Leader:
 
     # Iterations
 
-    def _handle_tick(self, clock: ClockReading) -> None:
+    def _handle_tick(self, tick: events.Tick, clock: ClockReading) -> None:
         while self._retries and self._retries[0].due_time <= clock.monotonic_time:
             self._commands.append(self._retries.popleft().command)
         self._answer_serving_polls(clock.monotonic_time)
         if self._commit_start is None:
-            self._start_iteration(clock)
+            is_heartbeat_due = clock.monotonic_time >= self._last_commit_time + HEARTBEAT_SECONDS
+            self._start_iteration(clock, must_commit=is_heartbeat_due and tick.needs_heartbeats)
 
-    def _start_iteration(self, clock: ClockReading) -> None:
+    def _start_iteration(self, clock: ClockReading, must_commit: bool) -> None:
         self.machine.start_iteration(clock.monotonic_time, clock.unix_time)
         self._has_new_watermark = self._has_new_report = self._archive.needs_iteration = False
         self._applied_requests, self._queued_requests = self._queued_requests, []
-        must_commit = clock.monotonic_time >= self.last_commit_time + HEARTBEAT_SECONDS
         for request in self._applied_requests:
             must_commit |= request.is_linearizable
             try:
@@ -268,7 +275,7 @@ class Leader:
     def _handle_commit(self, commit_number: int, clock: ClockReading) -> None:
         if self._commit_start is None:
             raise InvariantError(f"no commit is in progress: {commit_number=}")
-        self.last_commit_time = self._commit_start.monotonic_time
+        self._last_commit_time = self._commit_start.monotonic_time
         self._commit_number, self._commit_start = commit_number, None
         self._finish_iteration(clock.monotonic_time)
 
@@ -314,7 +321,8 @@ class Leader:
 
     def _answer_serving_polls(self, now: float) -> None:
         self._has_unanswered_poll = False
-        if not self._has_committed:  # The machine has yet to learn which of its state is committed.
+        # Before its first commit, the machine does not know which of its state is committed.
+        if not self._has_committed or self.get_commit_seconds(now) > MAX_COMMIT_SECONDS:
             return
         machine, held_replies = self.machine, self._held_replies
         machine.advance_serving(now)

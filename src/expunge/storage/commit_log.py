@@ -11,6 +11,7 @@ entry always gives the whole state.
 
 import asyncio
 import itertools
+import logging
 import time
 import uuid
 from collections.abc import Mapping, Sequence
@@ -23,6 +24,8 @@ from expunge.control.state import OLD_REGISTRATION_PREFIX
 from expunge.control.write_batch import Changes
 from expunge.errors import ExpungeError, InvariantError, UnavailableError
 from expunge.storage.metadata import MetadataStore
+
+logger = logging.getLogger(__name__)
 
 LEADER_KEY = "control/leader"
 COMMIT_NUMBER_KEY = "control/commit"
@@ -163,7 +166,11 @@ class CommitLog:
         return entries
 
     async def commit(self, changes: Changes) -> None:
-        """Apply `changes` atomically. Without changes, the commit proves that this controller still leads."""
+        """Apply `changes` atomically. Without changes, the commit proves that this controller still leads.
+
+        It waits for as long as the store is unavailable. A standby that reaches the store takes over without this
+        leader's help, and if none does, an election would only restart every job.
+        """
         number = self.position.commit_number + 1
         writes, deleted_ranges = dict(changes.serving), []
         if changes.state:
@@ -179,8 +186,8 @@ class CommitLog:
                     deleted_ranges.append((LOG_START_KEY, _get_entry_key(self._compaction_start)))
                     self._compaction_start = None
             self._log_bytes += len(data) + ENTRY_OVERHEAD_BYTES
-            writes |= await self._write_parts(number, data)
-        await self._write(writes, deleted_ranges, Position(self.position.leader_id, number))
+            writes |= await self._write_parts(number, data, has_timeout=False)
+        await self._write(writes, deleted_ranges, Position(self.position.leader_id, number), has_timeout=False)
 
     def _take_uncompacted_values(self, max_bytes: int) -> dict[str, bytes]:
         values, byte_count = {}, 0
@@ -195,12 +202,12 @@ class CommitLog:
         """Let a standby take over without waiting for its timeout."""
         await self.store.compare_and_write({LEADER_KEY: self.position.leader_id}, {LEADER_KEY: None})
 
-    async def _write_parts(self, commit_number: int, data: bytes) -> dict[str, bytes]:
+    async def _write_parts(self, commit_number: int, data: bytes, has_timeout: bool = True) -> dict[str, bytes]:
         """Write all parts of an entry but the last, and return the write of that one."""
         *parts, last_part = (data[start : start + MAX_PART_BYTES] for start in range(0, len(data), MAX_PART_BYTES))
         for part_index, part in enumerate(parts):
             key = _get_entry_key(commit_number, part_index)
-            await self._write({key: part, LAST_PART_KEY: key.encode()}, [], self.position)
+            await self._write({key: part, LAST_PART_KEY: key.encode()}, [], self.position, has_timeout)
         return {_get_entry_key(commit_number, len(parts)): last_part}
 
     def _apply_changes(self, changes: Mapping[str, bytes | None]) -> None:
@@ -212,7 +219,11 @@ class CommitLog:
                 self._state_bytes += len(key) + len(value)
 
     async def _write(
-        self, writes: dict[str, bytes | None], deleted_ranges: Sequence[tuple[str, str]], next_position: Position
+        self,
+        writes: dict[str, bytes | None],
+        deleted_ranges: Sequence[tuple[str, str]],
+        next_position: Position,
+        has_timeout: bool = True,
     ) -> None:
         """Repeat one transaction until its outcome is known. At most one of the copies can advance the position."""
         expected_values = self.position.get_expected_values()
@@ -231,5 +242,8 @@ class CommitLog:
                 return
             except UnavailableError as error:
                 if time.monotonic() > deadline:
-                    raise LeadershipLostError(f"the metadata store is unavailable: {error}") from error
+                    if has_timeout:
+                        raise LeadershipLostError(f"the metadata store is unavailable: {error}") from error
+                    logger.warning("a commit waits for the metadata store: %s", error)
+                    deadline += RESOLVE_TIMEOUT_SECONDS
                 await asyncio.sleep(RETRY_DELAY_SECONDS)

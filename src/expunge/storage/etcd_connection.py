@@ -87,6 +87,7 @@ class EtcdConnection:
         self.list_urls = list_urls
         self._credentials = credentials
         self._probe = create_consensus_read([rpc.RangeRequest(key=probe_key)])
+        self._read_request = rpc.RangeRequest(key=probe_key)
         self._members: dict[str, EtcdMember] = {}
         self._current_url = ""
         self._is_current_healthy = False
@@ -156,8 +157,13 @@ class EtcdConnection:
         return str(reply.version)
 
     async def probe_member(self, url: str, timeout_seconds: float) -> None:
-        """Raise UnavailableError unless the member at `url` has caught up and belongs to a quorum."""
-        reply = await self._call_member(url, self._probe, timeout_seconds)
+        """Raise UnavailableError unless the member at `url` has caught up and belongs to a quorum.
+
+        Only the health uses this, so an ordinary linearizable read suffices, which writes nothing to etcd's disks.
+        """
+        reply = await self._call_member(
+            url, lambda member, timeout: member.kv.Range(self._read_request, timeout=timeout), timeout_seconds
+        )
         if isinstance(reply, UnavailableError):
             raise reply
 

@@ -32,7 +32,7 @@ from expunge.control.start_rule import count_tolerated_absences
 from expunge.control.write_batch import Changes
 from expunge.errors import DiskFullError, InvalidInputError, InvariantError, UnavailableError
 from expunge.formats import EPOCH_SHIFT, ClusterIdentity
-from expunge.protocol import Request
+from expunge.protocol import GetLedgerHead, Request
 from expunge.recovery.commit import create_recovery_commit
 from expunge.recovery.evidence import ArchiveContents, BackupContents, Consent, Evidence, LedgerContents, OldState
 from expunge.recovery.history import SKIPPED_EPOCH_COUNT
@@ -47,6 +47,7 @@ from expunge.storage.ledger_protocol import ReadItems
 from expunge.storage.metadata import MetadataStore
 from expunge.storage.object_backends import open_bucket
 from expunge.storage.object_protocol import DescribeDisk, DiskDescription
+from expunge.transport.quorum import gather_replies
 from expunge.transport.rpc import RpcPool
 
 logger = logging.getLogger(__name__)
@@ -57,7 +58,7 @@ LedgerLoss = Literal["none", "one_node", "all_nodes"]
 
 NODE_TIMEOUT_SECONDS = 10
 RETRY_DELAY_SECONDS = 0.1
-# A leader commits four times a second.
+# A leader that any standby does not hear from commits four times a second.
 LEADER_SILENCE_SECONDS = 0.6
 
 
@@ -151,11 +152,12 @@ class Restoration:
 
     async def restore_cluster(self, store: MetadataStore, observer: RestoreObserver) -> None:
         log, ledger = CommitLog(store, await read_position(store)), Ledger(self._pool, self._quorum_nodes)
+        old_state = await self._read_old_state(log)
         # The ledger is read again, because only now is it known that no leader appends to it.
-        nodes, _ = await asyncio.gather(self._read_node_ledger(), asyncio.sleep(LEADER_SILENCE_SECONDS))
+        nodes, _ = await asyncio.gather(self._read_node_ledger(), self._wait_for_commit(old_state))
         if await read_position(store) != log.position:
             raise InvalidInputError("the cluster is running: a leader commits to its metadata store. Stop it first")
-        evidence = dataclasses.replace(self._evidence, nodes=nodes, metadata=await self._read_old_state(log))
+        evidence = dataclasses.replace(self._evidence, nodes=nodes, metadata=old_state)
         self._check_metadata_owner(evidence.metadata)
         plan = _create_plan(evidence)
         for ensemble in plan.shards.catalog.ensembles:
@@ -259,6 +261,15 @@ class Restoration:
                     f"{node.name} holds records or erasures of another specification: {disk_specification}, not"
                     f" {specification}. Restore a backup into an empty cluster, and run --from-disks on {node.name}"
                 )
+
+    async def _wait_for_commit(self, old_state: OldState) -> None:
+        """Give a leader of `old_state` time to commit. An idle one does so only for a linearizable request."""
+
+        async def request_commit(node: NodeConfig) -> None:
+            await self._pool.call(node.host, node.get_port("controller"), GetLedgerHead(), LEADER_SILENCE_SECONDS)
+
+        nodes = {record.node for record in load_members(old_state.stored)}
+        await asyncio.gather(gather_replies(request_commit, nodes), asyncio.sleep(LEADER_SILENCE_SECONDS))
 
     async def _read_old_state(self, log: CommitLog) -> OldState:
         config, commit_number = self._settings.config, log.position.commit_number

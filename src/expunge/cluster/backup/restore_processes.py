@@ -86,7 +86,7 @@ def _check_ledger_directories(deployment: Deployment, accepted_loss: LedgerLoss)
 
 
 async def _check_cluster_is_stopped(settings: ProcessSettings) -> None:
-    roles: tuple[Service, ...] = ("controller", "predictor", "gateway")
+    roles: tuple[Service, ...] = ("controller", "grantor", "predictor", "gateway")
     services = [(node, role) for node in settings.config.cluster.nodes for role in roles]
     answers = await asyncio.gather(*(is_listening(node, role) for node, role in services))
     if names := [f"{node.name}/{role}" for (node, role), answer in zip(services, answers, strict=True) if answer]:

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import statistics
 import time
 from collections import deque
@@ -38,6 +39,8 @@ Result = TypeVar("Result")
 TICK_SECONDS = 0.02
 COMPACTION_INTERVAL_SECONDS = 5
 SAMPLE_INTERVAL_SECONDS = 1
+# If a standby has not called for this long, or a commit has taken this long, the commits must show who leads.
+WATCH_TIMEOUT_SECONDS = 0.6
 
 
 class Leadership:
@@ -71,6 +74,8 @@ class Leadership:
         self.leader = Leader(machine, create_identity(settings).key_fingerprint)
         self._monitor = ActivityMonitor(machine)
         self._commit_durations: deque[float] = deque([0.0], maxlen=201)
+        # By node name, when each standby last said that it hears from this leader.
+        self._watch_times: dict[str, float] = {}
         self._tick_due = asyncio.Event()
         self._tasks: set[asyncio.Task[None]] = set()
         # Done once the term is over. Its exception is the reason.
@@ -104,6 +109,23 @@ class Leadership:
         reply = asyncio.get_running_loop().create_future()
         self._handle_event(events.RequestReceived(request, reply))
         return reply
+
+    def answer_standby(self, request: protocol.WatchLeader) -> int | None:
+        if self._term_end.done() or request.leader_id != self._log.position.leader_id:
+            raise NotLeaderError("this controller does not lead in that term")
+        now = time.monotonic()
+        if request.has_heard:
+            self._watch_times[request.node_name] = now
+        return None if self.leader.get_commit_seconds(now) > WATCH_TIMEOUT_SECONDS else self._log.position.commit_number
+
+    def _are_standbys_watching(self) -> bool:
+        nodes, min_time = (
+            self._quorum_driver.get_progress().quorum.list_nodes(),
+            time.monotonic() - WATCH_TIMEOUT_SECONDS,
+        )
+        return all(
+            self._watch_times.get(node.name, -math.inf) > min_time for node in nodes if node.name != self._node_name
+        )
 
     async def _adopt_quorum(self, quorum: Quorum) -> None:
         await self._run_query(partial(self.leader.machine.grantors.adopt_quorum, quorum), is_linearizable=False)
@@ -152,7 +174,7 @@ class Leadership:
             await self._tick_due.wait()
             self._tick_due.clear()
             timer.cancel()
-            self._handle_event(events.Tick())
+            self._handle_event(events.Tick(needs_heartbeats=not self._are_standbys_watching()))
 
     async def _sample_activity(self) -> None:
         while True:

@@ -1,4 +1,4 @@
-"""The controller process: it stands by, takes over when the commits stop, and leads until it is deposed."""
+"""The controller process: it stands by, takes over when the leader is silent, and leads until it is deposed."""
 
 import asyncio
 import contextlib
@@ -12,6 +12,7 @@ import msgspec
 
 from expunge import formats, protocol
 from expunge.config import ProcessSettings
+from expunge.control.leader import MAX_COMMIT_SECONDS
 from expunge.errors import ExpungeError, NotLeaderError, RolledBackError, UnavailableError
 from expunge.services.controller.archive_client import RollbackSuspectedError
 from expunge.services.controller.archive_monitor import ArchiveVerifier, VerifyArchiveAccess
@@ -35,9 +36,11 @@ RESIGN_TIMEOUT_SECONDS = 1
 class Controller:
     def __init__(self, settings: ProcessSettings, pool: RpcPool) -> None:
         self._settings = settings
+        self._pool = pool
+        self._view = open_quorum_view(settings)
         self._identity = create_identity(settings)
         self._store = open_metadata_store(settings)
-        self._ledger = Ledger(pool, open_quorum_view(settings))
+        self._ledger = Ledger(pool, self._view)
         self._quorum_driver = QuorumDriver(settings, self._store)
         self._leader_prefix = f"{settings.node.name}/".encode()
         self.probe = QuorumProbe(settings)
@@ -53,19 +56,25 @@ class Controller:
         return self._get_leadership().handle_request(request)
 
     async def answer_probe(self, request: protocol.ProbeLeader) -> formats.ClusterIdentity:
-        if time.monotonic() > self._get_leadership().leader.last_commit_time + TAKEOVER_SECONDS:
-            raise NotLeaderError(f"{self._settings.node.name} cannot commit to the metadata store")
+        if self._get_leadership().leader.get_commit_seconds(time.monotonic()) > MAX_COMMIT_SECONDS:
+            raise self._create_refusal("cannot commit to the metadata store")
         return self._identity
+
+    async def answer_standby(self, request: protocol.WatchLeader) -> int | None:
+        return self._get_leadership().answer_standby(request)
 
     def _get_leadership(self) -> Leadership:
         if self._leadership is not None:
             return self._leadership
         if self._refusal is not None:
             raise self._refusal.with_traceback(None)
-        message = f"{self._settings.node.name} is a standby"
+        raise self._create_refusal("is a standby")
+
+    def _create_refusal(self, state: str) -> NotLeaderError:
+        message = f"{self._settings.node.name} {state}"
         if services := self.probe.list_unreachable_services():
             message += f", and gets no answer from: {', '.join(services)}"
-        raise NotLeaderError(message)
+        return NotLeaderError(message)
 
     async def run_elections(self) -> None:
         while True:
@@ -84,7 +93,15 @@ class Controller:
             await asyncio.sleep(POLL_SECONDS)
 
     def _create_standby(self) -> Standby:
-        return Standby(self._settings.config, self._store, bytes.fromhex(self._settings.secrets.tombstone_key))
+        tombstone_key = bytes.fromhex(self._settings.secrets.tombstone_key)
+        return Standby(self._settings.config, self._store, tombstone_key, self._call_leader)
+
+    async def _call_leader(self, leader_id: bytes, has_heard: bool) -> int | None:
+        for node in self._view.get_quorum().list_nodes():
+            if leader_id.startswith(f"{node.name}/".encode()):
+                request = protocol.WatchLeader(self._settings.node.name, leader_id, has_heard)
+                return await self._pool.call(node.host, node.get_port("controller"), request, POLL_SECONDS)
+        raise NotLeaderError(f"{leader_id=} is not on a member of the quorum")
 
     async def _run_term(self) -> None:
         standby = self._standby
@@ -106,10 +123,10 @@ class Controller:
             if await read_position(self._store) == position:
                 return position
         self._is_first_election = False
-        return await standby.wait_for_vacancy(self._record_leader_commit)
+        return await standby.wait_for_vacancy(self._record_running_leader)
 
-    def _record_leader_commit(self) -> None:
-        """Another controller commits within its term, so it has passed the start-up checks."""
+    def _record_running_leader(self) -> None:
+        """Another controller answers or commits within its term, so it has passed the start-up checks."""
         self._guard.is_at_rest, self._refusal = False, None
 
     def _create_leader_id(self) -> bytes:
@@ -163,6 +180,7 @@ async def run_controller(settings: ProcessSettings, stop: asyncio.Event) -> None
     }
     handlers[protocol.ProbeLeader] = controller.answer_probe
     handlers[VerifyArchiveAccess] = ArchiveVerifier(settings).verify_access
+    handlers[protocol.WatchLeader] = controller.answer_standby
     server = RpcServer(settings.secrets.list_accepted_values("internal_token"), tls, handlers)
     await server.start(settings.node.host, settings.node.get_port("controller"))
     async with asyncio.TaskGroup() as tasks:

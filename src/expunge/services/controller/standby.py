@@ -1,4 +1,7 @@
-"""A controller that does not lead: it follows the leader's log, and notices when the commits stop.
+"""A controller that does not lead: it follows the leader's log, and notices when the leader is gone.
+
+It calls the leader, and reads the metadata store only while that fails, because a read of etcd is a write to its disks.
+The leader then commits heartbeats. So an idle cluster writes nothing, and a broken link causes no election.
 
 Whatever depends on the size of the state is done before the takeover, so a new leader's first heartbeat is never late.
 """
@@ -6,16 +9,17 @@ Whatever depends on the size of the state is done before the takeover, so a new 
 import asyncio
 import gc
 import time
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 
 from expunge.config import Config
 from expunge.control.loading import LoadedState, StateLoader
-from expunge.storage.commit_log import CommitLog, Position, read_heartbeat
+from expunge.errors import UnavailableError
+from expunge.storage.commit_log import CommitLog, Heartbeat, Position, read_heartbeat
 from expunge.storage.metadata import MetadataStore
 
-# A standby takes over after it has seen no commit for this long.
+# A standby takes over after it has seen neither an answer nor a commit for this long.
 TAKEOVER_SECONDS = 2
-# After two missed heartbeats, it starts to load the state, in parallel with the rest of that wait.
+# After two missed heartbeats, it starts to load the state. It never takes over sooner.
 PRELOAD_SECONDS = 0.6
 POLL_SECONDS = 0.2
 LOG_READ_INTERVAL_SECONDS = 1
@@ -24,31 +28,63 @@ LOG_READ_INTERVAL_SECONDS = 1
 class Standby:
     """Serves until it wins an election. After a lost one, it still has the state, and is ready for the next."""
 
-    def __init__(self, config: Config, store: MetadataStore, tombstone_key: bytes) -> None:
+    def __init__(
+        self,
+        config: Config,
+        store: MetadataStore,
+        tombstone_key: bytes,
+        call_leader: Callable[[bytes, bool], Awaitable[int | None]],
+    ) -> None:
+        """`call_leader` sends WatchLeader with its `leader_id` and `has_heard`."""
+        self._call_leader = call_leader
         self._loader = StateLoader(config, tombstone_key)
         self._store = store
         self.log = CommitLog(store, Position(None, 0))
         self._log_read_time = time.monotonic()
+        # When the leader last answered, or was seen to commit.
+        self._contact_time = time.monotonic()
         # Reads `_loader` in a thread, so no change may be applied until the task is done.
         self._loading: asyncio.Task[LoadedState] | None = None
 
-    async def wait_for_vacancy(self, on_leader_commit: Callable[[], None]) -> Position:
+    async def wait_for_vacancy(self, on_running_leader: Callable[[], None]) -> Position:
         """Return the position at which the leader has resigned or timed out."""
-        heartbeat = await read_heartbeat(self._store)
-        # Polls are counted, not time: while the metadata store stalls, the leader cannot commit either.
-        unchanged_poll_count = 0
-        while heartbeat.position.leader_id is not None and unchanged_poll_count * POLL_SECONDS < TAKEOVER_SECONDS:
-            await asyncio.sleep(POLL_SECONDS)
-            previous, heartbeat = heartbeat, await read_heartbeat(self._store)
-            unchanged_poll_count = unchanged_poll_count + 1 if heartbeat == previous else 0
+        heartbeat, has_heard = await read_heartbeat(self._store), False
+        unchanged_poll_count, self._contact_time = 0, time.monotonic()
+        while (leader_id := heartbeat.position.leader_id) is not None and not self._has_timed_out(unchanged_poll_count):
+            if unchanged_poll_count * POLL_SECONDS >= PRELOAD_SECONDS:
+                await self.start_loading(heartbeat.position)
+            previous, had_heard = heartbeat, has_heard
+            answer, _ = await asyncio.gather(self._ask_leader(leader_id, had_heard), asyncio.sleep(POLL_SECONDS))
+            heartbeat, has_heard = answer or await read_heartbeat(self._store), answer is not None
+            unchanged_poll_count = unchanged_poll_count + 1 if heartbeat == previous and not has_heard else 0
+            # The first read after an answer may show commits from before the leader's end.
+            if heartbeat != previous and not had_heard:
+                self._contact_time = time.monotonic()
             position = heartbeat.position
-            if position != previous.position and position.leader_id == previous.position.leader_id:
-                on_leader_commit()
-                if time.monotonic() >= self._log_read_time + LOG_READ_INTERVAL_SECONDS:
+            if has_heard or (position != previous.position and position.leader_id == leader_id):
+                on_running_leader()
+                if (
+                    position != self.log.position
+                    and time.monotonic() >= self._log_read_time + LOG_READ_INTERVAL_SECONDS
+                ):
                     await self._read_log(position)
-            elif unchanged_poll_count * POLL_SECONDS >= PRELOAD_SECONDS:
-                await self.start_loading(position)
         return heartbeat.position
+
+    async def _ask_leader(self, leader_id: bytes, has_heard: bool) -> Heartbeat | None:
+        try:
+            commit_number = await self._call_leader(leader_id, has_heard)
+        except UnavailableError:
+            return None
+        self._contact_time = time.monotonic()
+        return None if commit_number is None else Heartbeat(Position(leader_id, commit_number), None)
+
+    def _has_timed_out(self, unchanged_poll_count: int) -> bool:
+        """For a leader that answers, polls are counted, not time: while the store stalls, it cannot commit either.
+
+        For one that does not, the time counts too, so that it overlaps etcd's election after the loss of a machine.
+        """
+        is_silent = time.monotonic() >= self._contact_time + TAKEOVER_SECONDS
+        return unchanged_poll_count * POLL_SECONDS >= (PRELOAD_SECONDS if is_silent else TAKEOVER_SECONDS)
 
     async def take_over(self, position: Position, leader_id: bytes) -> LoadedState:
         """Become the leader, or raise LeadershipLostError if anything was committed after `position`."""
