@@ -53,3 +53,17 @@ Triton runs as `tritonserver` with its Python backend and dynamic batching, with
 batching halved its rate at one message a request (1,228/s against 2,475/s); both settings are run. Without the version
 token, Expunge in a closed loop is bound by the connection count, because each request waits for a sync: 848/s with 16
 connections, 4,560/s with 128 and 11,318/s with 512. So each system is run at several counts, and its best is reported.
+
+## The production profile
+
+The full profile measured what no customer runs: plain HTTP, unlimited disks and `logistic`. `production` has the defaults.
+
+- **TLS in the generator** is OpenSSL on the same non-blocking sockets, with the certificate verified. A terminating proxy in front of
+  the generator would have hidden which predictor was slow. The load starts only after 2 ms for each of a thread's handshakes.
+- **Disk writes and bytes sent** come from each gateway's `/metrics`, for the one device under the data directory and the one interface
+  with the node's address. A sum over all devices counts a loop device or a tunnel twice. Each scrape costs the leader a status, so the
+  harness scrapes only at the ends of a period, and not periodically.
+- **The ordinary day is a phase of its own.** The quiet time before a wave has two erasures a second, for the percentiles of their
+  latency. That is 58 times a day's rate, and each one retrains a shard.
+- **A hedge goes to the predictor that answered last.** A request has one hedge at a time, and it went to the next predictor in
+  rotation. With a zone cut off, both attempts could hang, and the generator would have reported a failure of its own making.

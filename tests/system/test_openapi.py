@@ -9,6 +9,7 @@ import pytest
 
 import expunge.services
 from expunge.cluster.temporary import TemporaryCluster
+from expunge.format_versions import PROTOCOL_VERSION
 from expunge.services.worker.protocol import ENROLLMENT_PATH
 from tests.support.ensembles import SECOND_CONFIG
 from tests.support.system import create_config, create_records, send_request
@@ -20,7 +21,7 @@ SERVICES_DIRECTORY = Path(expunge.services.__file__).parent
 INFERENCE_BODY = {"inputs": [{"name": "text", "shape": [1], "datatype": "BYTES", "data": ["word1"]}]}
 # By operation id. A route with a body fails the test until it has an example here.
 EXAMPLE_BODIES = {
-    "enroll_worker": {"has_trainers": True},
+    "enroll_worker": {"protocol_version": PROTOCOL_VERSION, "has_trainers": True},
     "create_ensemble": SECOND_CONFIG,
     "create_erasure": {"user_ids": ["u0"]},
     "ingest_records": {"records": [{"user_id": "u0", "text": "suppressed", "label": 1}]},

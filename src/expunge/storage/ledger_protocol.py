@@ -4,7 +4,7 @@ A node holds an ordered set of items. Of two items with one key, the one with th
 merging is commutative and idempotent, and is always safe.
 
 A client states the `quorum_generation` by which it counts its majority, and a node that knows a later one raises
-QuorumChangedError. None is for a caller that names the nodes itself, and for release 0.1.0.
+QuorumChangedError. None is for a caller that names the nodes itself.
 """
 
 from collections.abc import Iterable, Iterator
