@@ -39,6 +39,10 @@ File names hold their sequences, so one listing shows a lost entry in the newest
 files and lost final records show only in the content. The leader reads one block at a time, and then pauses for 2 s a file and
 1 s for every 10 KB. The same task compacts, because a compaction between a listing and its reads would look like damage.
 
+The first scrub asked the ledger only for erasures of which the block had no record. Fault seed 2004 showed that this is too little:
+a failover had purged one erasure twice, the later record was truncated, and after the loss of the ledger the receipt had the earlier
+time. The scrub now compares every erasure's time of purge with the ledger's.
+
 Readers now skip what is lost. My first comparison assumed that the cluster's own entry fills a gap with its sequence. That is
 wrong after a restore, which gives the entries after a gap lower sequences: the archive would have stayed "ahead" for ever. The
 comparison jumps to the next intact entry instead.

@@ -95,3 +95,15 @@ async def test_comparison_and_plan_skip_gaps(tmp_path):
     plan = plan_recovery(dataclasses.replace(create_evidence(nodes), archives=[await copies.read_archive(archive)]))
     assert list(plan.erasures.erasures) == [f"erasure-{sequence}" for sequence in (1, 2, 3, 5)]
     assert plan.refusal and plan.record.report.lost_sequence == 4
+
+
+async def test_scrub_repairs_the_later_record_of_an_erasure_that_was_purged_twice(tmp_path):
+    items = create_chain(1)
+    archive = await write_archive(open_archive_files(str(tmp_path), "archive"), items)
+    first, second = (ErasureDetails(ErasureStatus("erasure-1", 1, 1, 0, purged_at=time), []) for time in (10, 20))
+    await archive.put_erasures([first])
+    async with run_store_cluster(tmp_path / "nodes", 3) as cluster:
+        ledger = cluster.open_ledger()
+        await ledger.put_erasures([second])
+        assert [(await scrub_block(ledger, archive, archive.head)).repaired_count for _ in range(2)] == [1, 0]
+    assert await anext(archive.iterate_erasures(1, 1)) == [second]

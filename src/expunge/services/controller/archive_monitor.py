@@ -9,20 +9,21 @@ import contextlib
 import logging
 import math
 import time
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
 from expunge.api import Problem
 from expunge.config import NodeConfig, ProcessSettings
 from expunge.control.health import create_problem
 from expunge.errors import ExpungeError, UnavailableError
-from expunge.formats import LedgerHead, Message
+from expunge.formats import ErasureDetails, LedgerHead, Message
 from expunge.protocol import Request
 from expunge.services.controller.archive_client import ArchiveSession
 from expunge.storage.archive_search import MissingKeysError, find_archives, get_id_rules, open_location
 from expunge.storage.ledger import Ledger, decode_entry, get_entry_head
 from expunge.storage.ledger_archive import (
     SEQUENCES_PER_BLOCK,
+    ArchiveBlock,
     ArchiveRecord,
     LedgerArchive,
     get_block_index,
@@ -41,6 +42,8 @@ MEMBER_TIMEOUT_SECONDS = 30
 MIN_SCRUB_PAUSE_SECONDS = 10
 SCRUB_PAUSE_SECONDS_PER_FILE = 2
 SCRUBBED_BYTES_PER_SECOND = 10_000
+# The leader decodes a read on its event loop.
+ERASURES_PER_READ = 1000
 REPAIR_NOTICE_SECONDS = 86_400
 
 
@@ -109,20 +112,32 @@ async def scrub_block(ledger: Ledger, archive: LedgerArchive, head: LedgerHead) 
         erasure_ids.update(erasure.id for erasure in entry.erasures)
         head = LedgerHead(entry.sequence - 1, entry.parent_digest)
     missing_entry_count = sum(get_entry_head(item) not in block.entries for item in chain)
-    erasure_ids -= {details.status.id for details in block.erasures}
-    if erasures := await ledger.get_erasures(sorted(erasure_ids)):
+    erasures, purge_times, sorted_ids = [], _collect_purge_times(block), sorted(erasure_ids)
+    for start in range(0, len(sorted_ids), ERASURES_PER_READ):
+        records = await ledger.get_erasures(sorted_ids[start : start + ERASURES_PER_READ])
+        erasures += _select_unarchived(records.values(), purge_times)
+    if erasures:
         # An erasure reaches the archive before the ledger, but it may have reached both since the block was read.
         block = await archive.read_block(block_index)
-        for details in block.erasures:
-            erasures.pop(details.status.id, None)
+        erasures = _select_unarchived(erasures, _collect_purge_times(block))
     # The deletion comes first, because a new file may get the name of a damaged one.
     await archive.delete_files(block.damaged_keys)
     if missing_entry_count:
         await archive.write_entries(chain[::-1], archive.version)
-    await archive.put_erasures(erasures.values())
-    byte_count = 2 * sum(len(item.value) for item in chain)  # The finished erasures take about as much.
+    await archive.put_erasures(erasures)
+    # The finished erasures take about as much as the entries, in the archive and in the ledger.
+    byte_count = 3 * sum(len(item.value) for item in chain)
     pause_seconds = max(block.file_count * SCRUB_PAUSE_SECONDS_PER_FILE, byte_count / SCRUBBED_BYTES_PER_SECOND)
     return ScrubResult(head, missing_entry_count + len(erasures), max(pause_seconds, MIN_SCRUB_PAUSE_SECONDS))
+
+
+def _collect_purge_times(block: ArchiveBlock) -> dict[str, float]:
+    """A failover repeats a purge, so an erasure may have several records. The latest is the one that was reported."""
+    return dict(sorted((details.status.id, details.status.purged_at or 0) for details in block.erasures))
+
+
+def _select_unarchived(erasures: Iterable[ErasureDetails], purge_times: dict[str, float]) -> list[ErasureDetails]:
+    return [details for details in erasures if (details.status.purged_at or 0) > purge_times.get(details.status.id, -1)]
 
 
 class ArchiveMonitor:
