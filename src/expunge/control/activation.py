@@ -10,6 +10,7 @@ progress, so a slow metadata store delays no activation.
 """
 
 import math
+from collections import Counter
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -85,6 +86,12 @@ class PredictorRegistry:
             if predictor.is_poll_held or now <= predictor.contact_time + NEXT_POLL_TIMEOUT_SECONDS
         ]
 
+    def list_unreadable_keys(self, now: float) -> list[str]:
+        """Return the models that so many predictors cannot read that no version with one of them can become active."""
+        predictors = self.list_responsive(now)
+        counts = Counter(key for predictor in predictors for key in predictor.poll.unreadable_keys)
+        return [key for key, count in counts.items() if 2 * count > len(predictors)]
+
     def get_prediction_rate(self) -> float:
         return round(math.fsum(item.poll.predictions_per_second for item in self._predictors.values()), 1)
 
@@ -146,7 +153,9 @@ class VersionActivator:
         """`due_version` enforces an erasure that is near its deadline, so it must become active whoever holds it."""
         predictors = self._predictors.list_serving()
         predictor_count = max(len(predictors), self._expected_predictor_count * (now < self._discovery_end_time))
-        if self._committed.version > self._offer.version and now >= self._offer_end_time:
+        if self._committed.version > self._offer.version and (
+            now >= self._offer_end_time or self._predictors.list_unreadable_keys(now)
+        ):
             self._offer_committed_version(now)
         if self._committed.version > self.active_version and (due_version > self.active_version or not predictor_count):
             self._offer_committed_version(now)

@@ -121,6 +121,9 @@ class Dispatcher:
         if self._background is not None:
             self._background.start_jobs(is_purge_waiting=bool(self._wave_rewrite_jobs))
 
+    def drop_shards(self, shards: list[Shard], ignores_floor: bool) -> None:
+        self._fences.drop_shards(shards, ignores_floor)
+
     def find_countdown_end(self) -> float:
         return self._fences.find_countdown_end()
 

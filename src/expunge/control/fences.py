@@ -62,13 +62,18 @@ class FencePolicy:
                 return
             self._apply_fences(scheduler.select_deadline_fences(erasure))
 
+    def drop_shards(self, shards: list[Shard], ignores_floor: bool) -> None:
+        """Drop all of the voting `shards` until they are retrained, or none. Their running jobs stay valid."""
+        floor_count, _ = self._compute_minimum_voter_counts()
+        if ignores_floor or self._versions.voter_count - len(shards) >= floor_count:
+            for shard in shards:
+                self._transitions.fence_shard(shard, shard.record.required_sequence, self._unix_time)
+
     def review_shard(self, shard: Shard) -> None:
         """Drop `shard` if it has failed an audit. If it is out of the vote, enforce its erasures at no cost."""
         if shard.record.needs_full_retrain and shard.is_voting:
             # The floor holds here too, because every audit of a nondeterministic model fails.
-            floor_count, _ = self._compute_minimum_voter_counts()
-            if self._versions.voter_count > floor_count:
-                self._transitions.fence_shard(shard, shard.record.required_sequence, self._unix_time)
+            self.drop_shards([shard], ignores_floor=False)
         if fence := scheduler.select_free_fence(shard):
             self._apply_fences([fence])
 

@@ -9,7 +9,7 @@
 """
 
 import math
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from typing import Any, NamedTuple
 
 import msgspec
@@ -30,6 +30,7 @@ from expunge.control.publication import ModelPublisher
 from expunge.control.purge import PurgeTracker
 from expunge.control.recovery_report import RecoveryTracker
 from expunge.control.retention import RetentionManager
+from expunge.control.scheduler import get_margin_seconds
 from expunge.control.shards import ShardTransitions, create_snapshot
 from expunge.control.state import HEADER_KEY, OLD_REGISTRATION_PREFIX, UNREAD_DATA_KEY, Shard
 from expunge.control.trainers import TrainerPool
@@ -181,7 +182,7 @@ class ControlMachine:
                 self._handle_trainer_poll(request)
             case protocol.PollSweep():
                 self.purge.record_sweep(self.membership.record_poll(request, self.now), request)
-                self._handle_lost_objects(request.lost_keys)
+                self._record_lost_models(request.lost_keys)
                 if not request.known_term:  # The store has just started, and serves nothing until it has a view.
                     self.adopter.end_period()
             case protocol.ReleasePredictor():
@@ -302,12 +303,25 @@ class ControlMachine:
         self.purge.add_pin(pin_id, snapshot, min(sequences), self.now)
         return protocol.Pin(pin_id, snapshot, self.membership.list_storage_nodes())
 
-    def _handle_lost_objects(self, keys: tuple[str, ...]) -> None:
-        if not keys:
-            return
-        for shard in self.shards:
-            if shard.record.model is not None and shard.record.model.reference.key in keys:
-                self.transitions.record_lost_model(shard)
+    def _record_lost_models(self, keys: Iterable[str]) -> list[Shard]:
+        """Queue the retraining of the shards whose committed model is among `keys`, and return them."""
+        if not (key_set := set(keys)):
+            return []
+        shards = [shard for shard in self.shards if (model := shard.record.model) and model.reference.key in key_set]
+        for shard in shards:
+            self.transitions.record_lost_model(shard)
+        return shards
+
+    def _handle_unreadable_models(self) -> None:
+        """The active version keeps every voter, so shards are dropped only if it is outdated or nobody has it."""
+        if shards := self._record_lost_models(self.predictors.list_unreadable_keys(self.now)):
+            active_version = self.activation.active_version
+            # Near a deadline the grantors require a version whoever holds it, so it must be loadable by then.
+            load_seconds = get_margin_seconds(self.config.erasure.deadline_seconds) / 2
+            is_due = self.grantors.find_due_version(self.now + load_seconds) > active_version
+            is_serving = any(predictor.is_serving for predictor in self.predictors.list_responsive(self.now))
+            if self.erasures.get_awaited_version() > active_version or not is_serving:
+                self.dispatcher.drop_shards([shard for shard in shards if shard.is_promoted], ignores_floor=is_due)
 
     def _start_migration(self) -> None:
         """The new format version and the shards' flags are committed together, so a failover loses no migration."""
@@ -367,6 +381,7 @@ class ControlMachine:
         self.trainers.review_trainers(self.now)
         self.adopter.end_expired_period(self.now)
         self.predictors.remove_timed_out_predictors(self.now)
+        self._handle_unreadable_models()
         self.ingest.close_expired_attempts(self.now)
         self.ensembles.review_ensembles(self.unix_time)
         self.retention.review_retention(self.now, self.unix_time)

@@ -107,7 +107,7 @@ class ClusterConditions:
     ingest_interval_seconds: float = 0
 
 
-def _get_margin_seconds(deadline_seconds: float) -> float:
+def get_margin_seconds(deadline_seconds: float) -> float:
     return min(MAX_DEADLINE_MARGIN_SECONDS, deadline_seconds / 4)
 
 
@@ -117,7 +117,7 @@ def get_deadline_seconds(config: Config, status: ErasureStatus) -> float:
 
 
 def get_fence_age_seconds(deadline_seconds: float) -> float:
-    return deadline_seconds - _get_margin_seconds(deadline_seconds)
+    return deadline_seconds - get_margin_seconds(deadline_seconds)
 
 
 def get_max_retrain_seconds(deadline_seconds: float) -> float:
@@ -125,13 +125,13 @@ def get_max_retrain_seconds(deadline_seconds: float) -> float:
 
     An erasure that arrives just after a job has started may wait for that job, and then for its own.
     """
-    return (deadline_seconds - _get_margin_seconds(deadline_seconds)) / 2
+    return (deadline_seconds - get_margin_seconds(deadline_seconds)) / 2
 
 
 @functools.cache
 def get_countdown_seconds(deadline_seconds: float) -> float:
     """Return the age of an erasure from which no version that does not enforce it is served."""
-    return deadline_seconds - COUNTDOWN_MARGIN_SHARE * _get_margin_seconds(deadline_seconds)
+    return deadline_seconds - COUNTDOWN_MARGIN_SHARE * get_margin_seconds(deadline_seconds)
 
 
 def get_train_attempt(shard: Shard) -> Attempt | None:
