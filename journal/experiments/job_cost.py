@@ -53,9 +53,16 @@ class FileAccess(object_access.LocalObjectAccess):
             ]
         return create_completed_future(None)
 
-    def open_pack(self, key):
-        (self.directory / key).touch()
-        return object_access._ReservedPackWriter(self._local_objects, key, create_completed_future(None))
+    def start_put_model(self, reference, data):
+        return create_completed_future(None)
+
+    def open_pack(self, key, is_droppable=False):
+        def finish_pack(buffer):
+            reference = ObjectReference(key, buffer.mapping.tell(), b"", "node")
+            self._local_objects.release_buffer(buffer)
+            return create_completed_future(reference)
+
+        return object_access._SharedPackWriter(self._local_objects.take_buffer(), finish_pack)
 
 
 def create_jobs(record_count: int) -> tuple[InMemoryShard, pa.Table, dict]:
@@ -92,7 +99,7 @@ def measure_cases(_: int) -> list[float]:
                 for target, value in VARIANTS[variant].items():
                     patches.enter_context(mock.patch(f"expunge.{target}", value))
                 if kind != "kernel":
-                    job = type(jobs[kind])(10**6, jobs[kind].kind, jobs[kind].snapshot, 2)
+                    job = type(jobs[kind])(10**6, jobs[kind].kind, jobs[kind].snapshot)
                     access._patcher = SegmentPatcher() if job.kind == "rewrite" else None
                     context = shard.create_context(job, model=model)
                     object.__setattr__(context, "objects", access)

@@ -1,19 +1,8 @@
 """Variants of a job's data path, as replacements for attributes of `expunge`. `job_cost.py wave:NAME` times one."""
 
-import os
-
-from expunge.storage import object_files
-from expunge.storage.local_objects import LocalObjects
 from expunge.training import objects, slice_training
 from expunge.training.checkpoints import CheckpointChain
 from expunge.training.state_delta import DeltaEncoder
-
-
-def append_preallocated(local_objects: LocalObjects, key, *parts):
-    descriptor = os.open(object_files.get_object_path(local_objects._directory, key), os.O_WRONLY)
-    os.posix_fallocate(descriptor, os.lseek(descriptor, 0, os.SEEK_END), sum(map(len, parts)))
-    os.writev(descriptor, parts)
-    os.close(descriptor)
 
 
 def append_every_ninth(chain, state, *, is_durable, append_checkpoint=CheckpointChain.append_checkpoint):
@@ -36,9 +25,7 @@ VARIANTS = {
     "compare": {"training.checkpoints.CheckpointChain._create_encoder": lambda chain, state: DeltaEncoder(state)},
     "copy_rows": {"training.jobs.train_parts": train_copies},
     "file_each": {"training.checkpoint_packs._MAX_PACK_BYTES": 0},
-    "unaligned": {"services.object_access._PACK_ALIGNMENT_BYTES": 1},
     "large_blocks": {"training.checkpoint_packs.MIN_BLOCK_BYTES": 4 * 1024**2},
-    "preallocate": {"storage.local_objects.LocalObjects.append_reserved": append_preallocated},
     "read_singly": {
         "training.shard_records.read_objects": lambda access, references: (
             read.result() for read in objects.read_ahead(map(access.start_get, references))

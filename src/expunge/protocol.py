@@ -135,6 +135,9 @@ class FinishShardJob(Request[None], frozen=True):
     full_training_seconds: float = 0
     # The records without a date. A rewrite job reports it too.
     undated_count: int = 0
+    # The node with the only copy of the checkpoint before the last slice, if there is one.
+    checkpoint_node_name: str = ""
+    has_dropped_checkpoints: bool = False
 
 
 class OfferedJob(Message, frozen=True):

@@ -202,14 +202,30 @@ def test_free_slot_takes_a_shard_that_its_node_trained_last():
     assert list_job_shards(driver) == [5]
 
 
-@pytest.mark.parametrize(("trained_slice_count", "expected_node_name"), [(1, "node-1"), (18, "node-0")])
-def test_shard_prefers_the_node_with_most_of_its_checkpoints(trained_slice_count, expected_node_name):
+@pytest.mark.parametrize(("checkpoint_node_name", "expected_node_name"), [("node-2", "node-2"), ("", "node-0")])
+def test_shard_prefers_the_node_with_its_next_checkpoint(checkpoint_node_name, expected_node_name):
     driver = ControlDriver()
     driver.machine.shards[3].last_node_name = "node-1"
     driver.erase(3)
     result = driver.create_result(get_job(driver, 3))
-    driver.run_iteration(replace(result, trained_slice_count=trained_slice_count, slice_count=36))
+    driver.run_iteration(replace(result, checkpoint_node_name=checkpoint_node_name))
     assert driver.machine.shards[3].last_node_name == expected_node_name
+
+
+def test_dropped_checkpoints_are_restored_one_shard_at_a_time():
+    driver = ControlDriver()
+    for shard_index in (2, 3):
+        driver.erase(shard_index)
+        driver.run_iteration(replace(driver.create_result(get_job(driver, shard_index)), has_dropped_checkpoints=True))
+    restored_indexes = []
+    for _ in range(40):
+        driver.advance_time(0.1)
+        attempts = [shard.attempt for shard in driver.machine.shards if shard.attempt and not shard.attempt.result]
+        jobs = [attempt.job for attempt in attempts if attempt.job.kind == "train"]
+        assert len(jobs) <= 1 and all(job.snapshot.ignores_checkpoints for job in jobs)
+        restored_indexes += [job.snapshot.shard_index for job in jobs]
+        driver.finish_jobs()
+    assert sorted(restored_indexes) == [2, 3]
 
 
 def test_erasure_replaces_a_job_for_new_records():

@@ -61,10 +61,10 @@ def test_stream_of_individual_erasures_does_not_keep_a_shard_out(driver):
 
 @pytest.mark.parametrize(("checksum", "expected_rate"), [(None, 40), (1, 80)])
 def test_ingest_jobs_are_limited_by_the_predictors_only_without_sums(checksum, expected_rate):
-    driver = ControlDriver(shard_count=256, trainer_count=32, training_seconds=0.05)
+    driver = ControlDriver(shard_count=640, trainer_count=32, training_seconds=0.05)
     driver.checksum, job_counts = checksum, []
     for _ in range(round(32 / TICK_SECONDS)):
-        driver.ingest_batch(range(256))
+        driver.ingest_batch(range(640))
         job_counts.append(len(driver.list_jobs()))
         driver.finish_jobs()
     assert sum(job_counts[-60:]) / (60 * TICK_SECONDS) == pytest.approx(expected_rate, rel=0.1)

@@ -25,6 +25,8 @@ TRAINER_NICENESS = 19
 THREAD_COUNT_VARIABLES = ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS", "VECLIB_MAXIMUM_THREADS")
 # By default glibc returns each freed object buffer to the kernel, and the next one costs a page fault every 4 KiB.
 _ALLOCATOR_VARIABLES = {"MALLOC_MMAP_THRESHOLD_": str(8 * 1024**2), "MALLOC_TRIM_THRESHOLD_": str(32 * 1024**2)}
+# A job frees its whole shard at once. One arena lets the next job reuse those pages, whichever thread runs it.
+_TRAINER_ALLOCATOR_VARIABLES = {"MALLOC_TRIM_THRESHOLD_": str(160 * 1024**2), "MALLOC_ARENA_MAX": "1"}
 
 
 class SupervisedProcess:
@@ -109,6 +111,8 @@ class SupervisedProcess:
     async def _run_once(self) -> int:
         command = [sys.executable, "-m", "expunge.services.main", self.name]
         environment = os.environ | dict.fromkeys(THREAD_COUNT_VARIABLES, "1")
+        if self.settings.role == "trainer":
+            environment = _TRAINER_ALLOCATOR_VARIABLES | environment
         if self.settings.role in ("trainer", "store", "ledger", "reducer", "predictor"):
             environment = _ALLOCATOR_VARIABLES | environment
         process = await self._spawn(command, environment)

@@ -88,6 +88,8 @@ class Dispatcher:
         self._wave_rewrite_jobs = JobQueue(trainers)
         # The rewrites that need not wait for those of a wave.
         self._urgent_rewrite_jobs = JobQueue(trainers)
+        # The last shard that was told to restore its dropped checkpoints.
+        self._restoring_shard: Shard | None = None
 
     def schedule_iteration(self, now: float, unix_time: float) -> None:
         # Unused rate expires, because a burst of jobs would delay predictions and fences.
@@ -201,11 +203,19 @@ class Dispatcher:
                 self._wave_rewrite_jobs.append_shard(shard, self._now)
         if shard.untrained:
             return
+        if shard.lacks_checkpoints and self._can_restore_checkpoints():
+            self._restoring_shard = shard
+            self._transitions.request_checkpoints(shard)
         needs_training = shard.untrained_time is not None or shard.needs_model or shard.is_expiring
         if needs_training and self._is_ingest_job_due(shard):
             self._ingest_jobs.append_shard(shard, self._now)
         if self._is_audit_due(shard):
             self._audit_jobs.append_shard(shard, self._now)
+
+    def _can_restore_checkpoints(self) -> bool:
+        """One shard at a time, while no wave needs the slots and no purge needs the disks."""
+        is_restoring = self._restoring_shard is not None and self._restoring_shard.record.needs_full_retrain
+        return not (is_restoring or self._conditions.is_wave_running or self._wave_rewrite_jobs)
 
     def _is_rewrite_due(self, shard: Shard) -> bool:
         return scheduler.is_rewrite_due(shard, self._conditions, self._now)

@@ -52,8 +52,9 @@ MAX_FENCE_DELAY_SECONDS = 10
 INDIVIDUAL_RESERVE_SHARE = 0.25
 # Live ingest starts about this many train jobs a second, since every predictor must load each of their models.
 INGEST_JOBS_PER_SECOND = 40
-# Predictors that load sums do not limit the rate. Each shard then trains at this interval, if the slots allow it.
-SUMMED_INGEST_INTERVAL_SECONDS = 3.2
+# Predictors that load sums do not limit the rate. Each shard then trains at least at this interval, if the slots allow
+# it. A job's cost hardly depends on its new records, so this is as long as a vote within 10 s permits.
+SUMMED_INGEST_INTERVAL_SECONDS = 8
 MAX_INGEST_JOBS_PER_SLOT_SECOND = 5
 INGEST_CATCH_UP_FACTOR = 1.25
 MIN_INGEST_INTERVAL_SECONDS = 1.5

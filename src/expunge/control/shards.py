@@ -106,6 +106,11 @@ class ShardTransitions:
         """The shard keeps voting on the predictors that have loaded the model, until a train job replaces it."""
         shard.is_model_lost = True
 
+    def request_checkpoints(self, shard: Shard) -> None:
+        """Make a retrain from nothing due. Such a job waits for the disk, and drops no checkpoint."""
+        shard.record.needs_full_retrain = True
+        self._save_shard(shard)
+
     def request_audit(self, shard: Shard, ticket: int) -> None:
         """Raise ConflictError if MAX_FAILED_AUDIT_ATTEMPTS attempts have failed since `ticket`."""
         if sum(attempt_id >= ticket for attempt_id in shard.failed_audit_attempt_ids) == MAX_FAILED_AUDIT_ATTEMPTS:
@@ -191,8 +196,7 @@ class ShardTransitions:
                 self._trainers.record_outcome(shard, shard.attempt, now, was_overdue=True)
             self._keep_only_attempt(shard, attempt)
             self._trainers.record_job_duration(shard, attempt, now)
-            if not shard.last_node_name or result.trained_slice_count >= result.slice_count / 2:
-                shard.last_node_name = self._trainers.trainers[attempt.trainer_id].node_name
+            shard.last_node_name = result.checkpoint_node_name or self._trainers.trainers[attempt.trainer_id].node_name
             self._trainers.release_slot(attempt)
             attempt.result, attempt.finish_time = result, now
             if not shard.is_ready:  # No predictor loads the model.
@@ -243,6 +247,9 @@ class ShardTransitions:
         record.slice_count = result.slice_count
         record.full_training_seconds = result.full_training_seconds or record.full_training_seconds
         record.training_count += 1
+        # A job that starts after a gap in the checkpoints leaves that gap.
+        has_old_gap = shard.lacks_checkpoints and result.trained_slice_count < result.slice_count
+        shard.lacks_checkpoints = result.has_dropped_checkpoints or has_old_gap
         record.needs_full_retrain = False
         if result.model is None:
             record.has_failed_audit = record.needs_repair_audit = False  # An empty shard is never audited.

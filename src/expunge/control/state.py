@@ -179,8 +179,10 @@ class Shard:
     untrained_time: float | None = None
     unclean_time: float | None = None
     last_training_time: float = -math.inf
-    # The last node that trained at least half of the slices, and so has most of the checkpoints.
+    # The node that has the checkpoint from which the next job on new records starts.
     last_node_name: str = ""
+    # The last train job dropped checkpoints, because memory was short.
+    lacks_checkpoints: bool = False
     retry_time: float = -math.inf
     # A failed rewrite, audit or copy delays only its own kind, so that it cannot starve the shard's train jobs.
     rewrite_retry_time: float = -math.inf

@@ -29,7 +29,12 @@ Buffer = bytes | bytearray | memoryview
 
 
 def encode_weights(weights: Weights, environment: str = "") -> bytes:
-    return b"".join(_encode_parts(weights, {"environment": environment, "format_version": FORMAT_VERSION}))
+    return b"".join(list_encoded_parts(weights, environment))
+
+
+def list_encoded_parts(weights: Weights, environment: str = "") -> list[Buffer]:
+    """Return the bytes of `encode_weights` as a header and views of the arrays."""
+    return _encode_parts(weights, {"environment": environment, "format_version": FORMAT_VERSION})
 
 
 def encode_sparse_weights(weights: Weights, environment: str = "") -> bytes:

@@ -65,6 +65,7 @@ class ObjectClient(ABC):
         self._node = node
         self._directory = get_objects_directory(node_directory)
         self._nodes, self._layout = {node.name: node}, get_layout([node])
+        self._reading_bytes = 0
         self._executor = ThreadPoolExecutor(_THREAD_COUNT, thread_name_prefix="object-client")
         self.set_nodes(nodes)
 
@@ -175,7 +176,9 @@ class ObjectClient(ABC):
         else:
             nodes = [node for node in nodes if node.name != self._node.name]
         nodes = self._pool.peers.sort_nodes(nodes, "store")
-        hedge_seconds = _READ_HEDGE_SECONDS + size / EXPECTED_BYTES_PER_SECOND
+        # Concurrent reads share a link and a store. Hedging each as if it were alone would multiply an overload.
+        self._reading_bytes += size
+        hedge_seconds = _READ_HEDGE_SECONDS + self._reading_bytes / EXPECTED_BYTES_PER_SECOND
 
         async def read_node(node: NodeConfig) -> memoryview:
             call_time = time.monotonic()
@@ -196,6 +199,8 @@ class ObjectClient(ABC):
             if not only_node_name and all(isinstance(error, NotFoundError) for error in quorum_error.errors):
                 raise ObjectLostError(f"{key}: no node has a valid copy") from None
             raise ObjectUnavailableError(f"{key}: no reachable node has a valid copy; {quorum_error}") from None
+        finally:
+            self._reading_bytes -= size
         return copies[0]
 
     async def _call(

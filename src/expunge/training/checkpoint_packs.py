@@ -18,8 +18,9 @@ from typing import NamedTuple
 from blake3 import blake3
 
 from expunge.data.shard_manifest import CheckpointEntry, PackRange
-from expunge.errors import ExpungeError, UnavailableError
+from expunge.errors import ExpungeError, OverloadedError, UnavailableError
 from expunge.formats import ByteRange, ObjectReference
+from expunge.models.weights import Buffer
 from expunge.training.context import JobContext
 from expunge.training.objects import Data, ObjectAccess, PackWriter, read_ahead
 
@@ -83,6 +84,7 @@ class CheckpointWriter:
         """With `is_droppable`, a pack is also left out if it would have to wait for the disk."""
         self.pack_size = 0
         self.failure_count = 0
+        self.has_dropped_pack = False
         self._context = context
         self._is_droppable = is_droppable
         self._object_numbers = itertools.count()
@@ -95,20 +97,22 @@ class CheckpointWriter:
         self._entries: list[CheckpointEntry] = []
 
     def append(
-        self, chain_key: bytes, data: Data, *, is_full: bool, is_durable: bool, known_digest: bytes = b""
+        self, chain_key: bytes, parts: Sequence[Buffer], *, is_full: bool, is_durable: bool, known_digest: bytes = b""
     ) -> None:
-        """Write a checkpoint. The caller may overwrite `data` afterwards."""
+        """Write a checkpoint that consists of `parts`. The caller may overwrite them afterwards."""
+        size = sum(map(len, parts))
         if is_durable:
             key = self._context.create_key(f"checkpoint-{next(self._object_numbers)}")
-            future = self._context.objects.start_put(key, bytes(data), is_durable=is_durable)
-            self._add_write(_PendingWrite(future, len(data), [_WrittenCheckpoint(chain_key, is_full, None)]))
+            future = self._context.objects.start_put(key, b"".join(parts), is_durable=is_durable)
+            self._add_write(_PendingWrite(future, size, [_WrittenCheckpoint(chain_key, is_full, None)]))
             return
-        if len(data) >= MIN_BLOCK_BYTES:
+        if size >= MIN_BLOCK_BYTES:
             self._write_buffered_block()
-            self._write_block(data, [(chain_key, is_full, len(data))], known_digest)
+            self._write_block(parts, [(chain_key, is_full, size)], known_digest)
         else:
-            self._block += data
-            self._block_checkpoints.append((chain_key, is_full, len(data)))
+            for part in parts:
+                self._block += part
+            self._block_checkpoints.append((chain_key, is_full, size))
             if len(self._block) >= MIN_BLOCK_BYTES:
                 self._write_buffered_block()
         if self.pack_size >= _MAX_PACK_BYTES:
@@ -121,7 +125,7 @@ class CheckpointWriter:
                 _, block = _get_block(entry)
                 digest = block.digest if block.size == entry.size else b""
                 self.append(
-                    entry.chain_key, data, is_full=entry.is_full, is_durable=entry.is_durable, known_digest=digest
+                    entry.chain_key, [data], is_full=entry.is_full, is_durable=entry.is_durable, known_digest=digest
                 )
 
     def copy_stale_entries(self, entries: list[CheckpointEntry], max_bytes: float = math.inf) -> list[CheckpointEntry]:
@@ -159,12 +163,18 @@ class CheckpointWriter:
 
     def _write_buffered_block(self) -> None:
         if self._block_checkpoints:
-            self._write_block(memoryview(self._block), self._block_checkpoints)
+            self._write_block([self._block], self._block_checkpoints)
             self._block, self._block_checkpoints = bytearray(), []
 
-    def _write_block(self, data: Data, checkpoints: list[tuple[bytes, bool, int]], known_digest: bytes = b"") -> None:
-        block, offset = ByteRange(self.pack_size, len(data), known_digest or blake3(data).digest()), 0
-        self._get_pack().append(data)
+    def _write_block(
+        self, parts: Sequence[Buffer], checkpoints: list[tuple[bytes, bool, int]], known_digest: bytes = b""
+    ) -> None:
+        pack, hasher = self._get_pack(), blake3()
+        for part in parts:
+            pack.append(memoryview(part))
+            if not known_digest:
+                hasher.update(part)
+        block, offset = ByteRange(self.pack_size, sum(map(len, parts)), known_digest or hasher.digest()), 0
         self.pack_size += block.size
         for chain_key, is_full, size in checkpoints:
             self._pack_checkpoints.append(_WrittenCheckpoint(chain_key, is_full, PackRange(block, offset, size)))
@@ -181,7 +191,9 @@ class CheckpointWriter:
         try:
             reference = write.future.result()
         except ExpungeError as error:
-            logger.warning("continuing without %d checkpoints: %s", len(write.checkpoints), error)
+            if not self.has_dropped_pack:
+                logger.warning("continuing without %d checkpoints: %s", len(write.checkpoints), error)
+            self.has_dropped_pack |= isinstance(error, OverloadedError)
             self.failure_count += 1
             return
         for chain_key, is_full, pack_range in write.checkpoints:

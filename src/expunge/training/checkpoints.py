@@ -11,7 +11,7 @@ from expunge.data.shard_manifest import CheckpointEntry, ShardManifest
 from expunge.models.base import Array, State
 from expunge.models.incremental import create_row_bitmap, is_incremental
 from expunge.models.registry import compute_specification_digest
-from expunge.models.weights import decode_weights, encode_weights
+from expunge.models.weights import decode_weights, list_encoded_parts
 from expunge.training.checkpoint_packs import CheckpointWriter, read_checkpoints
 from expunge.training.context import JobContext
 from expunge.training.objects import Data
@@ -81,10 +81,10 @@ class CheckpointChain:
         delta = self._encode_delta(state, max_size_ratio)
         has_gap, self._failure_count = self._writer.failure_count > self._failure_count, self._writer.failure_count
         is_full = delta is None or (is_durable and (has_gap or not self.is_durable))
-        data = encode_weights(state) if delta is None or is_full else delta
-        self._delta_sizes = [] if is_full else [*self._delta_sizes, len(data)]
+        parts = list_encoded_parts(state) if delta is None or is_full else [delta]
+        self._delta_sizes = [] if is_full else [*self._delta_sizes, len(parts[0])]
         self.is_durable = is_durable
-        self._writer.append(self._keys[self.position], data, is_full=is_full, is_durable=is_durable)
+        self._writer.append(self._keys[self.position], parts, is_full=is_full, is_durable=is_durable)
         self.position += 1
         if precedes_last_slice and self._writer.pack_size > SMALL_PACK_BYTES:
             # Any new record supersedes the last checkpoint, which must not make a large pack stale.
@@ -141,6 +141,8 @@ class CheckpointChain:
         """Advance the encoder to `state`. Return the delta, or None if a full checkpoint is the better choice."""
         if not self._encoder.has_same_layout(state):
             self._encoder = self._create_encoder(state)
+            return None
+        if self._encoder.skip_if_all_changed(state):
             return None
         delta, full_size = self._encoder.encode_delta(state), self._encoder.state_bytes
         is_costly_to_load = (

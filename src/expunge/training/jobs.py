@@ -76,8 +76,8 @@ def _train_shard(context: JobContext, manifest: ShardManifest) -> FinishShardJob
     snapshot = context.job.snapshot
     writes = DurableWrites(context)
     update = ShardUpdate(context, manifest, writes)
-    # An erasure does not wait for the disk. Any other job does, so the one that restores the checkpoints keeps them.
-    checkpoint_writer = CheckpointWriter(context, is_droppable=update.has_new_tombstones)
+    # The leader restores dropped checkpoints by a retrain from nothing, so only that job waits for the disk.
+    checkpoint_writer = CheckpointWriter(context, is_droppable=not snapshot.ignores_checkpoints)
     record_counts = [entry.record_count for entry in update.manifest.slices]
     chain = CheckpointChain(context, update.manifest, checkpoint_writer)
     state = chain.load_state()
@@ -94,8 +94,11 @@ def _train_shard(context: JobContext, manifest: ShardManifest) -> FinishShardJob
     results = context.tombstones.create_results(
         snapshot.shard_index, manifest.erasure_sequence, snapshot.erasure_sequence, update.matches, weights_digest
     )
+    checkpoints = chain.wait_for_entries()
     return replace(
-        _write_manifest(context, writes, replace(update.manifest, checkpoints=chain.wait_for_entries())),
+        _write_manifest(context, writes, replace(update.manifest, checkpoints=checkpoints)),
+        checkpoint_node_name=checkpoints[-2].reference.node if len(checkpoints) > 1 else "",
+        has_dropped_checkpoints=checkpoint_writer.has_dropped_pack,
         model=model,
         results=results,
         trained_slice_count=len(record_counts) - first_position,

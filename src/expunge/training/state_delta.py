@@ -26,6 +26,7 @@ from expunge.training.objects import Data
 DELTA_MAGIC = b"EXPDELTA"
 _HEADER_WORDS = 2
 _SECTION_HEADER_WORDS = 3
+_ALL_ROWS = 2**64 - 1
 _WORD_TYPES = (types.uint8, types.uint32, types.uint64)
 
 
@@ -220,6 +221,15 @@ class DeltaEncoder:
 
     def has_same_layout(self, state: State) -> bool:
         return self._fixed_sections is not None or _describe_layout(state) == self._layout
+
+    def skip_if_all_changed(self, state: State) -> bool:
+        """If the model has marked every row, advance to `state` without a delta, and return True."""
+        if self.changed_rows is None or self.changed_rows.min() != _ALL_ROWS:
+            return False
+        self.changed_rows.fill(0)
+        for name, base_words in self._base_words.items():
+            base_words[:] = get_words(state[name])
+        return True
 
     def encode_delta(self, state: State) -> Data:
         """`state` must have the same layout. The result is valid until the next call."""
