@@ -122,7 +122,9 @@ parser.add_argument("--records", type=int, default=236_000)
 parser.add_argument("--processes", type=int, default=1)
 parser.add_argument("--repeats", type=int, default=7)
 arguments = parser.parse_args()
-specification = TrainingSpecification(ONE_SHARD.ensemble, ModelConfig(arguments.model))
+specification = TrainingSpecification(
+    ONE_SHARD.ensemble, ModelConfig(arguments.model, version=2 if arguments.model == "subword" else 1)
+)
 model, (shard, table, jobs) = load_model(specification), create_jobs(arguments.records)
 barrier = multiprocessing.Barrier(arguments.processes)
 with multiprocessing.get_context("fork").Pool(arguments.processes) as pool:

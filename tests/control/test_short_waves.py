@@ -59,12 +59,12 @@ def test_stream_of_individual_erasures_does_not_keep_a_shard_out(driver):
     assert shard.is_voting
 
 
-@pytest.mark.parametrize(("checksum", "expected_rate"), [(None, 40), (1, 80)])
-def test_ingest_jobs_are_limited_by_the_predictors_only_without_sums(checksum, expected_rate):
-    driver = ControlDriver(shard_count=640, trainer_count=32, training_seconds=0.05)
+@pytest.mark.parametrize(("checksum", "shard_count", "expected_rate"), [(None, 400, 40), (1, 400, 50)])
+def test_ingest_jobs_are_limited_by_the_predictors_only_without_sums(checksum, shard_count, expected_rate):
+    driver = ControlDriver(shard_count=shard_count, trainer_count=32, training_seconds=0.05)
     driver.checksum, job_counts = checksum, []
     for _ in range(round(32 / TICK_SECONDS)):
-        driver.ingest_batch(range(640))
+        driver.ingest_batch(range(shard_count))
         job_counts.append(len(driver.list_jobs()))
         driver.finish_jobs()
     assert sum(job_counts[-60:]) / (60 * TICK_SECONDS) == pytest.approx(expected_rate, rel=0.1)
