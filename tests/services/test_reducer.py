@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import random
 import socket
 from collections import Counter
@@ -19,14 +20,15 @@ from expunge.errors import (
     UnavailableError,
     UnreadableModelsError,
 )
-from expunge.formats import Voter
+from expunge.formats import Voter, is_model_key
 from expunge.models.base import pack_texts
 from expunge.models.checksums import compute_voter_checksum
 from expunge.models.ensemble import create_ensemble
 from expunge.models.registry import load_model
 from expunge.models.weights import encode_weights
 from expunge.protocol import ShardReferences
-from expunge.services.reducer import sum_service
+from expunge.services import model_reads
+from expunge.services.reducer import server, sum_service
 from expunge.services.reducer.server import Reducer
 from expunge.services.sums import reducer_client
 from expunge.services.sums.protocol import GetSum, SumModels
@@ -121,14 +123,15 @@ def intercept_calls(monkeypatch, interceptor):
 
 
 def intercept_reads(monkeypatch, interceptor):
-    """Await `interceptor(node_name, key)` before every read of an object."""
-    get_object = ObjectClient.get
+    """Await `interceptor(node_name, key)` before every read of a model."""
+    read_object = ObjectClient._read
 
-    async def get_intercepted_object(client, reference):
-        await interceptor(client._node.name, reference.key)
-        return await get_object(client, reference)
+    async def read_intercepted_object(client, object_range, *arguments):
+        if is_model_key(object_range.key):
+            await interceptor(client._node.name, object_range.key)
+        return await read_object(client, object_range, *arguments)
 
-    monkeypatch.setattr(ObjectClient, "get", get_intercepted_object)
+    monkeypatch.setattr(ObjectClient, "_read", read_intercepted_object)
 
 
 @pytest.fixture
@@ -217,6 +220,18 @@ async def test_next_sum_does_not_wait_for_a_slow_node_again(shards, monkeypatch)
     assert not slow_requests
 
 
+async def test_sum_succeeds_once_all_three_owners_of_a_shard_have_missed_a_ping(shards):
+    """Their stores still run, so any other reducer can read the model."""
+    with contextlib.ExitStack() as sockets:
+        for index in shards.cluster.rank_indexes(shards.voters[0].reference.key)[:3]:
+            await shards.stop_reducer(index)
+            node = shards.cluster.nodes[index]
+            sockets.enter_context(socket.create_server((node.host, node.get_port("reducer"))))
+        with contextlib.suppress(UnavailableError):
+            await shards.check_sums()
+        await shards.check_sums()
+
+
 async def test_sums_need_no_store_process(shards):
     await wait_until_async(
         lambda: all(len(shards.cluster.list_holders(v.reference.key)) >= 3 for v in shards.voters.values())
@@ -239,6 +254,36 @@ async def test_reducers_that_are_all_slow_cause_no_repeated_work(shards, monkeyp
     intercept_reads(monkeypatch, read_slowly)
     await shards.check_sums()
     assert Counter(read_keys) == Counter(voter.reference.key for voter in shards.voters.values())
+
+
+async def test_overload_that_makes_every_call_late_reads_no_model_twice_on_a_node_and_ends(shards, monkeypatch):
+    monkeypatch.setattr(reducer_client, "LEVEL_TIMEOUT_SECONDS", 0.01)
+    monkeypatch.setattr(reducer_client, "MIN_SUMMED_BYTES_PER_SECOND", math.inf)
+    monkeypatch.setattr(model_reads, "MAX_CONCURRENT_READ_COUNT", 2)
+    monkeypatch.setattr(server, "RETENTION_SECONDS", 600)
+    for index in range(STORE_COUNT):
+        await shards.stop_reducer(index)
+        await shards.start_reducer(index)
+    reads, running_counts, peak_counts = Counter(), Counter(), Counter()
+
+    async def read_slowly(node_name, key):
+        reads[node_name, key] += 1
+        running_counts[node_name] += 1
+        peak_counts[node_name] = max(peak_counts[node_name], running_counts[node_name])
+        await asyncio.sleep(0.2)
+        running_counts[node_name] -= 1
+
+    async def retry_sum(node_index):
+        """Each predictor is at another version."""
+        while True:
+            with contextlib.suppress(OverloadedError, UnavailableError):
+                return await shards.get_sum(node_index, list(shards.voters.values())[node_index:])
+            await asyncio.sleep(0.1)
+
+    intercept_reads(monkeypatch, read_slowly)
+    await asyncio.wait_for(asyncio.gather(*map(retry_sum, range(STORE_COUNT))), 120)
+    assert len(reads) > SHARD_COUNT
+    assert (max(reads.values()), max(peak_counts.values())) == (1, 2)
 
 
 async def test_next_sum_reads_only_the_changed_models_and_calls_only_their_owners(shards, monkeypatch):
@@ -291,7 +336,8 @@ async def test_corrupt_copy_is_replaced_by_another_replica(shards):
 
 
 async def test_sums_and_models_leave_the_memory_after_their_sweep(shards, monkeypatch):
-    monkeypatch.setattr(sum_service, "RETENTION_SECONDS", 0)
+    for module in (server, sum_service):
+        monkeypatch.setattr(module, "RETENTION_SECONDS", 0)
     await shards.check_sums()
     tainted_voters = list(shards.voters.values())
     del shards.voters[0]

@@ -22,7 +22,7 @@ from expunge.models.ensemble import create_ensemble
 from expunge.models.registry import load_model
 from expunge.models.weights import decode_weights, encode_weights
 from expunge.services.clock import read_clock
-from expunge.services.model_reads import read_missing_models
+from expunge.services.model_reads import ModelReader
 from expunge.services.predictor.batcher import WaitLimits
 from expunge.services.predictor.connections import HttpLimits
 from expunge.services.predictor.server import Predictor, compile_scoring_kernels
@@ -67,7 +67,7 @@ class FakeReducers(RpcPool):
             return None
         self.requests.append(request)
         models: dict[formats.Voter, memoryview] = {}
-        await read_missing_models(request.voters, models, self._plane.map)
+        await ModelReader(self._plane.map).read_missing_models(request.voters, models)
         weights = dict(enumerate(map(decode_weights, models.values())))
         ensemble: Any = create_ensemble(self._plane.specification).replace_voters(weights)
         stripes = StripeLayout(ensemble.fusion).split_sum(ensemble.accumulators, 2)

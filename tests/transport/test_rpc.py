@@ -13,7 +13,8 @@ from expunge.config import NodeConfig, TlsConfig
 from expunge.errors import ExpungeError, InvalidInputError, NotLeaderError, UnavailableError
 from expunge.protocol import GetLedgerHead, JobAssignment, PollJobs, ReleasePin, RemoveNode, RequestAudit
 from expunge.transport.frames import FrameProtocol, encode_body
-from expunge.transport.rpc import BulkRequest, RpcPool, RpcServer
+from expunge.transport.rpc import BulkRead, BulkRequest, RpcPool, RpcServer
+from tests.support.waiting import wait_until_async
 
 HOST = "127.0.0.1"
 
@@ -21,6 +22,10 @@ HOST = "127.0.0.1"
 class Echo(BulkRequest[memoryview], frozen=True):
     delay_seconds: float
     data: memoryview
+
+
+class ReadZeros(BulkRead[memoryview], frozen=True):
+    size: int
 
 
 class Service:
@@ -109,6 +114,50 @@ async def test_timeout_affects_neither_the_handler_nor_other_calls(service: Serv
         await service.call(RequestAudit(0), timeout_seconds=0.2)
     service.term.set_result(5)
     assert (await other_call, await service.call(RequestAudit(0))) == (5, 5)
+
+
+@pytest.mark.parametrize("cause", ["cancellation", "timeout", "disconnection"])
+async def test_abandoned_read_is_cancelled_on_the_server(service: Service, tls: TlsConfig | None, cause: str) -> None:
+    reads = asyncio.Queue()
+    service.server.add_tokens(["reader"], {ReadZeros: lambda _: reads.put_nowait(read := asyncio.Future()) or read})
+    pool = RpcPool("reader", tls)
+    call = asyncio.create_task(pool.call(HOST, service.port, ReadZeros(1), 1 if cause == "timeout" else 60))
+    read = await reads.get()
+    if cause == "cancellation":
+        call.cancel()
+    if cause == "disconnection":
+        await pool.close()
+    await asyncio.wait([call])
+    await wait_until_async(read.cancelled)
+    assert call.cancelled() or call.exception()
+    await pool.close()
+
+
+async def test_replies_that_wait_for_a_slow_link_are_dropped_when_their_reads_are_abandoned(service, tls, monkeypatch):
+    reply, read_sizes, received_sizes = memoryview(bytes(2**20)), [], []
+
+    async def read_zeros(request):
+        read_sizes.append(request.size)
+        return reply[: request.size]
+
+    service.server.add_tokens(["reader"], {ReadZeros: read_zeros})
+    pool = RpcPool("reader", tls)
+    await pool.call(HOST, service.port, ReadZeros(1), 60)
+    (connection,) = pool._connections.values()
+    handle_frame = connection.handle_frame
+    connection.handle_frame = lambda *frame: received_sizes.append(len(frame[-1])) or handle_frame(*frame)
+    connection.transport.pause_reading()
+    calls = [asyncio.create_task(pool.call(HOST, service.port, ReadZeros(len(reply)), 60)) for _ in range(100)]
+    await wait_until_async(lambda: len(read_sizes) == 101)
+    for call in calls:
+        call.cancel()
+    await asyncio.wait(calls)
+    last_call = asyncio.create_task(pool.call(HOST, service.port, ReadZeros(1), 60))
+    await wait_until_async(lambda: len(read_sizes) == 102)
+    connection.transport.resume_reading()
+    await last_call
+    assert len(received_sizes) < 50
+    await pool.close()
 
 
 async def test_pool_reconnects_after_a_restart(service: Service) -> None:

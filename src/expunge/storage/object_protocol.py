@@ -7,7 +7,7 @@ from expunge.config import TrainingSpecification
 from expunge.formats import Message, ObjectReference
 from expunge.protocol import Request
 from expunge.storage.io_classes import IoClass
-from expunge.transport.rpc import BulkRequest
+from expunge.transport.rpc import BulkRead, BulkRequest
 
 # Objects of one group, with their bytes.
 ObjectGroup: TypeAlias = list[tuple[ObjectReference, bytes | memoryview]]
@@ -61,7 +61,7 @@ class CopySharedBuffer(Request[bool], frozen=True):
     name: str
 
 
-class ObjectRange(BulkRequest[memoryview], frozen=True):
+class ObjectRange(BulkRead[memoryview], frozen=True):
     """Read `size` bytes from `offset`. Raises NotFoundError if the store has no copy in which they match `digest`."""
 
     key: str

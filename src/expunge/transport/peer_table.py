@@ -46,7 +46,7 @@ def get_address(node: NodeConfig, service: Service) -> Address:
 
 class PeerTable:
     def __init__(self, send_ping: Callable[[Address], Awaitable[bool]]) -> None:
-        """`send_ping` returns whether the peer answered."""
+        """`send_ping` returns whether the peer answered, and otherwise reports it as failed."""
         self._send_ping = send_ping
         self._peers: dict[Address, _Peer] = {}
         self._recoveries: dict[Address, asyncio.Task[None]] = {}
@@ -85,7 +85,7 @@ class PeerTable:
         await asyncio.sleep(peer.avoidance_seconds)
         was_unreachable = False
         while time.monotonic() < peer.lookup_time + IDLE_TIMEOUT_SECONDS and not await self._send_ping(address):
-            peer.state, was_unreachable = PeerState.FAILED, True
+            was_unreachable = True
             await asyncio.sleep(PING_INTERVAL_SECONDS)
         # The end of an outage is evidence of a recovery, so the next failure is not a failed trial.
         peer.state, peer.recovery_time = PeerState.HEALTHY, -math.inf if was_unreachable else time.monotonic()

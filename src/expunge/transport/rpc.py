@@ -1,7 +1,7 @@
 """Multiplexed calls between processes, over TCP or TLS.
 
-The first frame of a connection carries the framing version and the token. A timeout or a disconnection never cancels
-the handler, so UnavailableError means that the request may have been applied.
+The first frame of a connection carries the framing version and the token. A timeout or a disconnection cancels
+only the handler of a BulkRead, so UnavailableError means that the request may have been applied.
 """
 
 import asyncio
@@ -46,10 +46,12 @@ _PROTOCOL_MISMATCH_MESSAGE = (
     " and install the same release on all"
 )
 _HANDSHAKE_CALL_ID = 0
+# The label of the frame with which a client abandons a BulkRead.
+_CANCEL_LABEL = "cancel"
 _HANDSHAKE_TIMEOUT_SECONDS = 30
 _MAX_TOKEN_BYTES = 4096
 _CONNECT_TIMEOUT_SECONDS = 3
-# A server stops reading from a connection whose unanswered requests exceed this size.
+# A server stops reading from a connection whose unanswered requests and unsent replies exceed this size.
 _MAX_PENDING_BYTES = 128 * 1024**2
 _CALL_OVERHEAD_BYTES = 4096
 PING_TIMEOUT_SECONDS = 0.5
@@ -61,6 +63,10 @@ class TokenRefusedError(UnavailableError, UnauthorizedError):
 
 class BulkRequest(Request[Reply], frozen=True):
     """A call with a large request or reply. It uses a second connection, so that it does not delay small calls."""
+
+
+class BulkRead(BulkRequest[Reply], frozen=True):
+    """A call without side effects. If its caller gives up, the server cancels it, so that hedges do not pile up."""
 
 
 class Ping(Request[None], frozen=True):
@@ -124,7 +130,8 @@ class RpcServer:
     def is_serving(self) -> bool:
         return self._server is not None
 
-    def start_handler(self, routes: _Routes, label: str, body: memoryview) -> asyncio.Future[Any]:
+    def start_handler(self, routes: _Routes, label: str, body: memoryview) -> tuple[asyncio.Future[Any], bool]:
+        """Return the handler's result, and whether it may be cancelled."""
         if label not in routes:
             raise InvalidInputError(f"this process does not handle the request type {label!r}")
         decoder, handler = routes[label]
@@ -137,7 +144,7 @@ class RpcServer:
         if future is not result:
             self._tasks.add(future)
             future.add_done_callback(self._tasks.discard)
-        return future
+        return future, isinstance(request, BulkRead)
 
 
 class _ServerConnection(FrameProtocol):
@@ -149,6 +156,9 @@ class _ServerConnection(FrameProtocol):
         self._is_writable = True
         self._is_reading = True
         self._pending_bytes = 0
+        # By call id: the running BulkReads, and the frames that wait for the transport's buffer to drain.
+        self._reads: dict[int, asyncio.Future[Any]] = {}
+        self._replies: dict[int, tuple[str, Body]] = {}
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         super().connection_made(transport)
@@ -159,28 +169,41 @@ class _ServerConnection(FrameProtocol):
     def connection_lost(self, exc: Exception | None) -> None:
         self._handshake_timer.cancel()
         self._server.connections.discard(self)
+        for call_id in [*self._reads, *self._replies]:
+            self._cancel_read(call_id)
 
     def pause_writing(self) -> None:
         self._is_writable = False
-        self._update_flow_control()
 
     def resume_writing(self) -> None:
         self._is_writable = True
-        self._update_flow_control()
+        self._flush_replies()
 
     def handle_frame(self, call_id: int, label: str, body: memoryview) -> None:
         if self._routes is None:
             self._authenticate_client(label, body)
             return
+        if label == _CANCEL_LABEL:
+            self._cancel_read(call_id)
+            return
         try:
-            future = self._server.start_handler(self._routes, label, body)
+            future, is_read = self._server.start_handler(self._routes, label, body)
         except Exception as error:
             self._send_error(call_id, label, error)
             return
+        if is_read:
+            self._reads[call_id] = future
         call_bytes = len(body) + _CALL_OVERHEAD_BYTES
         self._pending_bytes += call_bytes
         self._update_flow_control()
         future.add_done_callback(functools.partial(self._send_reply, call_id, label, call_bytes))
+
+    def _cancel_read(self, call_id: int) -> None:
+        if read := self._reads.get(call_id):
+            read.cancel()
+        if call_id in self._replies:
+            self._take_reply(call_id)
+            self._update_flow_control()
 
     def _authenticate_client(self, label: str, token: memoryview) -> None:
         self._routes = self._server.find_routes(token) if label == _HANDSHAKE_LABEL else None
@@ -194,22 +217,38 @@ class _ServerConnection(FrameProtocol):
 
     def _send_reply(self, call_id: int, label: str, call_bytes: int, future: asyncio.Future[Any]) -> None:
         self._pending_bytes -= call_bytes
+        self._reads.pop(call_id, None)
         try:
             if future.cancelled():
                 raise UnavailableError(f"the handler of {label} was cancelled")
-            self.send_frame(call_id, "", encode_body(future.result()))
+            self._queue_reply(call_id, "", encode_body(future.result()))
         except Exception as error:
             self._send_error(call_id, label, error)
-        self._update_flow_control()
 
     def _send_error(self, call_id: int, label: str, error: Exception) -> None:
         if not isinstance(error, ExpungeError):
             logger.error("The handler of %s failed", label, exc_info=error)
             error = ExpungeError(f"the handler of {label} raised {type(error).__name__}; see the peer's log")
-        self.send_frame(call_id, error.code, [str(error).encode()])
+        self._queue_reply(call_id, error.code, [str(error).encode()])
+
+    def _queue_reply(self, call_id: int, label: str, body: Body) -> None:
+        self._replies[call_id] = (label, body)
+        self._pending_bytes += sum(map(len, body)) + _CALL_OVERHEAD_BYTES
+        self._flush_replies()
+
+    def _take_reply(self, call_id: int) -> tuple[str, Body]:
+        label, body = self._replies.pop(call_id)
+        self._pending_bytes -= sum(map(len, body)) + _CALL_OVERHEAD_BYTES
+        return label, body
+
+    def _flush_replies(self) -> None:
+        while self._replies and self._is_writable:
+            call_id = next(iter(self._replies))
+            self.send_frame(call_id, *self._take_reply(call_id))
+        self._update_flow_control()
 
     def _update_flow_control(self) -> None:
-        should_read = self._is_writable and self._pending_bytes < _MAX_PENDING_BYTES
+        should_read = self._pending_bytes < _MAX_PENDING_BYTES
         if should_read != self._is_reading and not self.transport.is_closing():
             self._is_reading = should_read
             if should_read:
@@ -259,7 +298,7 @@ class _ClientConnection(FrameProtocol):
         elif (reply := self._replies.get(call_id)) is not None and not reply.done():
             reply.set_result((label, body))
 
-    async def call(self, label: str, body: Body, timeout_seconds: float) -> memoryview:
+    async def call(self, label: str, body: Body, timeout_seconds: float, is_read: bool) -> memoryview:
         self._last_call_id += 1
         call_id, read_count = self._last_call_id, self.read_count
         self._replies[call_id] = asyncio.get_running_loop().create_future()
@@ -276,15 +315,23 @@ class _ClientConnection(FrameProtocol):
                 self.is_reusable = False
             raise UnavailableError(f"{self._address} did not answer {label}: {timeout_seconds=:.3g}") from None
         finally:
-            del self._replies[call_id]
-            if not self.is_reusable and not self._replies:
-                self.close()
+            # Only a call that has been sent awaits its reply, which a timeout then cancels too.
+            if self._replies.pop(call_id).cancelled() and is_read:
+                self.send_frame(call_id, _CANCEL_LABEL, [])
+            if not self.is_reusable:
+                self.retire()
         if result is None:
             raise type(self._error or UnavailableError())(str(self._error))
         error_code, reply_body = result
         if error_code:
             raise create_error(error_code, str(reply_body, "utf-8", "replace"))
         return reply_body
+
+    def retire(self) -> None:
+        """Take no further call, and close after the last one."""
+        self.is_reusable = False
+        if not self._replies:
+            self.close()
 
     def is_closed(self) -> bool:
         return self._error is not None
@@ -330,6 +377,10 @@ class RpcPool:
         try:
             await self._send_request(*address, Ping(), PING_TIMEOUT_SECONDS)
         except ExpungeError:
+            self.peers.report_state(address, PeerState.FAILED)
+            # Its calls may all be abandoned before their timeout, and TCP can take minutes to recover from a partition.
+            if connection := self._connections.get((*address, True)):
+                connection.retire()
             return False
         return True
 
@@ -341,7 +392,8 @@ class RpcPool:
             self._open_connections = [other for other in self._open_connections if not other.is_closed()]
             self._open_connections.append(connection)
         request_type: type = type(request)
-        body = await connection.call(request_type.__name__, encode_body(request), timeout_seconds)
+        is_read = isinstance(request, BulkRead)
+        body = await connection.call(request_type.__name__, encode_body(request), timeout_seconds, is_read)
         reply: Reply = _create_reply_decoder(request_type).decode(body)
         return reply
 

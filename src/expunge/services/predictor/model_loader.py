@@ -5,7 +5,6 @@ released with the last ensemble that contains it (P8).
 """
 
 import asyncio
-import sys
 import weakref
 from collections.abc import Mapping
 from contextlib import ExitStack
@@ -16,9 +15,8 @@ from expunge.formats import ObjectReference, Voter
 from expunge.models.voter_ensemble import VoterEnsemble
 from expunge.models.weight_memory import MappedWeights, create_memory_file
 from expunge.models.weights import decode_weights
-from expunge.services.model_reads import read_missing_models
+from expunge.services.model_reads import ModelReader
 from expunge.services.predictor.weight_sharing import open_shared_file
-from expunge.services.sums.result_cache import ResultCache
 from expunge.storage.objects import ObjectStore, compute_digest
 
 
@@ -27,31 +25,31 @@ class ModelLoader:
         self._empty_ensemble = empty_ensemble
         self._object_store = object_store
         self._models: weakref.WeakValueDictionary[ObjectReference, MappedWeights] = weakref.WeakValueDictionary()
-        self._reads: ResultCache[ObjectReference, MappedWeights] = ResultCache(0, sys.maxsize)
+        self._reader = ModelReader(self._map_model)
         # This reference keeps the models of the latest load, so that a retry reads only those that failed.
         self._latest_models: dict[Voter, MappedWeights] = {}
 
     def close(self) -> None:
-        self._reads.close()
+        self._reader.close()
 
     async def load_ensemble(self, shard_voters: Mapping[int, Voter]) -> VoterEnsemble:
         voters = shard_voters.values()
         models = {voter: model for voter in voters if (model := self._models.get(voter.reference)) is not None}
         self._latest_models = models
-        await read_missing_models(voters, models, self._get_model)
+        try:
+            await self._reader.read_missing_models(voters, models)
+        finally:
+            self._reader.drop_idle_models(0)
         if self._latest_models is models:
             self._latest_models = {}
         return self._empty_ensemble.replace_voters({index: models[voter] for index, voter in shard_voters.items()})
-
-    async def _get_model(self, reference: ObjectReference) -> MappedWeights:
-        return self._models.get(reference) or await self._reads.get_result(
-            reference, lambda: self._map_model(reference)
-        )
 
     async def _map_model(self, reference: ObjectReference) -> MappedWeights:
         async def create_file() -> IO[bytes]:
             return await asyncio.to_thread(_create_verified_file, reference, await self._object_store.map(reference))
 
+        if (model := self._models.get(reference)) is not None:  # A concurrent load has read it meanwhile.
+            return model
         with ExitStack() as resources:
             file = await open_shared_file(reference.digest, create_file, resources)
             model = self._models[reference] = self._empty_ensemble.map_voter(file)

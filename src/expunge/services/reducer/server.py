@@ -15,10 +15,12 @@ from expunge.formats import is_model_key, parse_object_key, parse_shard_group
 from expunge.models.ensemble import create_fusion
 from expunge.models.fused_ensemble import Fusion
 from expunge.models.registry import load_model
+from expunge.models.weights import Buffer
 from expunge.protocol import Request
+from expunge.services.model_reads import ModelReader
 from expunge.services.node_ledger import EntryCache, NodeLedger, ReadCachedAncestors
 from expunge.services.reducer.known_voters import KnownVoters
-from expunge.services.reducer.sum_service import SumService
+from expunge.services.reducer.sum_service import RETENTION_SECONDS, SumService
 from expunge.services.store.concurrency import repeat_forever
 from expunge.services.sums.protocol import (
     EncodedStripe,
@@ -49,6 +51,7 @@ class Reducer:
         self._pool = pool
         self._catalog = resolve_catalog(None, settings.config)
         self._objects = open_object_store(settings, pool)
+        self._models: ModelReader[Buffer] = ModelReader(self._objects.get)
         self._ledger = NodeLedger(pool, open_quorum_view(settings), None)
         self._entries = EntryCache(self._ledger)
         self._reducers = ReducerClient(pool, cluster.nodes)
@@ -77,12 +80,14 @@ class Reducer:
             self._services.close()
             for service in self._services.results.values():
                 service.close()
+            self._models.close()
             await self._objects.close()
 
     async def _run_maintenance(self) -> None:
         await self._update_layout()
         self._ledger.cache_node = self._find_ledger_parent()
         self._entries.drop_old_entries()
+        self._models.drop_idle_models(RETENTION_SECONDS)
 
     async def _update_layout(self) -> None:
         """While this node's store is down, the last layout stays in use, and no purge can finish."""
@@ -136,7 +141,7 @@ class Reducer:
         if (ensemble := self._catalog.find_ensemble(ensemble_id)) is None:
             raise UnavailableError(f"{self._settings.node.name} knows no ensemble with {ensemble_id=}")
         fusion = await asyncio.to_thread(_load_fusion, ensemble)
-        return SumService(fusion, self._settings.node.name, self._objects, self._reducers)
+        return SumService(fusion, self._settings.node.name, self._models, self._reducers)
 
 
 def _load_fusion(ensemble: EnsembleDefinition) -> Fusion:

@@ -17,7 +17,7 @@ from expunge.errors import UnavailableError, UnreadableModelsError
 from expunge.formats import Voter
 from expunge.models.fused_ensemble import Fusion
 from expunge.models.weights import Buffer
-from expunge.services.model_reads import read_missing_models
+from expunge.services.model_reads import ModelReader
 from expunge.services.reducer.known_voters import compute_voters_digest
 from expunge.services.reducer.partial_sums import PartialSum, derive_sum
 from expunge.services.sums.protocol import (
@@ -38,7 +38,6 @@ from expunge.services.sums.stripes import (
     run_arithmetic,
     verify_checksums,
 )
-from expunge.storage.objects import ObjectStore
 
 logger = logging.getLogger(__name__)
 
@@ -60,10 +59,10 @@ class _SplitSum(NamedTuple):
 
 
 class SumService:
-    def __init__(self, fusion: Fusion, node_name: str, objects: ObjectStore, reducers: ReducerClient) -> None:
+    def __init__(self, fusion: Fusion, node_name: str, models: ModelReader[Buffer], reducers: ReducerClient) -> None:
         self._fusion = fusion
         self._node_name = node_name
-        self._objects = objects
+        self._models = models
         self._reducers = reducers
         self._layout = StripeLayout(fusion)
         self._sums: ResultCache[VoterSet, list[EncodedStripe]] = ResultCache(CACHED_VERSION_COUNT, MAX_FETCH_COUNT)
@@ -160,9 +159,9 @@ class SumService:
         voters, sums = stripe_id.voters, self._list_partial_sums()
         models = {voter: known.models[voter] for known in sums for voter in voters.intersection(known.models)}
         try:
-            await read_missing_models(voters, models, self._objects.get)
+            await self._models.read_missing_models(voters, models)
         except UnreadableModelsError:
-            # A retry then reads only the others, and the version without them needs exactly this sum.
+            # The version without them needs exactly this sum.
             readable_id = StripeId(frozenset(models), 0, stripe_id.count)
             self._partial_sums.store_result(readable_id, await self._compute_partial_sum(models, stripe_id.count))
             raise

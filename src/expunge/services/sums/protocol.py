@@ -9,7 +9,7 @@ from expunge.config import NodeConfig
 from expunge.errors import NotFoundError
 from expunge.formats import Message, Voter
 from expunge.protocol import Request
-from expunge.transport.rpc import BulkRequest
+from expunge.transport.rpc import BulkRead
 
 VoterSet = frozenset[Voter]
 
@@ -36,13 +36,13 @@ class EncodedStripe(Message, frozen=True):
     values: memoryview
 
 
-class GetSum(BulkRequest[list[EncodedStripe]], frozen=True):
+class GetSum(BulkRead[list[EncodedStripe]], frozen=True):
     """Return all stripes of the sum of `voters`. Concurrent requests share one reduction in the whole cluster."""
 
     voters: VoterSet
 
 
-class ReduceStripe(BulkRequest[EncodedStripe], frozen=True):
+class ReduceStripe(BulkRead[EncodedStripe], frozen=True):
     """Return a stripe, added up from the partial sums of the voters' owners.
 
     With the digest of the voters in their place, this raises UnknownVotersError unless the reducer knows them.
@@ -53,7 +53,7 @@ class ReduceStripe(BulkRequest[EncodedStripe], frozen=True):
     count: int
 
 
-class SumModels(BulkRequest[EncodedStripe], frozen=True):
+class SumModels(BulkRead[EncodedStripe], frozen=True):
     """Return a stripe of a partial sum, which the reducer computes from the models without calling other reducers."""
 
     stripe_id: StripeId
