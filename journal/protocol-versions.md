@@ -56,5 +56,9 @@ on 32 cores at a load average of 55. The time is from the last answer of any pre
 | Without preparation | 2.4 | 38.9 | 69 |
 | After `node --compile-only` | 2.3 | 7.2 | 2 |
 
-The two were the JSON scanners, which no preparation imported. They are compiled with the others now. `check-model` was considered
+The two were the JSON scanners, which no preparation imported. They are compiled with the others now. A later run, with
+the new leases and at a load average of about 40, gave a stop of 0.5 s and 4.2 s without predictions. It compiled the sums' new
+kernels late, and they were added too.
+
+`check-model` was considered
 in place of a new flag, but it compiles only the model's kernels, and not for the stored specification.

@@ -347,7 +347,7 @@ class PollSweep(Request[SweepView], frozen=True):
     directory: str = ""
     # Those of `SweepView.previous_directories` that no longer hold objects.
     deleted_directories: tuple[str, ...] = ()
-    # False once a removed disk is drained, and for a store of release 0.1, which cannot drain.
+    # False once a removed disk is drained.
     may_hold_objects: bool = False
     # The store keeps objects of `SweepView.unread_data`.
     has_unread_data: bool = False

@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from expunge.config import EnsembleConfig, TrainingSpecification
 from expunge.data.object_kinds import get_object_kind
@@ -22,6 +23,15 @@ def test_small_shard_has_four_small_objects_and_a_checkpoint_for_each_slice(shar
     assert list_object_kinds(shard) == ["CHECKPOINT", "MANIFEST", "MODEL", "SEGMENT"]
     assert len(shard.read_manifest().checkpoints) == 6
     assert sum(map(len, shard.objects.data.values())) < 64 * 1024
+
+
+def test_rewrite_gives_a_model_of_the_first_release_its_checksum(shard) -> None:
+    model = shard.model
+    shard.model = replace(model, checksum=None)
+    migrated_model = shard.rewrite().model
+    assert migrated_model is not None and model.checksum is not None
+    assert migrated_model.reference != model.reference
+    assert replace(migrated_model, reference=model.reference) == model
 
 
 @pytest.mark.parametrize("feature_count", [0, 16])

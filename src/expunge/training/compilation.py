@@ -1,5 +1,6 @@
 """Compiles the Numba kernels, or loads them from their cache, before the first request needs them."""
 
+import numpy as np
 import pyarrow as pa
 
 from expunge.catalog import FOUNDING_ENSEMBLE_ID
@@ -11,6 +12,7 @@ from expunge.data.tombstones import TombstoneIndex
 from expunge.models.arrow_inputs import get_inputs
 from expunge.models.base import pack_texts
 from expunge.models.ensemble import create_ensemble
+from expunge.models.kernels.byte_planes import split_byte_planes
 from expunge.models.weights import decode_weights, encode_weights
 from expunge.training.audit import train_records
 from expunge.training.state_delta import DeltaEncoder, apply_delta, copy_state
@@ -19,6 +21,7 @@ from expunge.training.state_delta import DeltaEncoder, apply_delta, copy_state
 def compile_kernels(specification: TrainingSpecification) -> None:
     """Run every kernel of ingest, training and prediction once, on one placeholder record."""
     check_value_count(b"[0]", 1)
+    split_byte_planes(np.zeros(1, np.int64), np.empty((8, 1), np.uint8))
     ensemble = specification.ensemble
     value = [1.0] * ensemble.feature_count if ensemble.feature_count else "placeholder text"
     # This id is valid for every id type.
