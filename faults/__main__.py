@@ -47,6 +47,7 @@ def run_campaign(
     max_overlap: int = 3,
     extra_seconds: float = 0,
     node_count: int = 3,
+    zone_count: int = 0,
     worker_count: int = 0,
     ensembles: bool = False,
     revisions: bool = False,
@@ -78,6 +79,8 @@ def run_campaign(
         Holds each fault this much longer, to outlast the product's long timeouts. Use it with --max-overlap 1.
     node_count
         At least 3, on etcd. Or 1, on SQLite and without the faults that need other nodes.
+    zone_count
+        Puts node i in zone i modulo this. By default, each node is its own zone.
     worker_count
         Workers, each with two slots and a predictor.
     ensembles
@@ -138,6 +141,7 @@ def run_campaign(
         scenario=selected_scenario,
         planted_bug=planted_bug,
         worker_count=worker_count,
+        zone_count=zone_count,
         has_revisions=revisions,
         has_ensembles=ensembles or bool(selected_scenario and selected_scenario.has_ensembles),
     )

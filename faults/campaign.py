@@ -97,6 +97,7 @@ class CampaignOptions:
     scenario: Scenario | None
     planted_bug: str | None
     worker_count: int = 0
+    zone_count: int = 0
     has_ensembles: bool = False
     has_revisions: bool = False
 
@@ -125,6 +126,7 @@ class Campaign:
             options.planted_bug,
             options.worker_count,
             DISK_BYTES * (1 if QUEUE_LIMIT_KINDS.keys().isdisjoint(options.kinds) else 4),
+            options.zone_count,
         )
         self._cluster.start_nodes(self._cluster.nodes)
         self._workload = Workload(

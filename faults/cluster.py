@@ -23,6 +23,7 @@ from expunge.cluster.credentials import generate_secrets, write_secrets
 from expunge.cluster.ports import is_listening, reserve_ports
 from expunge.cluster.process_group import ProcessGroup
 from expunge.config import PORTS_PER_NODE, NodeConfig, Service, load_config
+from expunge.control.grantor import RenewLease
 from expunge.errors import ExpungeError
 from expunge.protocol import GetErasures
 from expunge.storage.ledger_protocol import ReadItems
@@ -37,6 +38,8 @@ logger = logging.getLogger(__name__)
 
 _PACKAGE_DIRECTORY = Path(__file__).resolve().parent
 _NAMESPACE_BASE_PORT = 8700
+# A lease that confirms every version delays no acknowledgment.
+_PROBE_REQUESTS = {"ledger": ReadItems([]), "grantor": RenewLease("fault-harness", 2**63 - 1, proposed_version=0)}
 
 
 class Backup(NamedTuple):
@@ -183,6 +186,7 @@ class Cluster:
         planted_bug: str | None,
         worker_count: int = 0,
         disk_bytes: int = namespaces.DISK_BYTES,
+        zone_count: int = 0,
     ) -> None:
         self.run_directory = run_directory
         self.config_path = config_path = run_directory / "expunge.toml"
@@ -205,6 +209,7 @@ class Cluster:
             host = namespaces.get_node_address(index) if has_namespaces else "127.0.0.1"
             port = base_port + index * PORTS_PER_NODE
             config_text += f'[[cluster.nodes]]\nname = "node-{index}"\nhost = "{host}"\nbase_port = {port}\n'
+            config_text += f'zone = "zone-{index % zone_count}"\n' if zone_count else ""
         config_path.write_text(config_text)
         self.config = load_config(config_path)
         import_paths = [_PACKAGE_DIRECTORY / "site", _PACKAGE_DIRECTORY.parent, os.environ.get("PYTHONPATH")]
@@ -256,7 +261,7 @@ class Cluster:
         return [node for node in self.nodes if node.config in members]
 
     def list_zone_nodes(self, node: Node) -> list[Node]:
-        return [node]
+        return [other for other in self.nodes if other.config.get_zone() == node.config.get_zone()]
 
     def list_processes(self, role: str | None = None) -> list[psutil.Process]:
         return [process for node in self.nodes for process in node.list_processes(role)]
@@ -293,7 +298,7 @@ class Cluster:
                 node.archive_logs()
 
     async def wait_until_ready(self, nodes: list[Node] | None = None) -> None:
-        """Wait until every gateway, predictor, ledger copy and etcd member answers. `unready_services` has the rest."""
+        """Wait until every gateway, predictor, ledger, grantor and etcd member answers. See `unready_services`."""
         pool = RpcPool(self.secrets.internal_token, None)
         try:
             async with aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(total=2)) as session:
@@ -302,7 +307,7 @@ class Cluster:
                     probes = {
                         f"{node.name}/{service}": self._probe_service(session, pool, node, service)
                         for node in nodes or self.nodes
-                        for service in ("gateway", "predictor", "etcd", "ledger")
+                        for service in ("gateway", "predictor", "etcd", "ledger", "grantor")
                         if service in ("gateway", "predictor") or node in self.list_quorum_nodes()
                     }
                     # As a service manager would. A worker also exits by itself if no cluster answers at its start.
@@ -349,8 +354,8 @@ class Cluster:
     async def _probe_service(self, session: aiohttp.ClientSession, pool: RpcPool, node: Node, service: str) -> bool:
         host, port = node.config.host, node.config.get_port(service)
         try:
-            if service == "ledger":
-                await pool.call(host, port, ReadItems([]), 2)
+            if request := _PROBE_REQUESTS.get(service):
+                await pool.call(host, port, request, 2)
                 return True
             if service == "etcd":
                 if not self.config.cluster.has_managed_etcd():

@@ -15,8 +15,12 @@ def check_replies(facts: Facts) -> Iterator[Violation]:
         # erasures.py and receipts.py decide whether a 404 is true.
         is_unknown_erasure = call.status == 404 and isinstance(call, ErasureCall | ReceiptCall)
         # Shadow traffic follows an earlier status, so its ensemble may be deleted, or too new for a stale predictor.
-        is_unknown_ensemble = call.status == 404 and isinstance(call, PredictCall) and call.is_shadow
-        if call.status not in _VALID_STATUSES and not is_unknown_erasure and not is_unknown_ensemble:
+        # It may also have no voter.
+        is_shadow = isinstance(call, PredictCall) and call.is_shadow
+        is_unserved_ensemble = is_shadow and (
+            call.status == 404 or (call.status == 409 and "no_clean_model" in call.error)
+        )
+        if call.status not in _VALID_STATUSES and not is_unknown_erasure and not is_unserved_ensemble:
             yield Violation(
                 "API", f"{type(call).__name__} to {call.url} at {call.sent_at:.3f}: {call.status} {call.error}"
             )

@@ -135,6 +135,12 @@ def fail_sdk_prediction(history: History, facts: Facts) -> None:
     next(call for call in facts.predictions if call.client == "sdk").status = 503
 
 
+def fail_one_predictor(history: History, facts: Facts) -> None:
+    """The SDK would get its answer from another one."""
+    calls = (call for call in reversed(facts.predictions) if call.client == "http")
+    next(calls).status = 503
+
+
 def drop_below_floor(history: History, facts: Facts) -> None:
     facts.predictions[0].voting_shards = 1
 
@@ -240,6 +246,7 @@ EXPECTED_PROMISES = {
     answer_below_token: "P3",
     vary_score_within_version: "P3",
     fail_sdk_prediction: "P4",
+    fail_one_predictor: "P4",
     drop_below_floor: "P4",
     change_last_bit: "P5",
     change_digest: "P5",
