@@ -44,6 +44,8 @@ class EnsembleDefinition(Struct, frozen=True, array_like=True):
     created_sequence: int = 0
     # The ledger's sequence when the build finished. None until then, while the ensemble answers no prediction.
     ready_sequence: int | None = 0
+    # A restore has brought it back to supply its records. Only an operator promotes it.
+    was_deleted: bool = False
 
     @property
     def is_ready(self) -> bool:

@@ -16,8 +16,10 @@ from expunge.formats import (
     ShardResult,
 )
 from expunge.privacy.receipts import ErasureOutcome
-from expunge.recovery.evidence import LedgerContents, OldState
+from expunge.protocol import OpenIngest
+from expunge.recovery.evidence import Inventory, LedgerContents, OldState
 from expunge.recovery.ledger_merge import compute_head
+from expunge.recovery.plan import plan_recovery
 from expunge.storage.ledger import compute_erasure_rank
 from tests.recovery.test_history import OLD, create_plan
 from tests.support.control import TICK_SECONDS, ControlDriver
@@ -125,6 +127,18 @@ def test_restore_reopens_the_purges_that_follow_a_snapshot_of_every_disk(is_ledg
     # The ledger must prefer the record of the second purge to that of the first.
     ranks = compute_erasure_rank(replace(status, purged_at=9)), compute_erasure_rank(purged.status)
     assert (ranks[0] > ranks[1]) == is_ledger_rolled_back
+
+
+@pytest.mark.parametrize(("last_attempt_id", "expected_state"), [(0, "purged"), (1, "retrained")])
+def test_start_without_records_reopens_a_purge_if_an_uncommitted_batch_may_exist(last_attempt_id, expected_state):
+    driver = ControlDriver()
+    driver.stored = {}
+    driver.replace_leader()
+    driver.run_iteration(OpenIngest())
+    archives, inventory = [create_later_archive([create_purged_details(3)])], Inventory(last_attempt_id=last_attempt_id)
+    plan = plan_recovery(collect_evidence(driver, archives=archives, inventory=inventory))
+    assert (plan.refusal, plan.erasures.erasures[ERASURE.id].status.get_state()) == (None, expected_state)
+    assert plan.find_finished_sequence() == (expected_state == "purged")
 
 
 @pytest.mark.parametrize(("matched_count", "is_partial"), [(3, False), (0, True)])

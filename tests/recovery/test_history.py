@@ -27,8 +27,8 @@ def create_disks(erasure_sequence):
     return Inventory(last_attempt_id=1, manifests={0: {"shard-0/1-manifest": StoredManifest(erasure_sequence, [])}})
 
 
-def list_finished_ids(plan):
-    return {details.status.id for details in plan.erasures.list_finished()}
+def list_unrevoked_ids(plan):
+    return {key for key, details in plan.erasures.erasures.items() if details.status.acknowledged_at}
 
 
 def purge_erasures(parent, first_commit_number, erasure_ids):
@@ -68,7 +68,7 @@ def test_any_evidence_of_a_lost_entry_is_refused_unless_a_copy_has_it(nodes, met
 
 def test_purged_erasure_without_its_entry_is_revoked_and_reported():
     plan = create_plan(LedgerContents(), [OLD], NEW_METADATA, Inventory(), accepts_lost_ledger=True)
-    assert (list_finished_ids(plan), plan.record.report.lost_erasure_ids) == ({"a"}, ["b", "c"])
+    assert (list_unrevoked_ids(plan), plan.record.report.lost_erasure_ids) == ({"a"}, ["b", "c"])
     assert {status.id for status in plan.erasures.revoked_statuses} == {"b", "c"}
     assert plan.history.epoch == SKIPPED_EPOCH_COUNT + 1
 
@@ -79,7 +79,7 @@ def test_erasure_that_an_interrupted_restore_has_revoked_is_still_reported():
 
 
 @pytest.mark.parametrize(
-    ("nodes", "disks", "expected_chain", "expected_finished_ids"),
+    ("nodes", "disks", "expected_chain", "expected_ids"),
     [
         (OLD, USED_DISKS, "abc", "abc"),
         (LedgerContents(commit_number=500), Inventory(), "abc", "abc"),
@@ -89,12 +89,11 @@ def test_erasure_that_an_interrupted_restore_has_revoked_is_still_reported():
     ],
     ids=["old disks", "empty cluster", "ran without the entries", "fork in one epoch", "fork in a later epoch"],
 )
-def test_erasure_stays_finished_only_if_no_later_version_lacked_it(nodes, disks, expected_chain, expected_finished_ids):
+def test_erasure_stays_acknowledged_only_if_no_later_version_lacked_it(nodes, disks, expected_chain, expected_ids):
     plan = create_plan(nodes, [NEW], None, disks, accepts_lost_ledger=True)
     assert join_erasure_ids(plan.history.ledger.chain.values()) == expected_chain
-    assert list_finished_ids(plan) == set(expected_finished_ids)
-    assert plan.find_finished_sequence() == len(expected_finished_ids)
-    assert {status.id for status in plan.erasures.revoked_statuses} == set(expected_chain) - set(expected_finished_ids)
+    assert list_unrevoked_ids(plan) == set(expected_ids)
+    assert {status.id for status in plan.erasures.revoked_statuses} == set(expected_chain) - set(expected_ids)
 
 
 def test_entry_of_a_deposed_leader_revokes_nothing():
@@ -106,7 +105,7 @@ def test_entry_of_a_deposed_leader_revokes_nothing():
 
 def test_revoked_status_does_not_return_from_an_old_copy():
     plan = create_plan(LedgerContents(NEW.entries, EPOCH, NEW.head, revocation_epochs={"c": 1}), [NEW])
-    assert (list_finished_ids(plan), plan.erasures.erasures["c"].status.first_clean_version) == ({"a", "b"}, None)
+    assert (list_unrevoked_ids(plan), plan.erasures.erasures["c"].status.first_clean_version) == ({"a", "b"}, None)
 
 
 def test_loss_that_an_earlier_restore_accepted_is_not_refused_again():

@@ -76,6 +76,8 @@ def test_deleted_ensemble_returns_only_as_a_source_and_is_never_promoted(driver,
     assert report.undeleted_ensembles == ([] if damage == "none" else ["default"])
     execute_plan(driver, evidence)
     assert driver.machine.shards.pending_copy_counts[1] == (damage != "none")
+    _, repeated_plan = plan_restore(collect_evidence(driver, backup=backup), count_records)
+    assert (repeated_plan.record.report.ensemble, repeated_plan.record.report.previous_ensemble) == ("second", None)
 
 
 @pytest.mark.parametrize(("change_count", "is_problem"), [(0, False), (1, True), (None, True)])

@@ -59,23 +59,16 @@ class ArchiveServer(Process):
 
     def read_contents(self):
         ledger = LedgerContents(
-            self._list_chain(self.head), self.version, self.head, [*self.finished_erasures.values()]
+            self._cluster.ledger.list_chain(self.head), self.version, self.head, [*self.finished_erasures.values()]
         )
         return ArchiveContents(ledger, self.version, self.change_number)
-
-    def _list_chain(self, head):
-        entries = {}
-        while head.sequence:
-            entries[head] = self._cluster.ledger.entries[head]
-            head = LedgerHead(head.sequence - 1, entries[head].parent_digest)
-        return entries
 
     def _recover_state(self, stored):
         state = OldState(self._cluster.config, stored, 1)
         evidence = Evidence(
             config=self._cluster.config,
             unix_time=0,
-            nodes=LedgerContents(self._list_chain(state.header.ledger_head)),
+            nodes=LedgerContents(self._cluster.ledger.list_chain(state.header.ledger_head)),
             metadata=state,
             inventory=Inventory(readable_keys=set(state.list_root_keys())),
             archives=[self.read_contents()],

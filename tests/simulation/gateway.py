@@ -94,6 +94,9 @@ class Gateway(LeaderCaller):
         with contextlib.suppress(UnavailableError):
             await self._loop.run_coroutine(self._ledger.read_watermark())
 
+    async def write_ledger_items(self, items):
+        await self._loop.run_coroutine(self._ledger.merge_items(items))
+
     async def export_shard(self, shard_index, export_seconds):
         start_time, leader_term = self.world.time, self.checker.leader_term
         pin = await self.call_leader(protocol.PinShard(shard_index))

@@ -58,6 +58,12 @@ class World:
         while self.cleanups:
             self.cleanups.pop()()
 
+    def drop_events(self):
+        """Stop every process at once, as a power loss does."""
+        self._events.clear()
+        self.processes.clear()
+        self.link_faults.clear()
+
     def schedule_event(self, delay_seconds, process, callback, *arguments):
         heapq.heappush(
             self._events, (self.time + delay_seconds, next(self._event_numbers), process, callback, arguments)

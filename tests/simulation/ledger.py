@@ -165,6 +165,14 @@ class LedgerState:
             head = self._get_parent(head)
         return self._erased_users[head]
 
+    def list_chain(self, head):
+        """Return the entries through `head` by their heads, in ascending order."""
+        heads = []
+        while head.sequence:
+            heads.append(head)
+            head = self._get_parent(head)
+        return {head: self.entries[head] for head in reversed(heads)}
+
     def _record_entry(self, head, entry):
         self.entries[head] = entry
         users = (user for erasure in entry.erasures for user in decode_tombstones(erasure.tombstones))

@@ -21,6 +21,7 @@ from expunge.services.store.sweeper import Sweeper
 from expunge.storage import ledger
 from tests.simulation.ensembles import FIRST_ENSEMBLE_SEED
 from tests.simulation.planted_lease_bugs import LEASE_BUGS, PlantedBug
+from tests.simulation.recovery.planted_bugs import RECOVERY_BUGS
 from tests.simulation.trainer import Trainer
 
 acknowledge_erasures = ErasureTracker.acknowledge_erasures
@@ -83,72 +84,82 @@ def merge_only_watermarked_entries(entries, commit_number, base_head):
     return merge_entries(selected_entries, commit_number, base_head)
 
 
-PLANTED_BUGS = LEASE_BUGS | {
-    "reply_before_commit": PlantedBug("P1 P3", Leader, "_start_iteration", reply_before_commit),
-    "erasure_answered_before_commit": PlantedBug("P1 P6", Leader, "_start_iteration", answer_erasure_before_commit),
-    "acknowledgment_before_watermark": PlantedBug("I4", Leader, "_write_watermark", assume_watermark_is_written),
-    "ledger_answers_before_catching_up": PlantedBug("ledger P1", LedgerNode, "_catch_up", answer_before_catching_up),
-    "ledger_quorum_of_one": PlantedBug("ledger I4 P1", ledger, "compute_majority_size", lambda node_count: 1),
-    "incomplete_sweep_confirmed": PlantedBug("P8", Sweeper, "sweep", confirm_incomplete_sweep),
-    "sweep_ignores_manifests": PlantedBug("sweep", GroupReferences, "read_manifests", skip_manifests),
-    "store_accepts_garbage": PlantedBug("P8", References, "is_known_live", lambda references, key: True),
-    "restore_stops_at_watermark": PlantedBug("I9 P2", history, "merge_entries", merge_only_watermarked_entries),
-    "restore_reuses_epoch": PlantedBug("I9", history.History, "epoch_start", 0),
-    "batches_never_released": PlantedBug(
-        "machine", IngestTracker, "advance_shard", lambda _, shard: shard.batches.clear()
-    ),
-    "i3_removed": PlantedBug("I3 machine", ShardTransitions, "is_publishable", lambda *arguments: True),
-    "no_ledger_watermark": PlantedBug(
-        "I4",
-        ErasureTracker,
-        "acknowledge_erasures",
-        lambda tracker, version, _, *times: acknowledge_erasures(tracker, version, math.inf, *times),
-    ),
-    "purge_ignores_open_ingest": PlantedBug(
-        "P8",
-        IngestTracker,
-        "get_filtered_sequence",
-        lambda tracker: min((batch.record.filtered_sequence for batch in tracker.batches.values()), default=math.inf),
-    ),
-    "purge_ignores_users_of_batches": PlantedBug(
-        "P8",
-        IngestTracker,
-        "_advance_filtered_sequence",
-        lambda tracker, batch, _: advance_filtered_sequence(tracker, batch, frozenset()),
-    ),
-    "acknowledgment_ignores_archive": PlantedBug(
-        "P2", ArchiveProgress, "delays_acknowledgment", lambda *arguments: False
-    ),
-    "purge_ignores_archive": PlantedBug("P2 archive", PurgeTracker, "advance_erasures", purge_without_archive),
-    "rollback_check_ignores_version": PlantedBug(
-        "P2", OldState, "is_behind", lambda state, head, *numbers: is_behind(state, head, 0, None)
-    ),
-    "purge_ignores_pins": PlantedBug(
-        "P8",
-        PurgeTracker,
-        "add_pin",
-        lambda tracker, pin_id, snapshot, _, now: add_pin(tracker, pin_id, snapshot, math.inf, now),
-    ),
-    "sweep_ignores_open_attempts": PlantedBug(
-        "sweep",
-        PurgeTracker,
-        "stage_view",
-        lambda tracker, number, view: stage_view(tracker, number, replace(view, open_attempt_ids=[])),
-    ),
-    "ingest_attempts_never_expire": PlantedBug("P7", IngestTracker, "close_expired_attempts", lambda *arguments: None),
-    "no_deadline_fence": PlantedBug("P6", scheduler, "get_fence_age_seconds", lambda config: math.inf),
-    "tombstones_selected_by_another_layout": PlantedBug(
-        "P2 P8", Trainer, "select_erased_users", select_users_by_ledger_indexes, FIRST_ENSEMBLE_SEED
-    ),
-    "creation_keeps_open_ingests": PlantedBug(
-        "P7", IngestTracker, "close_all_attempts", lambda tracker: None, FIRST_ENSEMBLE_SEED
-    ),
-    "erasure_without_routes_names_no_shard": PlantedBug(
-        "P2 P8",
-        ShardTable,
-        "select_shards",
-        lambda table, indexes, routes, *_: select_shards(table, indexes, routes),
-        FIRST_ENSEMBLE_SEED,
-    ),
-    "no_vote_floor": PlantedBug("floor", scheduler, "compute_minimum_voter_counts", lambda *arguments: (0, 0)),
-}
+PLANTED_BUGS = (
+    LEASE_BUGS
+    | RECOVERY_BUGS
+    | {
+        "reply_before_commit": PlantedBug("P1 P3", Leader, "_start_iteration", reply_before_commit),
+        "erasure_answered_before_commit": PlantedBug("P1 P6", Leader, "_start_iteration", answer_erasure_before_commit),
+        "acknowledgment_before_watermark": PlantedBug("I4", Leader, "_write_watermark", assume_watermark_is_written),
+        "ledger_answers_before_catching_up": PlantedBug(
+            "ledger P1", LedgerNode, "_catch_up", answer_before_catching_up
+        ),
+        "ledger_quorum_of_one": PlantedBug("ledger I4 P1", ledger, "compute_majority_size", lambda node_count: 1),
+        "incomplete_sweep_confirmed": PlantedBug("P8", Sweeper, "sweep", confirm_incomplete_sweep),
+        "sweep_ignores_manifests": PlantedBug("sweep", GroupReferences, "read_manifests", skip_manifests),
+        "store_accepts_garbage": PlantedBug("P8", References, "is_known_live", lambda references, key: True),
+        "restore_stops_at_watermark": PlantedBug("I9 P2", history, "merge_entries", merge_only_watermarked_entries),
+        "restore_reuses_epoch": PlantedBug("I9", history.History, "epoch_start", 0),
+        "batches_never_released": PlantedBug(
+            "machine", IngestTracker, "advance_shard", lambda _, shard: shard.batches.clear()
+        ),
+        "i3_removed": PlantedBug("I3 machine", ShardTransitions, "is_publishable", lambda *arguments: True),
+        "no_ledger_watermark": PlantedBug(
+            "I4",
+            ErasureTracker,
+            "acknowledge_erasures",
+            lambda tracker, version, _, *times: acknowledge_erasures(tracker, version, math.inf, *times),
+        ),
+        "purge_ignores_open_ingest": PlantedBug(
+            "P8",
+            IngestTracker,
+            "get_filtered_sequence",
+            lambda tracker: min(
+                (batch.record.filtered_sequence for batch in tracker.batches.values()), default=math.inf
+            ),
+        ),
+        "purge_ignores_users_of_batches": PlantedBug(
+            "P8",
+            IngestTracker,
+            "_advance_filtered_sequence",
+            lambda tracker, batch, _: advance_filtered_sequence(tracker, batch, frozenset()),
+        ),
+        "acknowledgment_ignores_archive": PlantedBug(
+            "P2", ArchiveProgress, "delays_acknowledgment", lambda *arguments: False
+        ),
+        "purge_ignores_archive": PlantedBug("P2 archive", PurgeTracker, "advance_erasures", purge_without_archive),
+        "rollback_check_ignores_version": PlantedBug(
+            "P2", OldState, "is_behind", lambda state, head, *numbers: is_behind(state, head, 0, None)
+        ),
+        "purge_ignores_pins": PlantedBug(
+            "P8",
+            PurgeTracker,
+            "add_pin",
+            lambda tracker, pin_id, snapshot, _, now: add_pin(tracker, pin_id, snapshot, math.inf, now),
+        ),
+        "sweep_ignores_open_attempts": PlantedBug(
+            "sweep",
+            PurgeTracker,
+            "stage_view",
+            lambda tracker, number, view: stage_view(tracker, number, replace(view, open_attempt_ids=[])),
+        ),
+        "ingest_attempts_never_expire": PlantedBug(
+            "P7", IngestTracker, "close_expired_attempts", lambda *arguments: None
+        ),
+        "no_deadline_fence": PlantedBug("P6", scheduler, "get_fence_age_seconds", lambda config: math.inf),
+        "tombstones_selected_by_another_layout": PlantedBug(
+            "P2 P8", Trainer, "select_erased_users", select_users_by_ledger_indexes, FIRST_ENSEMBLE_SEED
+        ),
+        "creation_keeps_open_ingests": PlantedBug(
+            "P7", IngestTracker, "close_all_attempts", lambda tracker: None, FIRST_ENSEMBLE_SEED
+        ),
+        "erasure_without_routes_names_no_shard": PlantedBug(
+            "P2 P8",
+            ShardTable,
+            "select_shards",
+            lambda table, indexes, routes, *_: select_shards(table, indexes, routes),
+            FIRST_ENSEMBLE_SEED,
+        ),
+        "no_vote_floor": PlantedBug("floor", scheduler, "compute_minimum_voter_counts", lambda *arguments: (0, 0)),
+    }
+)

@@ -147,7 +147,8 @@ def _find_rolled_back_ids(evidence: Evidence, statuses: Iterable[ErasureStatus])
     """Return the ids of the purged `statuses` whose purge is later than the disks."""
     nodes, old_state = evidence.nodes, evidence.metadata
     purged_statuses = [status for status in statuses if status.purged_at is not None]
-    if not old_state.list_root_keys():
+    # An ingest that was not yet committed has its batch on the disks too.
+    if not old_state.list_root_keys() and not evidence.inventory.last_attempt_id:
         return set()
     unpurged_ids = {key for key, record in old_state.erasure_records.items() if record.status.purged_at is None}
     later_ids = {

@@ -71,7 +71,7 @@ def plan_shards(evidence: Evidence, history: History) -> ShardPlan:
         catalog = _renumber_catalog(catalog, catalogs, history.epoch_start + 1)
     conditions = assessor.assess_shards(catalog)
     if all(index in inventory.copies for index in conditions):
-        catalog = _rebuild_small_ensembles(catalog, newest, assessor)
+        catalog = _rebuild_small_ensembles(catalog, assessor)
     missing_keys = {key for index in conditions for key in assessor.find_missing_keys(index)}
     manifests = ((shard.record.index, shard.record.manifest) for shard in old_state.shards)
     old_keys = [key for index, item in manifests if item for key in assessor.list_record_keys(index, item.key)]
@@ -190,7 +190,7 @@ def _add_deleted_sources(newest: Catalog, catalogs: Iterable[Catalog], evidence:
     for catalog in catalogs:
         is_covered = any(ensemble.is_ready and ensemble.id in ensembles for ensemble in catalog.ensembles)
         if not is_covered and catalog.promoted_id in stored_ids:
-            ensemble = catalog.get_ensemble(None)
+            ensemble = replace(catalog.get_ensemble(None), was_deleted=True)
             is_name_taken = any(other.name == ensemble.name for other in ensembles.values())
             ensembles[ensemble.id] = replace(ensemble, name=f"restored-{ensemble.id}") if is_name_taken else ensemble
     return replace(newest, ensembles=tuple(ensembles.values()))
@@ -208,17 +208,18 @@ def _renumber_catalog(catalog: Catalog, catalogs: list[Catalog], first_number: i
     return replace(catalog, revision=revision, last_id=last_id, ensembles=tuple(ensembles))
 
 
-def _rebuild_small_ensembles(catalog: Catalog, newest: Catalog, assessor: _ShardAssessor) -> Catalog:
+def _rebuild_small_ensembles(catalog: Catalog, assessor: _ShardAssessor) -> Catalog:
     """Return to `building` each ensemble that lacks many records, so that it answers nothing until it has all.
 
     The promoted one does so only if another can replace it, which a deleted one never does.
     """
     counts = {ensemble.id: assessor.count_records(ensemble) for ensemble in catalog.ensembles}
     min_count = MIN_RECORD_SHARE * max(counts[item.id] for item in catalog.ensembles if item.is_ready)
-    large_ids = [item.id for item in newest.ensembles if item.is_ready and counts[item.id] >= min_count]
+    large_ensembles = [item for item in catalog.ensembles if item.is_ready and counts[item.id] >= min_count]
     promoted_id = catalog.promoted_id
-    if large_ids and promoted_id not in large_ids:
-        promoted_id = max(large_ids, key=counts.__getitem__)
+    if counts[promoted_id] < min_count:
+        candidate_ids = (item.id for item in large_ensembles if not item.was_deleted)
+        promoted_id = max(candidate_ids, key=counts.__getitem__, default=promoted_id)
     ensembles = (
         item if item.id == promoted_id or counts[item.id] >= min_count else replace(item, ready_sequence=None)
         for item in catalog.ensembles

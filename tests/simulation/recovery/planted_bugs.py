@@ -1,0 +1,45 @@
+"""Faults of release 0.2.0 and of other plausible recoveries, each of which the simulation must detect."""
+
+from msgspec.structs import replace
+
+from expunge.control.shards import fence_stored_shard
+from expunge.recovery import commit, erasures, report, shards
+from expunge.services.tombstone_follower import TombstoneFollower
+from tests.simulation.planted_lease_bugs import PlantedBug
+from tests.simulation.recovery.scenario import FIRST_RECOVERY_SEED
+
+select_runs = TombstoneFollower._select_runs
+is_lost = shards._ShardAssessor._is_lost
+add_deleted_sources = shards._add_deleted_sources
+
+
+def select_runs_by_sequence(follower, head):
+    return follower.runs if head.sequence <= follower._get_head().sequence else select_runs(follower, head)
+
+
+def count_empty_shard_as_lost(assessor, shard_index):
+    return is_lost(assessor, shard_index) or not assessor._evidence.inventory.manifests.get(shard_index)
+
+
+def forget_deletions(*arguments):
+    catalog = add_deleted_sources(*arguments)
+    return replace(catalog, ensembles=tuple(replace(item, was_deleted=False) for item in catalog.ensembles))
+
+
+def fence_only_for_erasures(record, sequence, cutoff_day=0):
+    if not cutoff_day:
+        fence_stored_shard(record, sequence)
+
+
+# Each value is the expected properties, the target, its attribute and the replacement.
+_BUGS = {
+    "follower_compares_only_sequences": ("P2 P5 P7 P8", TombstoneFollower, "_select_runs", select_runs_by_sequence),
+    "empty_shard_counts_as_lost": ("ensembles", shards._ShardAssessor, "_is_lost", count_empty_shard_as_lost),
+    "restore_promotes_deleted_ensemble": ("ensembles", shards, "_add_deleted_sources", forget_deletions),
+    "lost_shard_gets_no_copy": ("P7", shards.ShardPlan, "list_copy_target_ids", lambda plan, ensemble_id: ()),
+    "repeated_restore_forgets_report": ("report", report, "_add_previous_findings", lambda new, *arguments: new),
+    "rollback_reports_no_lost_records": ("report", report, "_find_start_of_lost_changes", lambda evidence: None),
+    "rollback_keeps_expired_records": ("P2", commit, "fence_stored_shard", fence_only_for_erasures),
+    "rollback_keeps_purges": ("P2 P8", erasures, "_find_rolled_back_ids", lambda *arguments: set()),
+}
+RECOVERY_BUGS = {name: PlantedBug(*fields, FIRST_RECOVERY_SEED) for name, fields in _BUGS.items()}
