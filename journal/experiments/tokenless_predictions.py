@@ -24,7 +24,7 @@ from expunge.data.synthetic import SyntheticData
 
 SECONDS = 4
 RATE = int(sys.argv[1]) if sys.argv[1:] else 40_000
-ROLES = ("predictor", "controller", "etcd")
+ROLES = ("predictor", "controller", "etcd", "grantor")
 # The request rate, the number of predictors that get requests, and whether live ingest causes swaps.
 CASES = {"quiet": (RATE, 3, False), "swaps": (RATE, 3, True), "one_process": (1.5 * RATE, 1, False)}
 

@@ -64,3 +64,17 @@ def test_no_version_becomes_active_if_every_one_is_offered(monkeypatch):
     monkeypatch.setattr(activation, "MIN_OFFER_SECONDS", 0)
     monkeypatch.setattr(activation, "MAX_OFFER_COUNT", 100)
     assert measure_longest_wait(16, 0.2, 0.02) > STREAM_SECONDS / 2
+
+
+@pytest.mark.parametrize(("unreadable_keys", "expected_version"), [((), 1), (("shard-0/1-model",), 2)])
+def test_predictor_that_starts_gets_the_offer_only_if_it_cannot_read_the_active_version(
+    unreadable_keys, expected_version
+):
+    registry = PredictorRegistry()
+    activator = VersionActivator(registry, 1, 0)
+    registry.record_poll(create_version_poll(1, "serving"), 0)
+    for version in (1, 2):
+        activator.record_commit(VersionSnapshot(VersionHeader(version, []), {}), 0)
+        activator.advance_versions(NO_VERSION, 0)
+    poll = create_version_poll(NO_VERSION, known_version=1, has_lease=False, unreadable_keys=unreadable_keys)
+    assert activator.answer_poll(poll, [], True, 0).header.version == expected_version

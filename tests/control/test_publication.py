@@ -100,18 +100,17 @@ def test_individual_erasure_does_not_wait_for_a_model_that_is_not_yet_announced(
 
 
 @pytest.mark.parametrize("has_other_loaded", [True, False])
-def test_model_is_published_although_a_predictor_never_loads_it(has_other_loaded, monkeypatch):
-    monkeypatch.setattr(publication, "MAX_UNLOADED_SECONDS", 1.5)
+def test_group_is_published_once_half_of_the_predictors_have_loaded_it_and_the_rest_are_late(has_other_loaded):
     driver, predictor, _ = start_wave(6)
     version = get_version(driver)
     announce_group(driver, 1)
     predictor.receive_update()
     if has_other_loaded:
         Predictor(driver, "other").load_models()
-    driver.advance_time((publication.MAX_PREFETCH_SECONDS if has_other_loaded else 1.5) - 0.01)
+    driver.advance_time(publication.MAX_PREFETCH_SECONDS - 0.01)
     assert get_version(driver) == version
     driver.advance_time(0.02)
-    assert get_version(driver) == version + 1
+    assert get_version(driver) == version + has_other_loaded
 
 
 def test_next_group_is_announced_only_after_the_previous_one_is_committed():

@@ -46,6 +46,7 @@ class FaultInjector:
             self._restart_grantors,
             self._stop_predictor,
             self._depose_leader_unnoticed,
+            self._reorder_updates,
         ]
         # Each seed has its own mix, because one kind of fault can hide the effects of another.
         self._faults = self._random.sample(faults, self._random.randint(1, 6))
@@ -53,7 +54,7 @@ class FaultInjector:
         if len(cluster.names["ledger"]) == 3 and self._random.random() < 0.3:
             self._faults.append(self._lose_ledger_disk)
         if len(cluster.names["grantor"]) == 5 and self._random.random() < 0.5:
-            self._faults.append(self._isolate_zone)
+            self._faults.append(self._random.choice([self._isolate_zone, self._grow_quorum_unnoticed]))
         self._roles = self._random.sample([*cluster.names, "controller", "predictor", "grantor", "metadata"], 3)
 
     def inject_fault(self):
@@ -86,6 +87,8 @@ class FaultInjector:
             cluster.metadata.values = self._random.choice(backups)
             cluster.checker.is_rolled_back, cluster.checker.control_recovery_time = True, math.inf
             cluster.checker.counters["rollback"] += 1
+            for name in cluster.names["grantor"] if self._random.random() < 0.5 else ():
+                self._crash_grantor(name)
 
     def _choose_process(self):
         role = self._random.choice(self._roles)
@@ -190,6 +193,27 @@ class FaultInjector:
             self._force_takeover(seconds)
             name = self._random.choice(self._cluster.names["grantor"])
             self._world.schedule_event(self._random.uniform(1.5, 2.8), self._process, self._crash_grantor, name)
+
+    def _reorder_updates(self, seconds):
+        names = self._cluster.names
+        links = [(controller, grantor) for controller in names["controller"] for grantor in names["grantor"]]
+        self._set_links(links, LinkFault(0, 1, 0, 1), seconds)
+
+    def _grow_quorum_unnoticed(self, seconds):
+        """One member and both spares hear from no predictor, while the spares are added."""
+        cluster = self._cluster
+        members = [node.name for node in cluster.quorum.members]
+        spares = [name for name in cluster.names["grantor"] if name not in members]
+        if len(spares) == 2 and not cluster.quorum.change and not cluster.quorum_changes:
+            links = [(name, grantor) for name in cluster.names["predictor"] for grantor in (members[0], *spares)]
+            self._set_links(links, PARTITION, seconds + 6)
+            self._world.schedule_event(2, self._process, self._add_spares, spares)
+            self._suspend_deadline(seconds + 6)
+
+    def _add_spares(self, spares):
+        cluster = self._cluster
+        if cluster.quorum.generation == 1 and not cluster.quorum_changes:
+            cluster.quorum_changes = [("add", name) for name in spares]
 
     def _crash_grantor(self, name):
         self._crash_process(0.05, self._world.processes[name])

@@ -16,8 +16,7 @@ class GrantorProcess(Process):
         super().__init__(cluster.world, name)
         self.cluster = cluster
         self.grantor = Grantor(name, cluster.choose_lease_seconds(), self.read_clock())
-        # Only a planted bug calls this.
-        self.grantor.list_peers = lambda: [process.grantor for process in cluster.list_processes("grantor")]
+        self.grantor.cluster = cluster  # Only planted bugs read this.
         # The committed version at the last initialization or new generation, which it requires whoever can load it.
         self.forced_version = 0
         self._leader = self._poll = None

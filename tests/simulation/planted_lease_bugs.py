@@ -4,6 +4,7 @@ import math
 from typing import Any, NamedTuple
 from unittest import mock
 
+from msgspec import msgpack
 from msgspec.structs import replace
 
 from expunge.control import grantor, lease
@@ -12,11 +13,14 @@ from expunge.control.activation import VersionActivator
 from expunge.control.grantor import Grantor
 from expunge.control.leader import Leader
 from expunge.control.lease import Lease
+from expunge.formats import VERSION_KEY, VersionHeader
+from expunge.protocol import GrantorUpdate
 from expunge.storage.commit_log import OLD_REGISTRATION_KEY_RANGE, CommitLog
 
 apply_update = Grantor.apply_update
 compute_enforced_version = Grantor.compute_enforced_version
 compute_granted_seconds = Grantor.compute_granted_seconds
+create_poll = Grantor.create_poll
 renew_lease = Grantor.renew_lease
 handle_serving_poll = Leader._handle_serving_poll
 
@@ -46,8 +50,20 @@ def initialize_from_peers(self, poll, sent_time, update, now):
     is_initialized = self.update is not None
     apply_update(self, poll, sent_time, update, now)
     if not is_initialized:
-        peers = [peer for peer in self.list_peers() if peer is not self]
+        peers = [item.grantor for item in self.cluster.list_processes("grantor") if item.grantor is not self]
         self.min_version = self.max_version = max((peer.max_version for peer in peers), default=0)
+
+
+def initialize_from_metadata_store(self, now):
+    """Without a leader, the grantor takes the version of the metadata store. This matters only after a rollback."""
+    cluster = self.cluster
+    if self.update is None and cluster.checker.is_rolled_back:
+        version = msgpack.decode(cluster.metadata.values[VERSION_KEY], type=VersionHeader).version
+        names = tuple(node.name for node in cluster.quorum.members)
+        update = GrantorUpdate(1, cluster.quorum.generation, names, version, 0, math.inf, 0)
+        apply_update(self, create_poll(self, now), now, update, now)
+        cluster.checker.serving.check_grantors()
+    return create_poll(self, now)
 
 
 def answer_first_poll_at_once(leader, poll):
@@ -107,6 +123,9 @@ LEASE_BUGS = {
     "grantor_initializes_from_deposed_leader": PlantedBug(
         "P2 P3 P6 I6 I7", Leader, "_handle_serving_poll", answer_first_poll_at_once
     ),
+    "grantor_initializes_from_rolled_back_store": PlantedBug(
+        "P2 I6 I7", Grantor, "create_poll", initialize_from_metadata_store
+    ),
     "grantor_forgets_max_version": PlantedBug("P3 I7", Grantor, "apply_update", forget_max_version),
     "report_before_old_grants_expire": PlantedBug(
         "P2 I6", Grantor, "compute_enforced_version", report_before_old_grants_expire
@@ -126,11 +145,15 @@ LEASE_BUGS = {
         "P6", Grantor, "compute_countdown_end", lambda self, update, _, now: now + update.countdown_seconds
     ),
     "countdown_ends_at_commit": PlantedBug("P6", GrantorTracker, "_find_countdown_end", end_countdown_at_commit),
+    "deposed_leader_erases_countdown": PlantedBug("P6", Grantor, "is_update_outdated", lambda *arguments: False),
     "queued_before_majority": PlantedBug("P6", GrantorTracker, "get_reported_commit_number", lambda self: math.inf),
     "acknowledgment_without_reports": PlantedBug(
         "P2 I6", GrantorTracker, "get_enforced_version", lambda self: self.min_version
     ),
     "quorum_change_without_handover": PlantedBug("P2 P3 P6 I6 I7", GrantorTracker, "has_handed_over", lambda *_: True),
+    "new_generation_keeps_versions": PlantedBug(
+        "P2 P3 I6 I7", Grantor, "apply_update", keep_versions_at_new_generation
+    ),
     "upgrade_without_wait": PlantedBug("P3 I7", CommitLog, "_retire_old_predictors", delete_old_registrations_only),
     "activation_before_load": PlantedBug("availability", VersionActivator, "is_version_loaded", lambda *_: True),
     "proposal_before_activation": PlantedBug(

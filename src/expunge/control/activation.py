@@ -203,8 +203,13 @@ class VersionActivator:
     def answer_poll(
         self, request: PollVersion, nodes: list[NodeConfig], is_expired: bool, now: float
     ) -> VersionUpdate | None:
-        """A predictor that lacks the active version gets that first, because the offer may never be loadable."""
-        snapshot = self._active if request.known_version < self.active_version else self._offer
+        """A predictor that lacks the active version gets that first, because the offer may never be loadable.
+
+        One that starts gets no offer before it has applied a version, because a loader retries only the latest.
+        """
+        is_starting = request.applied_version == NO_VERSION and not request.unreadable_keys
+        needs_active = request.known_version < self.active_version or (is_starting and self._active is not _NO_SNAPSHOT)
+        snapshot = self._active if needs_active else self._offer
         announcement = self.announcement
         if snapshot is not self._committed or announcement.prefetch_number == request.known_prefetch_number:
             announcement = Announcement(request.known_prefetch_number, {})

@@ -135,6 +135,10 @@ class Grantor:
         """The countdown runs from the poll's arrival at the leader, so `received_time` must not count."""
         return sent_time + update.countdown_seconds * (1 - MAX_CLOCK_DRIFT)
 
+    def shorten_countdown(self, paused_seconds: float) -> None:
+        """Call this if the clock may have stood still. For the expiry of the grants, a slow clock is safe."""
+        self._countdown_end_time -= paused_seconds
+
     # Predictors
 
     def renew_lease(self, request: RenewLease, now: float) -> LeaseReply:

@@ -245,7 +245,8 @@ class Leader:
     def _handle_tick(self, tick: events.Tick, clock: ClockReading) -> None:
         while self._retries and self._retries[0].due_time <= clock.monotonic_time:
             self._commands.append(self._retries.popleft().command)
-        self._answer_serving_polls(clock.monotonic_time)
+        if self._has_unanswered_poll or self._commit_start is not None:
+            self._answer_serving_polls(clock.monotonic_time)
         if self._commit_start is None:
             is_heartbeat_due = clock.monotonic_time >= self._last_commit_time + HEARTBEAT_SECONDS
             self._start_iteration(clock, must_commit=is_heartbeat_due and tick.needs_heartbeats)

@@ -20,12 +20,10 @@ from expunge.formats import Voter
 MIN_ANNOUNCEMENT_INTERVAL_SECONDS = 0.1
 MAX_ANNOUNCEMENT_INTERVAL_SECONDS = 0.5
 INTERVAL_TO_LOAD_TIME_RATIO = 4
-# A model is committed after this time even if a predictor is still loading it.
-# Only an individual erasure is worth the stall.
+# A group is committed after this time if half of the predictors have loaded it, so that it can become active at once.
+# The model of an individual erasure does not wait for any.
 MAX_PREFETCH_SECONDS = 1
 MAX_INDIVIDUAL_PREFETCH_SECONDS = 0.1
-# A group that no predictor has loaded waits longer. Versions that outpace every predictor would end all their leases.
-MAX_UNLOADED_SECONDS = 5
 # A model is committed with the results of all its erasures. Once an iteration has changed this many keys, the other
 # models wait for the next one, so that a large backlog does not delay the heartbeat.
 MAX_ITERATION_CHANGES = 20_000
@@ -104,7 +102,8 @@ class ModelPublisher:
             item.poll.loaded_prefetch_number for item in self._predictors.list_responsive(now) if item.is_serving
         ]
         loaded_number = min(numbers, default=math.inf)
-        group_seconds = MAX_PREFETCH_SECONDS if max(numbers, default=0) >= self._group_number else MAX_UNLOADED_SECONDS
+        is_half_loaded = 2 * sum(number >= self._group_number for number in numbers) >= len(numbers)
+        group_seconds = MAX_PREFETCH_SECONDS if is_half_loaded else math.inf
         for shard, attempt in announced:
             if attempt.result is None or self._write_batch.count_changes() >= MAX_ITERATION_CHANGES:
                 return

@@ -1,5 +1,6 @@
-"""The clocks that time leases (I5, I7)."""
+"""The clocks that time leases (I5)."""
 
+import asyncio
 import contextlib
 import time
 from collections.abc import Callable
@@ -14,6 +15,7 @@ HARDWARE_CLOCK_PATH = Path("/sys/class/rtc/rtc0/since_epoch")
 # resolution of one second.
 MIN_WALL_CLOCK_STEP_SECONDS = 0.1
 MIN_HARDWARE_CLOCK_STEP_SECONDS = 1.5
+HARDWARE_CLOCK_INTERVAL_SECONDS = 0.25
 
 
 class LeaseClock:
@@ -49,6 +51,11 @@ class LeaseClock:
             self._wall_clock_offset = min(self._wall_clock_offset, self._read_wall_clock() - monotonic_time)
         return monotonic_time + self._skipped_seconds
 
+    def read_skipped_seconds(self) -> float:
+        """Return how far this clock is ahead of the monotonic one."""
+        self.read_time()
+        return self._skipped_seconds
+
     def read_hardware_clock_offset(self) -> float | None:
         """Return None if the machine has no hardware clock. The read can block for milliseconds."""
         with contextlib.suppress(OSError):
@@ -63,3 +70,10 @@ class LeaseClock:
 
 LEASE_CLOCK = LeaseClock()
 read_lease_clock = LEASE_CLOCK.read_time
+
+
+async def follow_hardware_clock() -> None:
+    """Return at once if the machine has no hardware clock."""
+    while (offset := await asyncio.to_thread(LEASE_CLOCK.read_hardware_clock_offset)) is not None:
+        LEASE_CLOCK.record_hardware_clock_offset(offset)
+        await asyncio.sleep(HARDWARE_CLOCK_INTERVAL_SECONDS)

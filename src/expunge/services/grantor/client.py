@@ -24,7 +24,7 @@ class GrantorCaller(Protocol):
 
 
 class GrantorClient:
-    """Implements `GrantorCaller`. It reads the quorum's file only after a failed call or a change of the generation."""
+    """Implements `GrantorCaller`. It asks `view` for the quorum only after a failed call or a new generation."""
 
     def __init__(self, pool: RpcPool, view: QuorumView) -> None:
         self._pool = pool

@@ -12,7 +12,7 @@ from expunge.config import ProcessSettings
 from expunge.control.grantor import Grantor, LeaseReply, RenewLease
 from expunge.errors import ExpungeError
 from expunge.protocol import GrantorReport, PollGrantor
-from expunge.services.clock import read_clock
+from expunge.services.clock import LEASE_CLOCK, follow_hardware_clock, read_clock
 from expunge.services.leader_client import LeaderCaller, LeaderClient
 from expunge.transport.rpc import RpcPool, RpcServer
 
@@ -31,17 +31,26 @@ class GrantorService:
         self._report = GrantorReport()
         self._poller_number = 0
         self._may_have_changed = asyncio.Event()
+        self._skipped_seconds = LEASE_CLOCK.read_skipped_seconds()
 
     def renew_lease(self, request: RenewLease) -> asyncio.Future[LeaseReply]:
+        self._count_pauses()
         reply: asyncio.Future[LeaseReply] = asyncio.get_running_loop().create_future()
         reply.set_result(self._grantor.renew_lease(request, read_clock()))
         if request.confirmed_version > self._report.enforced_version < self._grantor.min_version:
             self._may_have_changed.set()
         return reply
 
+    def _count_pauses(self) -> float:
+        """Subtract any new pause of the machine from the countdown, and return the sum of all pauses."""
+        previous_seconds, self._skipped_seconds = self._skipped_seconds, LEASE_CLOCK.read_skipped_seconds()
+        self._grantor.shorten_countdown(self._skipped_seconds - previous_seconds)
+        return self._skipped_seconds
+
     async def follow_leader(self) -> None:
         """Run until cancelled. A new report starts a new poll at once, because an acknowledgment waits for it."""
         async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(follow_hardware_clock())
             tasks.create_task(self._poll_leader(self._poller_number))
             while True:
                 self._may_have_changed.clear()
@@ -69,8 +78,10 @@ class GrantorService:
         self._may_have_changed.set()
 
     async def _send_poll(self, poll: PollGrantor, sent_time: float) -> None:
+        skipped_seconds = self._count_pauses()
         update, previous = await self._leader.call(poll, POLL_TIMEOUT_SECONDS), self._grantor.update
-        self._grantor.apply_update(poll, sent_time, update, read_clock())
+        # On the monotonic clock, a poll that was sent before a pause is older than it seems.
+        self._grantor.apply_update(poll, sent_time - (self._count_pauses() - skipped_seconds), update, read_clock())
         if self._grantor.update is update and (previous is None or previous.generation != update.generation):
             logger.info("granting leases", extra={"generation": update.generation, "version": update.committed_version})
 

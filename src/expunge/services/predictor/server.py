@@ -15,7 +15,7 @@ from expunge.errors import InvalidInputError
 from expunge.models.ensemble import create_fusion
 from expunge.models.registry import load_model
 from expunge.services.authorization import Authorizer, ScopeChecker
-from expunge.services.clock import LEASE_CLOCK, read_clock, read_lease_clock
+from expunge.services.clock import follow_hardware_clock, read_clock, read_lease_clock
 from expunge.services.grantor.client import GrantorCaller, GrantorClient
 from expunge.services.leader_client import LeaderCaller, LeaderClient
 from expunge.services.listener import Listener
@@ -73,13 +73,6 @@ def reserve_file_descriptors(specification: TrainingSpecification) -> int:
     if soft_limit != resource.RLIM_INFINITY and soft_limit < raised_limit:
         resource.setrlimit(resource.RLIMIT_NOFILE, (raised_limit, hard_limit))
     return file_limit - reserved_count
-
-
-async def follow_hardware_clock() -> None:
-    """Return at once if the machine has no hardware clock."""
-    while (offset := await asyncio.to_thread(LEASE_CLOCK.read_hardware_clock_offset)) is not None:
-        LEASE_CLOCK.record_hardware_clock_offset(offset)
-        await asyncio.sleep(MAINTENANCE_INTERVAL_SECONDS)
 
 
 class Predictor:

@@ -1,0 +1,105 @@
+"""The grantor's driver and the relay's client, against a fake leader and a fake pool."""
+
+import asyncio
+import contextlib
+import time
+
+import pytest
+
+from expunge.config import NodeConfig, Quorum
+from expunge.control.grantor import LeaseReply, RenewLease
+from expunge.errors import UnavailableError
+from expunge.protocol import GrantorUpdate
+from expunge.services.clock import LEASE_CLOCK
+from expunge.services.grantor.client import GrantorClient
+from expunge.services.grantor.server import GrantorService
+from expunge.storage.quorum_view import QuorumView
+from tests.support.waiting import wait_until_async
+
+NAMES = ("a", "b", "c")
+REQUEST = RenewLease("predictor", 1, 1)
+
+
+class FakeLeader:
+    """Holds every poll until the test answers the newest, so a report that waits for a reply never arrives."""
+
+    def __init__(self):
+        self.polls, self._replies = [], []
+
+    async def call(self, poll, timeout_seconds):
+        self.polls.append(poll)
+        self._replies.append(asyncio.get_running_loop().create_future())
+        return await self._replies[-1]
+
+    async def send_update(self, version, countdown_seconds=float("inf")):
+        await wait_until_async(lambda: self._replies)
+        self._replies[-1].set_result(GrantorUpdate(version, 1, NAMES, version, version, countdown_seconds, 0))
+        await wait_until_async(lambda: self.polls[-1].report.commit_number == version)
+
+
+@contextlib.asynccontextmanager
+async def run_grantor(lease_seconds):
+    service = GrantorService("a", lease_seconds, leader := FakeLeader())
+    task = asyncio.create_task(service.follow_leader())
+    try:
+        yield service, leader
+    finally:
+        task.cancel()
+        await asyncio.gather(task, return_exceptions=True)
+
+
+@pytest.mark.parametrize("is_confirmed", [True, False])
+async def test_confirmation_or_expiry_is_reported_without_a_reply_to_the_held_poll(is_confirmed):
+    async with run_grantor(lease_seconds=0.2) as (service, leader):
+        await leader.send_update(1)
+        await wait_until_async(lambda: leader.polls[-1].report.enforced_version == 1)
+        assert (await service.renew_lease(REQUEST)).granted_seconds == 0.2
+        await leader.send_update(2)
+        # The confirming predictor renews its lease, so no expiry can cause the report.
+        await wait_until_async(
+            lambda: (
+                (not is_confirmed or service.renew_lease(RenewLease("predictor", 2, 2)))
+                and leader.polls[-1].report.enforced_version == 2
+            )
+        )
+
+
+async def test_pause_that_stopped_the_monotonic_clock_counts_against_the_countdown(monkeypatch):
+    async with run_grantor(lease_seconds=5) as (service, leader):
+        await leader.send_update(1, countdown_seconds=600)
+        assert (await service.renew_lease(REQUEST)).granted_seconds == 5
+        monkeypatch.setattr(LEASE_CLOCK, "_read_wall_clock", lambda: time.time() + 601)
+        assert (await service.renew_lease(REQUEST)).granted_seconds == 0
+
+
+class ScriptedPool:
+    """A grantor answers with its `max_version` after its delay. One without an entry is frozen."""
+
+    def __init__(self, answers):
+        self._answers = answers
+
+    async def call(self, host, port, request, timeout_seconds):
+        if host not in self._answers:
+            await asyncio.Event().wait()
+        max_version, iteration_count = self._answers[host]
+        for _ in range(iteration_count):
+            await asyncio.sleep(0)
+        if max_version is None:
+            raise UnavailableError("the grantor is not initialized")
+        return LeaseReply(host, 1, NAMES, 1, max_version, 5)
+
+
+@pytest.mark.parametrize(
+    ("answers", "expected_names"),
+    [
+        ({"a": (1, 0), "b": (1, 0)}, "ab"),
+        ({"a": (2, 0), "b": (1, 0)}, "ab"),
+        ({"a": (2, 0), "b": (1, 0), "c": (1, 10)}, "abc"),
+        ({"a": (1, 0), "b": (None, 0), "c": (None, 0)}, None),
+    ],
+)
+async def test_relay_returns_a_majority_and_waits_briefly_for_a_better_one(answers, expected_names):
+    view = QuorumView(Quorum(1, tuple(NodeConfig(name, name) for name in NAMES)))
+    client = GrantorClient(ScriptedPool(answers), view)
+    with pytest.raises(UnavailableError) if expected_names is None else contextlib.nullcontext():
+        assert "".join(sorted(reply.node_name for reply in await client.collect_replies(REQUEST))) == expected_names
