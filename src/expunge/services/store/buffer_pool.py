@@ -6,6 +6,7 @@ P8: a free block holds only zeros.
 
 import mmap
 import os
+import sys
 from dataclasses import dataclass
 
 import numpy as np
@@ -60,6 +61,9 @@ class BufferPool:
         self._block_count = limit_bytes // BLOCK_BYTES
         # The system allocates a page of this mapping when it is first written.
         memory = mmap.mmap(-1, max(1, self._block_count) * BLOCK_BYTES, flags=mmap.MAP_PRIVATE)
+        if sys.platform == "linux":
+            # This also keeps the mapping apart from the heap in /proc/PID/smaps, where the purge tests look for it.
+            memory.madvise(mmap.MADV_DONTDUMP)
         self._blocks = np.frombuffer(memory, np.uint8).reshape(-1, BLOCK_BYTES)
         # The blocks below `_resident_count` have been used. The free ones among them are reused last in, first out.
         self._resident_count = 0

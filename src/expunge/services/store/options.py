@@ -5,9 +5,6 @@ from dataclasses import dataclass
 # The part of a node's memory that its store may use for buffers. The page cache needs most of the rest for segments.
 BUFFER_MEMORY_SHARE = 1 / 8
 
-# The part of a node's memory that its store may use for buffers. The page cache needs most of the rest for segments.
-BUFFER_MEMORY_SHARE = 1 / 8
-
 
 @dataclass(frozen=True, kw_only=True)
 class StoreOptions:
