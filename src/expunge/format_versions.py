@@ -33,7 +33,8 @@ CONTROL_STATE_FORMAT = Format(3)
 # Objects, which any node may read.
 BATCH_FORMAT = Format(2)
 SEGMENT_FORMAT = Format(1)
-MANIFEST_FORMAT = Format(2)
+# Version 3 has checksums of segments and of checkpoint blocks.
+MANIFEST_FORMAT = Format(3)
 
 LEDGER_ENTRY_FORMAT = Format(1)
 LEDGER_ARCHIVE_FORMAT = Format(1)

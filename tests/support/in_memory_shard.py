@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from expunge.config import EnsembleConfig, TrainingSpecification
 from expunge.data.batches import encode_batch
+from expunge.data.checksums import matches_digest
 from expunge.data.records import REVISION_FIELD, get_record_schema, validate_records
 from expunge.data.shard_manifest import ShardManifest
 from expunge.data.tombstones import TombstoneIndex, compute_key_fingerprint, compute_tombstones
@@ -109,7 +110,7 @@ class InMemoryObjects(ObjectAccess):
 
     def get_range(self, reference: ObjectReference, part: ByteRange) -> bytes:
         data = self.data.get(reference.key, b"")[part.offset : part.offset + part.size]
-        if blake3(data).digest() != part.digest:
+        if not matches_digest(data, part.digest):
             raise ObjectUnavailableError(reference.key)
         return data
 

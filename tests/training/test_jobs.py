@@ -10,9 +10,10 @@ import pyarrow.parquet as pq
 import pytest
 
 from expunge.config import EnsembleConfig, TrainingSpecification
+from expunge.data.checksums import compute_checksum
 from expunge.data.segments import decode_segment, encode_segment, get_segment_schema
 from expunge.data.shard_manifest import Partition, ShardManifest
-from expunge.errors import DiskFullError, UnavailableError
+from expunge.errors import DiskFullError, ObjectUnavailableError, UnavailableError
 from expunge.models.registry import load_model
 from expunge.models.weights import decode_weights, encode_weights
 from expunge.training.compilation import compile_kernels
@@ -40,7 +41,10 @@ def replace_first_segment(
     table = decode_segment(shard.objects.get(base.reference), get_segment_schema(ONE_SHARD.ensemble).names)
     data, user_filter = encode_segment(change(table))
     reference = shard.objects.put("shard-0/99-segment", data)
-    manifest.partitions[0] = Partition(msgspec.structs.replace(base, reference=reference, user_filter=user_filter))
+    base = msgspec.structs.replace(
+        base, reference=reference, user_filter=user_filter, checksum=compute_checksum([data])
+    )
+    manifest.partitions[0] = Partition(base)
 
 
 def list_read_segment_keys(shard: InMemoryShard) -> list[str]:
@@ -286,3 +290,16 @@ def test_audit_finds_records_that_were_stored_and_trained_in_a_wrong_order(shard
     shard.train()
     outcome = shard.audit()
     assert outcome.computed_digest != outcome.served_digest
+
+
+def test_train_job_rejects_a_segment_that_does_not_match_its_checksum(shard) -> None:
+    segment = shard.read_manifest().partitions[0].base
+    assert len(segment.checksum) == 16
+    data = bytearray(shard.objects.data[segment.reference.key])
+    data[100] ^= 1
+    shard.objects.data[segment.reference.key] = bytes(data)
+    shard.manifest = shard.objects.put(
+        "shard-0/99-manifest", encode_manifest(msgspec.structs.replace(shard.read_manifest(), checkpoints=[]))
+    )
+    with pytest.raises(ObjectUnavailableError):
+        shard.train()

@@ -23,6 +23,8 @@ class Segment(Message, frozen=True):
     # The slices that have rows in the segment, and the first row of each.
     slice_indexes: list[int]
     first_rows: list[int]
+    # See `checksums.py`. Empty before format 3.
+    checksum: bytes = b""
 
 
 class Partition(Message, frozen=True):
@@ -53,7 +55,7 @@ class SliceEntry(Message, frozen=True):
 
 
 class PackRange(Message, frozen=True):
-    """`size` bytes at `offset` within `block`."""
+    """`size` bytes at `offset` within `block`, whose digest is a checksum from format 3 on."""
 
     block: ByteRange
     offset: int

@@ -14,6 +14,7 @@ import msgspec
 from blake3 import blake3
 
 from expunge.catalog import Catalog
+from expunge.data.checksums import matches_digest
 from expunge.errors import ExpungeError, InvalidInputError, InvariantError, create_error
 from expunge.format_versions import BACKUP_ARCHIVE_FORMAT
 from expunge.formats import ByteRange, ClusterIdentity, ErasureDetails, Message, ObjectReference
@@ -124,7 +125,7 @@ class ArchiveReader(Generic[Contents]):
 
     def read_part(self, part: ByteRange) -> bytes:
         data = os.pread(self._descriptor, part.size, part.offset)
-        if compute_digest(data) != part.digest:
+        if not matches_digest(data, part.digest):
             raise self._create_damage_error(f"the bytes at offset {part.offset} do not match their digest")
         return data
 

@@ -11,6 +11,7 @@ from typing import TypeVar
 
 from expunge.config import NodeConfig
 from expunge.control.replicas import REPLICA_COUNT, get_layout, get_placement_group
+from expunge.data.checksums import matches_digest
 from expunge.errors import AttemptClosedError, NotFoundError, ObjectUnavailableError, UnavailableError
 from expunge.formats import ObjectReference, is_model_key
 from expunge.protocol import Request
@@ -77,7 +78,7 @@ class ObjectClient(ABC):
         get_object_path(self._directory, key)  # Validates the key.
         view = memoryview(data).cast("B")
         reference = ObjectReference(
-            key, len(view), await self._compute_digest(view), "" if is_durable else self._node.name
+            key, len(view), await self._hash_bytes(compute_digest, view), "" if is_durable else self._node.name
         )
         if is_durable:
             await self._write_durable(reference, view)
@@ -89,7 +90,7 @@ class ObjectClient(ABC):
         node, view = self._nodes.get(node_name), memoryview(data).cast("B")
         if node is None or self._has_failed(node):
             raise UnavailableError(f"{key}: {node_name=} is no member, or has just failed")
-        reference = ObjectReference(key, len(view), await self._compute_digest(view), node_name)
+        reference = ObjectReference(key, len(view), await self._hash_bytes(compute_digest, view), node_name)
         await self._call(node, create_write_request([(reference, view)], IoClass.INGEST), reference.size)
 
     async def get(self, reference: ObjectReference) -> memoryview | bytes:
@@ -187,7 +188,7 @@ class ObjectClient(ABC):
             finally:
                 if time.monotonic() - call_time >= hedge_seconds:
                     self._pool.peers.report_degraded(node, "store")
-            if await self._compute_digest(data) != object_range.digest:
+            if not await self._hash_bytes(matches_digest, data, object_range.digest):
                 raise UnavailableError(f"the bytes from {node.name} changed in transit")
             return data
 
@@ -224,11 +225,11 @@ class ObjectClient(ABC):
         owners = sorted(ranked_nodes[:REPLICA_COUNT], key=lambda node: node.name != self._node.name)
         return owners + ranked_nodes[REPLICA_COUNT:]
 
-    async def _compute_digest(self, data: memoryview) -> bytes:
+    async def _hash_bytes(self, function: Callable[..., Result], data: memoryview, *arguments: object) -> Result:
         if len(data) < _INLINE_HASH_BYTES:
-            return compute_digest(data)
+            return function(data, *arguments)
         # The threads of `_executor` may all be waiting for a stalled disk.
-        return await asyncio.to_thread(compute_digest, data)
+        return await asyncio.to_thread(function, data, *arguments)
 
     async def _run_in_thread(self, function: Callable[..., Result], *arguments: object) -> Result:
         return await asyncio.get_running_loop().run_in_executor(self._executor, function, *arguments)

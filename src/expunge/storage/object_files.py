@@ -4,6 +4,7 @@ import mmap
 import os
 import re
 
+from expunge.data.checksums import matches_digest
 from expunge.errors import InvalidInputError
 from expunge.formats import ObjectReference
 from expunge.storage.object_protocol import ObjectRange
@@ -38,7 +39,7 @@ def read_file_range(objects_directory: str, object_range: ObjectRange) -> bytes 
         return None
     except OSError as error:
         raise CorruptCopyError(object_range.key) from error
-    if compute_digest(data) != object_range.digest:
+    if not matches_digest(data, object_range.digest):
         raise CorruptCopyError(object_range.key)
     return data
 
@@ -56,7 +57,7 @@ def read_cached_range(objects_directory: str, object_range: ObjectRange) -> memo
             os.close(descriptor)
     except OSError:
         return None
-    return data if compute_digest(data) == object_range.digest else None
+    return data if matches_digest(data, object_range.digest) else None
 
 
 def map_file(objects_directory: str, reference: ObjectReference) -> memoryview | None:

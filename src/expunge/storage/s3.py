@@ -7,6 +7,7 @@ uploads in progress. Reads go to the bucket directly.
 from collections.abc import Sequence
 
 from expunge.config import NodeConfig
+from expunge.data.checksums import matches_digest
 from expunge.errors import AttemptClosedError, NotFoundError, ObjectUnavailableError, UnavailableError
 from expunge.formats import ObjectReference
 from expunge.storage.bucket import Bucket, compute_transfer_timeout
@@ -51,6 +52,6 @@ class S3ObjectStore(ObjectClient):
             raise ObjectLostError(f"{object_range.key} is not in the bucket") from None
         except UnavailableError as error:
             raise ObjectUnavailableError(f"{object_range.key}: {error}") from error
-        if await self._compute_digest(data) != object_range.digest:
+        if not await self._hash_bytes(matches_digest, data, object_range.digest):
             raise ObjectLostError(f"{object_range.key} in the bucket does not match its digest")
         return data

@@ -1,7 +1,7 @@
 """Stores checkpoints. A job appends those that need no replica to objects of a few MiB, the packs.
 
-A pack is a sequence of blocks, each with its own digest in the manifest. A block holds one large checkpoint or several
-small ones. A durable checkpoint, and every checkpoint in manifest format 1, is an object by itself.
+A pack is a sequence of blocks, each with its own checksum in the manifest. A block holds one large checkpoint or
+several small ones. A durable checkpoint, and every checkpoint in manifest format 1, is an object by itself.
 
 P8: a later job can supersede the end of a pack, whose bytes may then hold erased data. The shard is not clean until the
 checkpoints that remain valid have been copied from every such stale pack, which the sweep then deletes.
@@ -15,8 +15,7 @@ from collections.abc import Iterator, Sequence
 from concurrent.futures import Future
 from typing import NamedTuple
 
-from blake3 import blake3
-
+from expunge.data.checksums import compute_checksum
 from expunge.data.shard_manifest import CheckpointEntry, PackRange
 from expunge.errors import ExpungeError, OverloadedError, UnavailableError
 from expunge.formats import ByteRange, ObjectReference
@@ -169,12 +168,9 @@ class CheckpointWriter:
     def _write_block(
         self, parts: Sequence[Buffer], checkpoints: list[tuple[bytes, bool, int]], known_digest: bytes = b""
     ) -> None:
-        pack, hasher = self._get_pack(), blake3()
+        block, offset = ByteRange(self.pack_size, sum(map(len, parts)), known_digest or compute_checksum(parts)), 0
         for part in parts:
-            pack.append(memoryview(part))
-            if not known_digest:
-                hasher.update(part)
-        block, offset = ByteRange(self.pack_size, sum(map(len, parts)), known_digest or hasher.digest()), 0
+            self._get_pack().append(memoryview(part))
         self.pack_size += block.size
         for chain_key, is_full, size in checkpoints:
             self._pack_checkpoints.append(_WrittenCheckpoint(chain_key, is_full, PackRange(block, offset, size)))

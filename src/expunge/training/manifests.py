@@ -20,7 +20,7 @@ _DECODER = msgspec.msgpack.Decoder(ShardManifest)
 
 
 def encode_manifest(manifest: ShardManifest) -> bytes:
-    return msgspec.msgpack.encode(manifest)
+    return msgspec.msgpack.encode(msgspec.structs.replace(manifest, format_version=MANIFEST_FORMAT.version))
 
 
 def decode_manifest(data: Data, key: str, error_type: type[ExpungeError] = InvariantError) -> ShardManifest:

@@ -11,6 +11,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from expunge.data.checksums import compute_checksum
 from expunge.data.record_order import MIN_KEY, RecordKey, RecordKeys, get_record_keys
 from expunge.data.segments import encode_segment
 from expunge.data.shard_manifest import Partition, Segment
@@ -70,7 +71,9 @@ class SegmentWriter:
         table = table.combine_chunks()
         data, user_filter = encode_segment(table.drop_columns("slice_index"))
         reference = self._writes.add_object(f"segment-{next(self._segment_numbers)}", data)
-        return Segment(reference, user_filter, table.num_rows, *get_record_keys(table).list_slices())
+        return Segment(
+            reference, user_filter, table.num_rows, *get_record_keys(table).list_slices(), compute_checksum([data])
+        )
 
     def finish(self) -> list[Partition]:
         if self._unwritten is not None:

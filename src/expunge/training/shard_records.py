@@ -11,6 +11,7 @@ from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
+from msgspec.structs import replace
 
 from expunge.config import EnsembleConfig
 from expunge.data.columns import get_hashes
@@ -21,6 +22,7 @@ from expunge.data.row_removal import remove_rows
 from expunge.data.segments import SegmentReader, get_filter_keys, get_segment_schema, may_contain_users
 from expunge.data.shard_manifest import Partition, Segment, ShardManifest, is_dated_slice
 from expunge.data.tombstones import Matches, TombstoneIndex
+from expunge.formats import ObjectReference
 from expunge.protocol import ShardSnapshot
 from expunge.training import batch_windows
 from expunge.training.batch_reader import BatchIndexCache, iterate_batch_records, read_batch_markers
@@ -83,12 +85,16 @@ class ShardReader:
         ensemble: EnsembleConfig,
         batch_indexes: BatchIndexCache,
         *,
-        skips_applied_tombstones: bool = False,
+        is_train_job: bool = False,
         keeps_obsolete_records: bool = False,
     ) -> None:
-        """A train job sets `skips_applied_tombstones` for speed. Whatever copies or exports records matches all."""
+        """For speed, a train job skips the tombstones that `manifest` has applied, and verifies segments by checksum.
+
+        Whatever copies, exports or audits records matches all tombstones, and verifies digests.
+        """
         self._snapshot = snapshot
-        self._applied_sequence = manifest.erasure_sequence if skips_applied_tombstones else 0
+        self._applied_sequence = manifest.erasure_sequence if is_train_job else 0
+        self._uses_checksums = is_train_job
         self._objects = objects
         self._tombstones = tombstones
         self._ensemble = ensemble
@@ -150,7 +156,9 @@ class ShardReader:
         """Yield the ranges that cover the partitions at `positions`, in training order. Call this only once."""
         partitions = {position: self._partitions[position] if self._partitions else None for position in positions}
         entries = {position: item.list_segments() if item else [] for position, item in sorted(partitions.items())}
-        reads = read_objects(self._objects, [entry.reference for items in entries.values() for entry in items])
+        reads = read_objects(
+            self._objects, [self._get_reference(entry) for items in entries.values() for entry in items]
+        )
         for position, items in entries.items():
             segments = [OpenSegment(entry, SegmentReader(next(reads))) for entry in items]
             start, partition_end = partition_bounds = self.bounds[position], self.bounds[position + 1]
@@ -230,6 +238,10 @@ class ShardReader:
             delta = pa.concat_tables(later_tables).take(later_rows)
         has_erased_records = bool((order[matches.rows] < stored_count).any())
         return MergedRecords(table, matches, has_new_records, has_erased_records, delta, len(order) < distinct_count)
+
+    def _get_reference(self, segment: Segment) -> ObjectReference:
+        uses_checksum = self._uses_checksums and segment.checksum
+        return replace(segment.reference, digest=segment.checksum) if uses_checksum else segment.reference
 
     def _find_clean_sequence(self, record_range: RecordRange) -> int:
         """Return a sequence through which no tombstone matches a stored or a new record of `record_range`.

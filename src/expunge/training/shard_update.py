@@ -110,7 +110,7 @@ class ShardUpdate:
             context.tombstones,
             self._ensemble,
             context.batch_indexes,
-            skips_applied_tombstones=context.job.kind == "train",
+            is_train_job=context.job.kind == "train",
             keeps_obsolete_records=self._keeps_obsolete_records,
         )
 

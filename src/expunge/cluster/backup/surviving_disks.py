@@ -13,6 +13,7 @@ import pyarrow as pa
 from expunge.catalog import Catalog, get_ensemble_id
 from expunge.config import NodeConfig
 from expunge.data.batches import decode_listed_ranges, list_ranges
+from expunge.data.checksums import matches_digest
 from expunge.data.object_kinds import PARTIAL_COPY_GROUP, ObjectKind, get_object_kind
 from expunge.data.parallel import map_in_threads
 from expunge.data.placement import compute_shard_indexes, group_rows
@@ -34,7 +35,6 @@ from expunge.services.store.catalog_copy import read_bucket_catalog
 from expunge.storage.bucket import Bucket
 from expunge.storage.object_files import KEY_PATTERN
 from expunge.storage.object_protocol import DiskDescription, ListObjects, ObjectRange, ReadUnverifiedObject
-from expunge.storage.objects import compute_digest
 from expunge.storage.partial_copies import get_partial_copy_key, split_partial_copy
 from expunge.training.disk_records import read_stored_batch, read_stored_manifests
 from expunge.training.objects import Data
@@ -162,7 +162,7 @@ class SurvivingDisks:
                     data = await holder.read(key, part.offset, part.size)
                 else:
                     data = await self._call_store(holder, ObjectRange(key, part.offset, part.size, part.digest))
-                if compute_digest(data) == part.digest:
+                if matches_digest(data, part.digest):
                     return data
         raise ObjectUnavailableError(f"no surviving disk has a valid copy of {key}")
 

@@ -19,6 +19,7 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
+from expunge.data.checksums import matches_digest
 from expunge.errors import AttemptClosedError, DiskFullError, InvalidInputError, UnavailableError
 from expunge.formats import BATCH_GROUP, ObjectReference
 from expunge.services.store.buffer_pool import Buffer, BufferPool
@@ -30,7 +31,6 @@ from expunge.storage.durability import Pacing, create_disk_error
 from expunge.storage.io_classes import IoClass
 from expunge.storage.object_files import CorruptCopyError, get_object_path
 from expunge.storage.object_protocol import ObjectGroup, ObjectRange, get_whole_range
-from expunge.storage.objects import compute_digest
 
 logger = logging.getLogger(__name__)
 
@@ -296,4 +296,4 @@ class ObjectDirectory:
 
 def _read_buffer(buffer: Buffer, object_range: ObjectRange) -> memoryview | None:
     data = buffer.read_range(object_range.offset, object_range.size)
-    return data if compute_digest(data) == object_range.digest else None
+    return data if matches_digest(data, object_range.digest) else None

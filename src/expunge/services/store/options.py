@@ -2,8 +2,9 @@
 
 from dataclasses import dataclass
 
-# The part of a node's memory that its store may use for buffers. The page cache needs most of the rest for segments.
+# The parts of a node's memory that its store may use for buffers, and may fill with cached files.
 BUFFER_MEMORY_SHARE = 1 / 8
+CACHE_MEMORY_SHARE = 1 / 2
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -20,6 +21,8 @@ class StoreOptions:
     repair_interval_seconds: float = 1
     # After an owner has been unreachable for this long, the next node in rank holds its copies.
     owner_timeout_seconds: float = 60
+    # While the objects are smaller than this, the scrub brings them back into the page cache without pauses.
+    cache_bytes: int = 0
     scrub_bytes_per_second: float = 8e6
     scrub_pause_seconds: float = 30
     # With s3: purges wait this long for a PUT whose outcome is unknown, in case it is still applied.

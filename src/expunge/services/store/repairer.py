@@ -21,9 +21,10 @@ from expunge.services.store.concurrency import repeat_forever, run_for_each
 from expunge.services.store.directory import ObjectDirectory
 from expunge.services.store.options import StoreOptions
 from expunge.services.store.references import GroupReferences, References, get_group
+from expunge.services.store.scrubber import Scrubber
 from expunge.storage.io_classes import IoClass
 from expunge.storage.object_client import ObjectLostError
-from expunge.storage.object_protocol import ConfirmCopies, get_whole_range
+from expunge.storage.object_protocol import ConfirmCopies
 from expunge.storage.objects import ObjectStore
 from expunge.transport.rpc import RpcPool
 
@@ -38,8 +39,6 @@ _HEARTBEAT_TIMEOUT_SECONDS = 3
 _CONFIRM_TIMEOUT_SECONDS = 30
 _MAX_CONFIRMED_COUNT = 64
 _MAX_REPORTED_KEYS = 100
-# The scrub counts a smaller file as this size, which bounds its rate of operations.
-_MIN_SCRUB_BYTES = 64 * 1024
 
 
 class Repairer:
@@ -89,7 +88,8 @@ class Repairer:
         async with asyncio.TaskGroup() as tasks:
             for step in (self._repair_groups, self._probe_peers):
                 tasks.create_task(repeat_forever(step, self._options.repair_interval_seconds))
-            tasks.create_task(repeat_forever(self._scrub_copies, self._options.scrub_pause_seconds))
+            scrubber = Scrubber(self._directory, self._references, self._options)
+            tasks.create_task(repeat_forever(scrubber.scrub_copies, self._options.scrub_pause_seconds))
 
     def _update_membership(self) -> None:
         now = time.monotonic()
@@ -227,12 +227,3 @@ class Repairer:
         request = ConfirmCopies(references)
         keys = await self._pool.call(peer.host, peer.get_port("store"), request, _CONFIRM_TIMEOUT_SECONDS)
         return [reference for reference in references if reference.key in keys]
-
-    async def _scrub_copies(self) -> None:
-        """Read every referenced durable copy once, slowly. The directory invalidates those that fail."""
-        for group in random.sample(list(self._directory.sizes), len(self._directory.sizes)):
-            for key in list(self._directory.sizes[group]):
-                reference = self._references.get_reference(key)
-                if reference is not None and not reference.node and self._directory.has_copy(reference):
-                    await self._directory.read(get_whole_range(reference), IoClass.BACKGROUND)
-                    await asyncio.sleep(max(reference.size, _MIN_SCRUB_BYTES) / self._options.scrub_bytes_per_second)

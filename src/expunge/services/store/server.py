@@ -19,7 +19,7 @@ from expunge.services.store.directory import ObjectDirectory
 from expunge.services.store.drainer import Drainer
 from expunge.services.store.node_directory import load_disk_id, may_hold_other_objects
 from expunge.services.store.object_service import ObjectService
-from expunge.services.store.options import BUFFER_MEMORY_SHARE, StoreOptions
+from expunge.services.store.options import BUFFER_MEMORY_SHARE, CACHE_MEMORY_SHARE, StoreOptions
 from expunge.services.store.references import References
 from expunge.services.store.repairer import Repairer
 from expunge.services.store.restore_service import create_restore_handlers
@@ -238,7 +238,8 @@ async def run_store(settings: ProcessSettings, stop: asyncio.Event) -> None:
     pool = RpcPool(settings.secrets.internal_token, cluster.tls)
     # A restore's checkpoints have no later job to replace them, so they go to the disk at once.
     buffer_bytes = 0 if settings.is_restoring else int(settings.memory_bytes * BUFFER_MEMORY_SHARE)
-    store = Store(settings, pool, LeaderClient(pool, settings).call, StoreOptions(buffer_bytes=buffer_bytes))
+    options = StoreOptions(buffer_bytes=buffer_bytes, cache_bytes=int(settings.memory_bytes * CACHE_MEMORY_SHARE))
+    store = Store(settings, pool, LeaderClient(pool, settings).call, options)
     try:
         await store.run(stop)
     except ForbiddenError as error:

@@ -23,7 +23,7 @@ _WORKER_COUNT = 2
 _STOP_TIMEOUT_SECONDS = 5
 # A wave replaces all checkpoints of the node. Those that it supersedes may be buffered too, until the next sweep.
 _RESIDENT_BYTES_PER_CHECKPOINT_BYTE = 1.5
-_PREFAULT_INTERVAL_SECONDS = 2
+_PREFAULT_INTERVAL_SECONDS = 5
 _PREFAULT_STEP_BYTES = 8 * 1024**2
 
 

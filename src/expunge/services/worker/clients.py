@@ -9,6 +9,7 @@ from collections.abc import Callable, Collection, Sequence
 from expunge.config import NodeConfig
 from expunge.control.grantor import LeaseReply, RenewLease
 from expunge.control.replicas import get_layout, get_placement_group
+from expunge.data.checksums import matches_digest
 from expunge.errors import DiskFullError, ExpungeError, ObjectUnavailableError, UnauthorizedError, UnavailableError
 from expunge.formats import ByteRange, LedgerHead, ObjectReference
 from expunge.protocol import Reply, Request
@@ -167,7 +168,7 @@ class RelayedObjectStore:
             data = await self._transfer_object(request, key, expected.size)
         except QuorumError as error:
             raise ObjectUnavailableError(f"{key}: {error}") from None
-        if await asyncio.to_thread(compute_digest, data) != expected.digest:
+        if not await asyncio.to_thread(matches_digest, data, expected.digest):
             raise ObjectUnavailableError(f"the bytes of {key} changed in transit")
         return data
 

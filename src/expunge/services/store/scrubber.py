@@ -1,0 +1,57 @@
+"""Verifies every referenced durable copy in turn, and thereby keeps the segments in the page cache."""
+
+import asyncio
+import random
+import resource
+
+import psutil
+
+from expunge.services.store.directory import ObjectDirectory
+from expunge.services.store.options import StoreOptions
+from expunge.services.store.references import References
+from expunge.storage.io_classes import IoClass
+from expunge.storage.object_protocol import get_whole_range
+
+# A smaller file counts as this size, which bounds the rate of operations.
+_MIN_SCRUB_BYTES = 64 * 1024
+# After a read from the disk, this many more copies are read without a pause.
+_UNPAUSED_COPY_COUNT = 200
+_MIN_FREE_MEMORY_SHARE = 1 / 16
+
+
+class Scrubber:
+    def __init__(self, directory: ObjectDirectory, references: References, options: StoreOptions) -> None:
+        self._directory = directory
+        self._references = references
+        self._options = options
+
+    async def scrub_copies(self) -> None:
+        """Make one pass. The directory invalidates the copies that fail.
+
+        The pass is slow while it finds the copies in the page cache. After a restart or an import some are not, and a
+        wave would wait for them, so the pass then runs at the pace of the I/O scheduler.
+        """
+        directory, unpaused_count = self._directory, 0
+        for group in random.sample(list(directory.sizes), len(directory.sizes)):
+            can_cache_copies = self._can_cache_copies()
+            for key in list(directory.sizes[group]):
+                reference = self._references.get_reference(key)
+                if reference is None or reference.node or not directory.has_copy(reference):
+                    continue
+                block_count = _count_read_blocks()
+                await directory.read(get_whole_range(reference), IoClass.BACKGROUND)
+                if can_cache_copies and _count_read_blocks() > block_count:
+                    unpaused_count = _UNPAUSED_COPY_COUNT
+                if (unpaused_count := unpaused_count - 1) < 0:
+                    await asyncio.sleep(max(reference.size, _MIN_SCRUB_BYTES) / self._options.scrub_bytes_per_second)
+
+    def _can_cache_copies(self) -> bool:
+        """Without room for all, a faster pass would only evict other pages, again and again."""
+        memory = psutil.virtual_memory()
+        stored_bytes = sum(sum(sizes.values()) for sizes in self._directory.sizes.values())
+        return bool(stored_bytes < self._options.cache_bytes and memory.free > _MIN_FREE_MEMORY_SHARE * memory.total)
+
+
+def _count_read_blocks() -> int:
+    """Return the blocks that this process has read from any disk."""
+    return resource.getrusage(resource.RUSAGE_SELF).ru_inblock
