@@ -12,7 +12,7 @@ from expunge.models.base import Weights
 from expunge.models.fused_ensemble import Accumulators, ScoreFunction
 from expunge.models.kernels.count_weights import compute_log_odds, compute_normalizing_scale, scale_rare_weights
 from expunge.models.kernels.feature_codes import CODE_COUNTS, CODE_WEIGHTS, add_decoded_values
-from expunge.models.kernels.subword import NEGATIVE_COUNT_UNITS
+from expunge.models.kernels.subword_rows import NEGATIVE_COUNT_UNITS
 from expunge.models.logistic_fusions import MeanLogitFusion, add_bias_term, check_weight_count
 from expunge.models.subword import SubwordModel
 

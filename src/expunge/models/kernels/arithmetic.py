@@ -7,6 +7,7 @@ import numpy as np
 from expunge.models.kernels.compiler import inline_kernel
 
 MAX_LOGIT = 36.0
+INVERSE_ROOT_BITS = 0x5F37642F
 _LOG2_E = 1.4426950408889634
 _LN_2 = 0.6931471805599453
 # Adding this rounds a float64 to an integer, which is then in the low bits of the sum.
@@ -30,7 +31,7 @@ def compute_sigmoid(logit: float) -> float:
 @inline_kernel
 def estimate_inverse_root(value: np.float32) -> np.float32:
     """Return `1 / sqrt(value)` within 3.5%, which is enough for a step size, from one shift and one subtraction."""
-    return np.int32(0x5F37642F - (np.float32(value).view(np.int32) >> 1)).view(np.float32)
+    return np.int32(INVERSE_ROOT_BITS - (np.float32(value).view(np.int32) >> 1)).view(np.float32)
 
 
 @inline_kernel

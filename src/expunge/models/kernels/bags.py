@@ -20,7 +20,7 @@ def create_subword_bags(data: Array, offsets: Array, character_table: Array, ind
     words, ngrams = create_subword_workspaces(offsets)
     bounds[0] = first_row = target = 0
     while first_row < len(offsets) - 1:
-        text_count = featurize_subword_block(data, offsets, character_table, False, first_row, words, ngrams)
+        text_count = featurize_subword_block(data, offsets, character_table, first_row, words, ngrams)
         for row in range(text_count):
             start, end = get_ngram_range(ngrams[1], row)
             for features in (words[0][words[1][row] : words[1][row + 1]], ngrams[0][start:end]):

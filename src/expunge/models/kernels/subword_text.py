@@ -7,7 +7,10 @@ Both `FR33 m.o.n.e.y!` and `f r e e  m o n e y` become ` free money `.
 With `keeps_numbers`, as in version 2, a word of only digits and dollar signs is not changed.
 """
 
+# mypy: disable-error-code="no-untyped-def, no-untyped-call, untyped-decorator"
+
 import numpy as np
+from llvmlite import ir
 from numba import boolean, int64, types
 
 from expunge.models.base import Array
@@ -19,12 +22,16 @@ from expunge.models.kernels.intrinsics import (
     TOKEN_COPY_SIZE,
     copy_token_chunk,
     count_trailing_zeros,
+    define_intrinsic,
     find_number_bytes,
+    load_value,
     replace_all_lookalikes,
     replace_letter_lookalikes,
 )
+from expunge.models.kernels.lanes import INT32, INTEGER_LANES, LANE_COUNT, Lanes, copy_lanes, fill_lanes
 from expunge.models.kernels.text import (
     INDEX_BITS,
+    MAX_BLOCK_TEXTS,
     SPACE,
     START_MASK,
     TEXT_ARGUMENTS,
@@ -34,13 +41,15 @@ from expunge.models.kernels.text import (
     count_edges_before,
     create_workspace,
     find_edges,
+    get_address,
     hash_tokens,
 )
 
 _NGRAM_SIZE = 5
-_FIRST_MULTIPLIER = np.uint32(0x9E3779B1)
-_SECOND_MULTIPLIER = np.uint32(0x85EBCA6B)
-_INDEX_SHIFT = np.uint32(32 - INDEX_BITS)
+_FIRST_MULTIPLIER = 0x9E3779B1
+_SECOND_MULTIPLIER = 0x85EBCA6B
+# Loops over a text write this many indexes at a time, so that their iteration counts are predictable.
+_STEP_SIZE = 4 * LANE_COUNT
 _FIRST_LEAD_BYTE = 0xC2
 # The replacement of each byte of a number in a word, and 0 for every other byte.
 _NUMBER_LETTERS = np.zeros(256, np.uint8)
@@ -102,16 +111,26 @@ def _replace_numbers_in_words(canonical: Array, size: int) -> None:
                     canonical[np.uint64(index)] = _NUMBER_LETTERS[canonical[np.uint64(index)]]
 
 
+@define_intrinsic(types.none(int64, int64))
+def _hash_ngram_lanes(builder, source_address, target_address):
+    """Write the indexes of the 5-grams that start at LANE_COUNT consecutive bytes."""
+    chunk = load_value(builder, source_address, ir.VectorType(ir.IntType(8), 2 * LANE_COUNT))
+    positions = [lane + offset for lane in range(LANE_COUNT) for offset in range(_NGRAM_SIZE - 1)]
+    prefixes = builder.shuffle_vector(chunk, chunk, ir.VectorType(INT32, len(positions))(positions))
+    last_bytes = load_value(builder, source_address, ir.VectorType(ir.IntType(8), LANE_COUNT), _NGRAM_SIZE - 1)
+    hashes = Lanes(builder, builder.bitcast(prefixes, INTEGER_LANES)) * _FIRST_MULTIPLIER
+    hashes ^= hashes.shift_right_unsigned(15) ^ builder.zext(last_bytes, INTEGER_LANES)
+    (hashes * _SECOND_MULTIPLIER).shift_right_unsigned(32 - INDEX_BITS).store(target_address)
+
+
 @inline_kernel
-def _hash_ngrams(canonical: Array, size: int, ngram_indexes: Array) -> None:
-    """Hash the 5-gram at each position, also where it spans two texts, so that the loop is vectorized."""
-    for position in range(size):
-        value = np.uint32(0)
-        for offset in range(_NGRAM_SIZE - 1):
-            value = np.uint32(value | np.uint32(canonical[np.uint64(position + offset)]) << np.uint32(8 * offset))
-        value = np.uint32(value * _FIRST_MULTIPLIER)
-        value = np.uint32(value ^ value >> np.uint32(15) ^ canonical[np.uint64(position + _NGRAM_SIZE - 1)])
-        ngram_indexes[np.uint64(position)] = np.uint32(value * _SECOND_MULTIPLIER) >> _INDEX_SHIFT
+def _hash_ngrams(canonical: Array, start: int, end: int, indexes: Array, target: int) -> None:
+    """Write the indexes of the 5-grams at the positions from `start` up to `end`, and a surplus, from `target` on."""
+    for offset in range(0, end - start, _STEP_SIZE):
+        for lane in range(0, _STEP_SIZE, LANE_COUNT):
+            _hash_ngram_lanes(
+                get_address(canonical, start + offset + lane), get_address(indexes, target + offset + lane)
+            )
 
 
 @inline_kernel
@@ -123,11 +142,13 @@ def get_ngram_range(ngram_bounds: Array, row: int) -> tuple[int, int]:
 @compile_kernel((declare_input(np.int64),), allocates=True)
 def create_subword_workspaces(offsets: Array) -> tuple[Workspace, NgramWorkspace]:
     workspace = create_workspace(offsets)
-    return workspace, (np.empty_like(workspace[0]), np.empty_like(workspace[1]), np.empty_like(workspace[2]))
+    # `list_block_features` also writes the words and pairs there, and pads each text.
+    index_capacity = 2 * len(workspace[0]) + LANE_COUNT * min(len(offsets), MAX_BLOCK_TEXTS)
+    return workspace, (np.empty(index_capacity, np.uint32), np.empty_like(workspace[1]), np.empty_like(workspace[2]))
 
 
 @compile_kernel((*TEXT_ARGUMENTS, boolean, int64, WORKSPACE_TYPE, _NGRAM_WORKSPACE_TYPE))
-def featurize_subword_block(
+def _canonicalize_block(
     data: Array,
     offsets: Array,
     character_table: Array,
@@ -136,9 +157,9 @@ def featurize_subword_block(
     workspace: Workspace,
     ngram_workspace: NgramWorkspace,
 ) -> int:
-    """Like `featurize_block`, and also write the 5-grams, which `get_ngram_range` finds in `ngram_indexes`."""
+    """Like `featurize_block`, for the canonical forms, which it also writes with their bounds."""
     indexes, bounds, buffer, edges, edge_masks, edge_counts = workspace
-    ngram_indexes, ngram_bounds, canonical = ngram_workspace
+    _, ngram_bounds, canonical = ngram_workspace
     text_count = copy_texts(data, offsets, first_row, character_table, buffer, bounds)
     for start in range(0, bounds[text_count], FOLD_SIZE):
         if keeps_numbers:
@@ -159,5 +180,53 @@ def featurize_subword_block(
     hash_tokens(canonical, edges, edge_count, indexes, int64(data.ctypes.data) + offsets[first_row + text_count])
     for row in range(text_count):
         indexes[bounds[row] + 1] = indexes[bounds[row]] ^ START_MASK
-    _hash_ngrams(canonical, position, ngram_indexes)
+    return text_count
+
+
+@compile_kernel((*TEXT_ARGUMENTS, int64, WORKSPACE_TYPE, _NGRAM_WORKSPACE_TYPE))
+def featurize_subword_block(
+    data: Array,
+    offsets: Array,
+    character_table: Array,
+    first_row: int,
+    workspace: Workspace,
+    ngram_workspace: NgramWorkspace,
+) -> int:
+    """Version 1: like `featurize_block`, and write the 5-grams, which `get_ngram_range` finds in `ngram_indexes`."""
+    text_count = _canonicalize_block(data, offsets, character_table, False, first_row, workspace, ngram_workspace)
+    ngram_indexes, ngram_bounds, canonical = ngram_workspace
+    _hash_ngrams(canonical, 0, ngram_bounds[text_count], ngram_indexes, 0)
+    return text_count
+
+
+@compile_kernel((*TEXT_ARGUMENTS, int64, WORKSPACE_TYPE, _NGRAM_WORKSPACE_TYPE, declare_output(np.int64, 2)))
+def list_block_features(
+    data: Array,
+    offsets: Array,
+    character_table: Array,
+    first_row: int,
+    workspace: Workspace,
+    ngram_workspace: NgramWorkspace,
+    spans: Array,
+) -> int:
+    """Version 2: write all features of a block of texts to `ngram_indexes`, and return the number of texts.
+
+    Row `i` of `spans` is `(start, pairs_end, end)`: text `first_row + i` has its words and pairs in alternation from
+    `start` on, and its 5-grams from `pairs_end` on. Copies of its first feature pad it to a multiple of LANE_COUNT.
+    """
+    text_count = _canonicalize_block(data, offsets, character_table, True, first_row, workspace, ngram_workspace)
+    indexes, bounds = workspace[:2]
+    features, ngram_bounds, canonical = ngram_workspace
+    start = 0
+    for row in range(text_count):
+        source, pairs_end = bounds[row], start + bounds[row + 1] - bounds[row]
+        for offset in range(0, pairs_end - start, _STEP_SIZE):
+            for lane in range(0, _STEP_SIZE, LANE_COUNT):
+                copy_lanes(get_address(indexes, source + offset + lane), get_address(features, start + offset + lane))
+        ngram_start, ngram_end = get_ngram_range(ngram_bounds, row)
+        _hash_ngrams(canonical, ngram_start, ngram_end, features, pairs_end)
+        end = pairs_end + ngram_end - ngram_start
+        fill_lanes(get_address(features, end), indexes[np.uint64(source)])
+        spans[row, 0], spans[row, 1], spans[row, 2] = start, pairs_end, end
+        start = end + LANE_COUNT - 1 & -LANE_COUNT
     return text_count

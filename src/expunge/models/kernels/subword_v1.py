@@ -118,7 +118,7 @@ def train_texts(
         range_offsets = offsets[: end_row + 1]
         while first_row < end_row:
             text_count = featurize_subword_block(
-                data, range_offsets, character_table, False, first_row, workspace, ngram_workspace
+                data, range_offsets, character_table, first_row, workspace, ngram_workspace
             )
             for row in range(text_count):
                 start, end, label = bounds[row], bounds[row + 1], np.uint64(labels[first_row + row] != 0)
@@ -162,9 +162,7 @@ def evaluate_texts(
     ngram_indexes, ngram_bounds = ngram_workspace[:2]
     first_row = 0
     while first_row < len(results):
-        text_count = featurize_subword_block(
-            data, offsets, character_table, False, first_row, workspace, ngram_workspace
-        )
+        text_count = featurize_subword_block(data, offsets, character_table, first_row, workspace, ngram_workspace)
         for row in range(text_count):
             start, end = bounds[row], bounds[row + 1]
             ngram_start, ngram_end = get_ngram_range(ngram_bounds, row)

@@ -19,11 +19,11 @@ from expunge.models.kernels.intrinsics import (
     copy_chunk,
     count_leading_zeros,
     count_set_bits,
-    count_trailing_zeros,
     fold_chunk,
     load_uint64,
     prefetch_address,
     store_uint64,
+    store_widened_bytes,
 )
 
 INDEX_BITS = 18
@@ -32,7 +32,7 @@ INDEX_COUNT = 1 << INDEX_BITS
 BIGRAM_SCALE = 0.5
 
 _BLOCK_SIZE = 4096
-_MAX_BLOCK_TEXTS = 128
+MAX_BLOCK_TEXTS = 128
 # Folding and the spaces around a standalone character make a text at most this many times longer.
 _MAX_GROWTH = 3
 SPACE = 0x20
@@ -43,6 +43,8 @@ _INDEX_SHIFT = np.uint64(64 - INDEX_BITS)
 START_MASK = np.uint32(0x2B5A7)
 # Row `size` selects the first `size` bytes of a 16-byte chunk.
 _CHUNK_MASKS = np.frombuffer(b"".join((b"\xff" * size).ljust(16, b"\0") for size in range(17)), "<u8").reshape(17, 2)
+# Entry `byte` has the position of each of its set bits, one in each byte.
+_BIT_POSITIONS = np.array([bytes(bit for bit in range(8) if byte >> bit & 1) for byte in range(256)], "S8").view("<u8")
 
 # The arguments `data`, `offsets` and `character_table`.
 TEXT_ARGUMENTS = (declare_input(np.uint8), declare_input(np.int64), declare_input(np.uint64))
@@ -55,6 +57,11 @@ WORKSPACE_TYPE = types.Tuple(
 
 
 @inline_kernel
+def get_address(array: Array, index: int) -> int:
+    return int(int64(array.ctypes.data) + array.itemsize * index)
+
+
+@inline_kernel
 def copy_texts(
     data: Array, offsets: Array, first_row: int, character_table: Array, buffer: Array, bounds: Array
 ) -> int:
@@ -62,7 +69,7 @@ def copy_texts(
     text_count = 0
     position = int64(0)
     bounds[0] = 0
-    while text_count < min(_MAX_BLOCK_TEXTS, len(offsets) - 1 - first_row) and position < _BLOCK_SIZE:
+    while text_count < min(MAX_BLOCK_TEXTS, len(offsets) - 1 - first_row) and position < _BLOCK_SIZE:
         start, end = offsets[first_row + text_count], offsets[first_row + text_count + 1]
         source = start
         while source + COPY_SIZE <= len(data):
@@ -124,14 +131,12 @@ def find_edges(buffer: Array, size: int, edges: Array, edge_masks: Array, edge_c
         mask = token_mask ^ (token_mask << np.uint64(1) | carry)
         carry = token_mask >> np.uint64(FOLD_SIZE - 1)
         edge_masks[chunk] = mask
-        edge_counts[chunk] = target = edge_count
-        edge_count += count_set_bits(mask)
-        # A fixed number of writes is predictable. The next chunk overwrites the surplus.
-        while target < edge_count:
-            for index in range(32):
-                edges[np.uint64(target + index)] = position + count_trailing_zeros(mask)
-                mask &= mask - np.uint64(1)
-            target += 32
+        edge_counts[chunk] = edge_count
+        # A fixed number of writes is predictable. The next ones overwrite the surplus.
+        for bit in range(0, FOLD_SIZE, 8):
+            byte = mask >> np.uint64(bit) & np.uint64(0xFF)
+            store_widened_bytes(get_address(edges, edge_count), _BIT_POSITIONS[byte], np.uint32(position + bit))
+            edge_count += count_set_bits(byte)
     return edge_count
 
 
@@ -176,7 +181,7 @@ def create_workspace(offsets: Array) -> Workspace:
     capacity += _MAX_GROWTH * longest_size + 2 * COPY_SIZE
     return (
         np.empty(capacity, np.uint32),
-        np.empty(_MAX_BLOCK_TEXTS + 1, np.int64),
+        np.empty(MAX_BLOCK_TEXTS + 1, np.int64),
         np.empty(capacity, np.uint8),
         np.empty(capacity, np.uint32),
         np.empty(capacity // FOLD_SIZE, np.uint64),

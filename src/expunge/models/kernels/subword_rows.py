@@ -1,0 +1,77 @@
+"""The steps of training `subword` version 2, each for the LANE_COUNT feature indexes at `features_address`.
+
+A row is an int32. Its high 16 bits are the feature's weight, and its low 16 bits the feature's count.
+`values_address` has the rows of those features between the steps. `pairs_end` is the position, relative to the first
+lane, up to which words and word pairs alternate.
+"""
+
+# mypy: disable-error-code="no-untyped-def, no-untyped-call, untyped-decorator"
+
+from llvmlite import ir
+from numba import float32, int64, types
+
+from expunge.models.kernels.arithmetic import INVERSE_ROOT_BITS
+from expunge.models.kernels.intrinsics import define_intrinsic, load_value, store_value
+from expunge.models.kernels.lanes import FLOAT_LANES, INT32, INTEGER_LANES, LANE_COUNT, Lanes, load_lanes
+
+# What a record of label 0 adds to the count of each of its features. One of label 1 adds 1, so a feature that only such
+# records have, as those of a spam campaign, stays rare and keeps a large step.
+NEGATIVE_COUNT_UNITS = 32
+# A step is computed with this many fractional bits, which dithering then rounds.
+DITHER_BITS = 8
+_COUNT_OFFSET = 12 * NEGATIVE_COUNT_UNITS
+_MAX_WEIGHT = 2**15 - 1
+_MAX_COUNT = 2**16 - 2
+# Replaces a row while a record is trained on, so that a repetition of the feature is recognized and has the weight 0.
+_VISITED_ROW = _MAX_COUNT + 1
+# The compiler may not move the load of an index before the store of a row, so this many indexes are loaded at once.
+_GROUP_SIZE = 8
+_INT64 = ir.IntType(64)
+
+
+def _iterate_row_addresses(builder, rows_address, features_address, lanes):
+    """Yield each of `lanes` with the address of its feature's row."""
+    for start in range(0, LANE_COUNT, _GROUP_SIZE):
+        group = lanes[start : start + _GROUP_SIZE]
+        indexes = [load_value(builder, features_address, INT32, 4 * lane) for lane in group]
+        for lane, index in zip(group, indexes, strict=True):
+            yield lane, builder.add(rows_address, builder.mul(builder.zext(index, _INT64), _INT64(4)))
+
+
+def _compute_value_shifts(builder, pairs_end):
+    """A word has twice the value of a word pair or a 5-gram."""
+    return Lanes(builder, list(range(LANE_COUNT))).compare("<", pairs_end) & [1, 0] * (LANE_COUNT // 2)
+
+
+@define_intrinsic(types.UniTuple(int64, 2)(int64, int64, int64, int64))
+def take_rows(builder, rows_address, features_address, values_address, pairs_end):
+    """Move the rows to `values_address`. Return the new features' sum of weights times values, and their number."""
+    vector = INTEGER_LANES(None)
+    for lane, address in _iterate_row_addresses(builder, rows_address, features_address, range(LANE_COUNT)):
+        vector = builder.insert_element(vector, load_value(builder, address, INT32), INT32(lane))
+        store_value(builder, address, INT32(_VISITED_ROW))
+    values = Lanes(builder, vector)
+    values.store(values_address)
+    terms = values >> 16 << _compute_value_shifts(builder, pairs_end)
+    return terms.sum_lanes(), values.compare("!=", _VISITED_ROW).sum_lanes()
+
+
+@define_intrinsic(types.none(int64, int64, int64, float32, int64, int64))
+def update_rows(builder, features_address, values_address, pairs_end, step, count_increment, dither_seed):
+    """Add `step * value / sqrt(count + _COUNT_OFFSET)`, which has DITHER_BITS fractional bits, to each weight."""
+    values = load_lanes(builder, values_address)
+    counts = ((values & 0xFFFF) + count_increment).clamp(0, _MAX_COUNT)
+    # This is `estimate_inverse_root`.
+    bits = (counts + _COUNT_OFFSET).convert("sitofp", FLOAT_LANES).convert("bitcast", INTEGER_LANES)
+    inverse_roots = (Lanes(builder, INVERSE_ROOT_BITS) - (bits >> 1)).convert("bitcast", FLOAT_LANES)
+    changes = inverse_roots.multiply_floats(step).convert("fptosi", INTEGER_LANES)
+    dithers = load_lanes(builder, features_address) + dither_seed & (1 << DITHER_BITS) - 1
+    weights = (values >> 16) + ((changes << _compute_value_shifts(builder, pairs_end)) + dithers >> DITHER_BITS)
+    (weights.clamp(-_MAX_WEIGHT, _MAX_WEIGHT) << 16 | counts).store(values_address)
+
+
+@define_intrinsic(types.none(int64, int64, int64))
+def put_rows(builder, rows_address, features_address, values_address):
+    """Write the rows back, from the last lane to the first, because only a feature's first occurrence has its row."""
+    for lane, address in _iterate_row_addresses(builder, rows_address, features_address, range(LANE_COUNT)[::-1]):
+        store_value(builder, address, load_value(builder, values_address, INT32, 4 * lane))
