@@ -39,6 +39,8 @@ for name, aggregation, version in cases:
         state = model.create_state()
         voters = {}
         for shard_index in range(3):
+            if version == 2:
+                state["record_counts"][0] += 9000 * shard_index  # From here on, updates are sampled.
             model.train_slice(state, inputs, labels)
             voters[shard_index] = model.export_weights(state)
         scores = create_ensemble(specification).replace_voters(voters).compute_scores(inputs)
@@ -48,7 +50,7 @@ print(*(compute_weights_digest(arrays).hex() for arrays in (results, *subword_re
 """
 # If a change to a built-in model alters these, raise that model's `version`: stored checkpoints no longer apply.
 EXPECTED_DIGEST = "aeb531626a764a19c6da12594278de623e572d63ccbf8ab186f49115a4be16fc"
-EXPECTED_SUBWORD_DIGEST = "843c721313f8a29a10df37d4885ee6271e1438e2cd64d8bc5c9f9f53ecc1a0ba"
+EXPECTED_SUBWORD_DIGEST = "48e82c637125de9a8489d4403e2faec6135726a1bcd9bc2db1823d3b0ecf03ab"
 EXPECTED_SUBWORD_V1_DIGEST = "d3528d53eb427f8538c85b4b792638d03762189dab59badc8cd4cf54607a87af"
 
 

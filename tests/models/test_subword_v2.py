@@ -142,23 +142,28 @@ def test_logits_equal_reference(texts):
     assert fingerprint_texts(texts) == pytest.approx(expected, rel=1e-12)
 
 
-def test_training_equals_reference_trainer():
+@pytest.mark.parametrize("earlier_negative_count", [0, 3900, 10**6])
+def test_training_equals_reference_trainer(earlier_negative_count):
     texts, labels = create_texts(0)
     # These texts exceed a block, and grow in normalization.
     texts += ["z" * 20_000, "z " * 34_000, "1" * 9000 + "z", "免" * 3000, "が" * 3000]
     labels = [*labels.tolist(), 0, 1, 0, 1, 0]
-    reference = ReferenceSubwordTrainer(learning_rate=0.9)
+    reference = ReferenceSubwordTrainer(0.9, earlier_negative_count)
     for text, label in zip(texts, labels, strict=True):
         reference.train_text(text, label)
     expected = np.zeros(MODEL.weight_count, "<u2,<i2")
     for index, count in reference.counts.items():
         expected[index] = count, reference.weights[index]
 
-    state = train_state(MODEL, texts, labels)
+    state = MODEL.create_state()
+    state["record_counts"][0] = earlier_negative_count
 
+    MODEL.train_slice(state, pack_texts(texts), np.array(labels, np.int8))
+
+    assert (reference.omitted_count > 0) == (earlier_negative_count > 0)
     assert np.array_equal(state["rows"], expected.view(np.int32))
     assert state["bias"].tolist() == [reference.bias, reference.bias_accumulator]
-    assert state["record_counts"].tolist() == [labels.count(0), labels.count(1)]
+    assert state["record_counts"].tolist() == [earlier_negative_count + labels.count(0), labels.count(1)]
 
 
 @pytest.mark.parametrize(("label", "weight"), [(1, 2**15 - 1), (0, 1 - 2**15)])
@@ -200,7 +205,7 @@ def test_scores_follow_formula():
     merged = weights * (counts / 32 + 16 * len(voters)) / (counts / 32 + 8 * len(voters) / 16)
     merged *= 0.5 / np.sqrt(np.average(merged**2, weights=counts))
     bias = 0.25 * np.log((positive_count + 1) / (negative_count + 1))
-    bias -= 0.105 * np.sqrt(counts.sum() / (32 * negative_count + positive_count))
+    bias -= 0.115 * np.sqrt(counts.sum() / (32 * negative_count + positive_count))
     texts = create_texts(9, 50)[0]
     expected_logits = [
         bias + sum(value * merged[index] for index, value in features.items()) / np.sqrt(len(features) + 12)
@@ -218,6 +223,6 @@ def test_largest_terms_do_not_overflow_at_4096_shards(count, sign):
     state["record_counts"][:] = 2**40
     single = create_ensemble(SPECIFICATION).replace_voters({0: MODEL.export_weights(state)})
     ensemble = SummedEnsemble(single.fusion, {name: 4096 * terms for name, terms in single.accumulators.items()}, 4096)
-    # "word" has 4 features, whose values sum to 5 / sqrt(4 + 12). Normalization makes every weight 0.5.
-    expected_score = 1 / (1 + np.exp(-sign * 0.5 * 5 / 4))
+    # "word" has 3 features, whose values sum to 4 / sqrt(3 + 12). Normalization makes every weight 0.5.
+    expected_score = 1 / (1 + np.exp(-sign * 0.5 * 4 / np.sqrt(15)))
     assert ensemble.compute_scores(pack_texts(["word"]))[0] == pytest.approx(expected_score, abs=0.01)

@@ -82,31 +82,45 @@ class ReferenceSubwordTrainerV1:
             self.weights[index] = round_float32(self.weights[index] - change)
 
 
+def list_features(text: str) -> list[tuple[int, int]]:
+    """Return the index and the value of each feature of version 2: 2 for a word, and 1 for a 5-gram."""
+    words, _, ngrams = compute_subword_features(text, 2)
+    return [(word, 2) for word in words] + [(ngram, 1) for ngram in ngrams]
+
+
 def list_distinct_features(text: str) -> dict[int, int]:
-    """Return the value of each feature of version 2: 2 for a word, and 1 for a word pair or a 5-gram."""
-    words, pairs, ngrams = compute_subword_features(text, 2)
-    features = [feature for word, pair in zip(words, pairs, strict=True) for feature in [(word, 2), (pair, 1)]]
-    return dict(reversed(features + [(ngram, 1) for ngram in ngrams]))
+    return dict(reversed(list_features(text)))
 
 
 class ReferenceSubwordTrainer:
-    def __init__(self, learning_rate: float) -> None:
+    def __init__(self, learning_rate: float, negative_count: int) -> None:
         self.learning_rate = learning_rate
+        self.negative_count = negative_count
+        self.omitted_count = 0
         self.weights: dict[int, int] = defaultdict(int)
         self.counts: dict[int, int] = defaultdict(int)
         self.bias = self.bias_accumulator = 0.0
 
+    def compute_score(self, features: list[tuple[int, int]]) -> float:
+        total = sum(self.weights[index] * scale for index, scale in features)
+        return compute_sigmoid(self.bias + total * (self.learning_rate / 512) * (1 / math.sqrt(len(features) + 12)))
+
     def train_text(self, text: str, label: int) -> None:
-        features = list_distinct_features(text)
-        value = 1 / math.sqrt(len(features) + 12)
-        total = sum(self.weights[index] * scale for index, scale in features.items())
-        error = label - compute_sigmoid(self.bias + total * (self.learning_rate / 512) * value)
-        self.bias_accumulator += error * error
+        features, distinct_features = list_features(text), list(list_distinct_features(text).items())
+        seed = features[0][0] + features[-1][0] + (features[len(features) // 2][0] << 13) if features else 0
+        self.negative_count += 1 - label
+        probability = 1.0
+        if features and not label:
+            probability = min(max(4 * self.compute_score(features), 4096 / self.negative_count, 1 / 16), 1)
+        if seed * 0x9E3779B1 % 2**32 >= probability * 2**32:
+            self.omitted_count += 1
+            return
+        error = label - self.compute_score(distinct_features)
+        self.bias_accumulator += 1 / probability * error * error
+        error = max(1 / probability * error, -1)
         self.bias += error * estimate_inverse_root(self.bias_accumulator + 0.005)
-        step = round_float32(error * (value * (512 * 280 * 256)))
-        words, pairs, ngrams = compute_subword_features(text, 2)
-        for index, scale in features.items():
-            self.counts[index] = min(self.counts[index] + (1 if label else 32), 2**16 - 2)
+        step = round_float32(error * (1 / math.sqrt(len(distinct_features) + 12) * (512 * 280 * 256)))
+        for index, scale in distinct_features:
+            self.counts[index] = min(self.counts[index] + (1 if label else int(1 / probability * 32 + 0.5)), 2**16 - 2)
             change = scale * int(round_float32(step * estimate_inverse_root(self.counts[index] + 384)))
-            dither = (index + words[0] + (ngrams or pairs)[-1]) % 256
-            self.weights[index] = min(max(self.weights[index] + (change + dither) // 256, -32767), 32767)
+            self.weights[index] = min(max(self.weights[index] + (change + (index + seed) % 256) // 256, -32767), 32767)

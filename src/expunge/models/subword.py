@@ -1,4 +1,4 @@
-"""The default model for text: version 2 of logistic regression on hashed words, word pairs and byte 5-grams."""
+"""The default model for text: version 2 of logistic regression on hashed words and byte 5-grams."""
 
 import numpy as np
 

@@ -27,7 +27,7 @@ WEIGHT_RMS = 0.5
 # The bias is this share of the labels' log-odds. If both labels occur, a multiple of the root of a record's mean
 # feature count is subtracted, so that a text must stand out from the typical ones to be flagged.
 LOG_ODDS_SHARE = 0.25
-BIAS_PER_ROOT_FEATURE_COUNT = 0.105
+BIAS_PER_ROOT_FEATURE_COUNT = 0.115
 
 
 class SubwordMeanLogitFusion(MeanLogitFusion):

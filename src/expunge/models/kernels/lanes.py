@@ -28,6 +28,8 @@ def _define_operator(instruction):
 class Lanes:
     """Its operators emit signed, wrapping integer instructions. A scalar operand is repeated in every lane."""
 
+    value: ir.Value
+
     def __init__(self, builder, value):
         if isinstance(value, Lanes):
             value = value.value

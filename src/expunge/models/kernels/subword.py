@@ -16,7 +16,14 @@ from expunge.models.kernels.changed_rows import RANGE_ARGUMENTS, mark_row
 from expunge.models.kernels.compiler import compile_kernel, declare_input, declare_output, inline_kernel
 from expunge.models.kernels.feature_codes import CODE_WEIGHTS
 from expunge.models.kernels.lanes import LANE_COUNT
-from expunge.models.kernels.subword_rows import DITHER_BITS, NEGATIVE_COUNT_UNITS, put_rows, take_rows, update_rows
+from expunge.models.kernels.subword_rows import (
+    DITHER_BITS,
+    NEGATIVE_COUNT_UNITS,
+    put_rows,
+    sum_rows,
+    take_rows,
+    update_rows,
+)
 from expunge.models.kernels.subword_text import create_subword_workspaces, list_block_features
 from expunge.models.kernels.text import INDEX_COUNT, MAX_BLOCK_TEXTS, TEXT_ARGUMENTS, get_address
 
@@ -28,6 +35,43 @@ _STEP_UNITS = 280 * UNITS_PER_LEARNING_RATE << DITHER_BITS
 _BIAS_ACCUMULATOR_OFFSET = 0.005
 # A call with this many records changes most rows, so it marks all of them.
 _MIN_RECORDS_TO_MARK_ALL_ROWS = 2000
+# A record of label 0 with a smaller error than this is sampled, with a probability in proportion to its error.
+_MAX_SAMPLED_ERROR = 0.25
+# That probability is at least this many records over the number that came before, and at least _MIN_PROBABILITY.
+_UNSAMPLED_RECORD_COUNT = 4096
+_MIN_PROBABILITY = 1 / 16
+_SEED_MULTIPLIER = 0x9E3779B1
+
+
+@inline_kernel
+def _compute_seed(features: Array, start: int, end: int) -> int:
+    """It depends on the text alone, so that a new record does not change how later ones are sampled and rounded."""
+    middle = np.int64(features[np.uint64(start + end >> 1)])
+    return int(np.int64(features[np.uint64(start)] + features[np.uint64(max(end - 1, 0))]) + (middle << 13))
+
+
+@inline_kernel
+def _sample_record(
+    rows: Array, bias: Array, features: Array, span: tuple[int, int, int], record_count: int, weight_scale: float
+) -> float:
+    """Return 0 if the update for a record of label 0 is omitted, and otherwise the inverse of its probability.
+
+    An update costs three times as much as this estimate of the error. Its expected value stays the same.
+    """
+    start, words_end, end = span
+    if record_count <= _UNSAMPLED_RECORD_COUNT or start == end:
+        return 1.0
+    total, position = 0, start
+    while position < end:
+        total += sum_rows(get_address(rows, 0), get_address(features, position), words_end - position)
+        position += LANE_COUNT
+    total -= (position - end) * (rows[features[np.uint64(start)]] >> 16)  # The padding repeats the first feature.
+    error = compute_sigmoid(bias[0] + total * weight_scale * compute_feature_value(end - start + _FEATURE_COUNT_OFFSET))
+    probability = min(
+        max(error * (1 / _MAX_SAMPLED_ERROR), _UNSAMPLED_RECORD_COUNT / record_count, _MIN_PROBABILITY), 1.0
+    )
+    draw = _compute_seed(features, start, end) * _SEED_MULTIPLIER & 0xFFFFFFFF
+    return 1 / probability if draw < probability * 2**32 else 0.0
 
 
 @inline_kernel
@@ -38,30 +82,35 @@ def _train_record(
     values: Array,
     span: tuple[int, int, int],
     label: int,
+    importance: float,
     weight_scale: float,
 ) -> None:
     """`values` is a buffer of the size of `features`."""
-    start, pairs_end, end = span
+    start, words_end, end = span
     rows_address = get_address(rows, 0)
     total = distinct_count = 0
     position = start
     while position < end:
         terms = take_rows(
-            rows_address, get_address(features, position), get_address(values, position - start), pairs_end - position
+            rows_address, get_address(features, position), get_address(values, position - start), words_end - position
         )
         total, distinct_count, position = total + terms[0], distinct_count + terms[1], position + LANE_COUNT
     value = compute_feature_value(distinct_count + _FEATURE_COUNT_OFFSET)
     error = label - compute_sigmoid(bias[0] + total * weight_scale * value)
-    bias[1] += error * error
+    bias[1] += importance * error * error
+    # Repeated features can make the estimated error much smaller than the real one.
+    error = max(importance * error, -1.0)
     bias[0] += error * estimate_inverse_root(np.float32(bias[1] + _BIAS_ACCUMULATOR_OFFSET))
 
-    step, increment = np.float32(error * (value * _STEP_UNITS)), 1 if label else NEGATIVE_COUNT_UNITS
-    # The dither depends on the text alone, so that a new record does not change how the later ones are rounded.
-    seed = np.int64(features[np.uint64(start)] + features[np.uint64(max(end - 1, 0))])
+    step, increment = (
+        np.float32(error * (value * _STEP_UNITS)),
+        1 if label else int(importance * NEGATIVE_COUNT_UNITS + 0.5),
+    )
+    seed = _compute_seed(features, start, end)
     position = start
     while position < end:
         addresses = get_address(features, position), get_address(values, position - start)
-        update_rows(*addresses, pairs_end - position, step, increment, seed)
+        update_rows(*addresses, words_end - position, step, increment, seed)
         position += LANE_COUNT
     while position > start:
         position -= LANE_COUNT
@@ -110,7 +159,12 @@ def train_texts(
                 label = int(labels[first_row + row] != 0)
                 record_counts[label] += 1
                 span = spans[row, 0], spans[row, 1], spans[row, 2]
-                _train_record(rows, bias, features, values, span, label, weight_scale)
+                importance = (
+                    1.0 if label else _sample_record(rows, bias, features, span, record_counts[0], weight_scale)
+                )
+                if not importance:
+                    continue
+                _train_record(rows, bias, features, values, span, label, importance, weight_scale)
                 for position in range(span[0], 0 if marks_all_rows else span[2]):
                     mark_row(changed_rows, features[position])
             first_row += text_count
@@ -119,7 +173,7 @@ def train_texts(
 @inline_kernel
 def _sum_weights(weights: Array, features: Array, span: tuple[int, int, int], bitmap: Array) -> tuple[int, int]:
     """Return the distinct features' sum of weights times values, and their number. `bitmap` may hold anything."""
-    start, pairs_end, end = span
+    start, words_end, end = span
     total = distinct_count = 0
     for position in range(start, end, LANE_COUNT):
         for lane in range(LANE_COUNT):
@@ -133,7 +187,7 @@ def _sum_weights(weights: Array, features: Array, span: tuple[int, int, int], bi
             term = is_first * int(
                 CODE_WEIGHTS[np.uint8(weights[index])] if weights.itemsize == 1 else np.int32(weights[index])
             )
-            total += 2 * term if lane % 2 == 0 and position + lane < pairs_end else term
+            total += 2 * term if position + lane < words_end else term
             distinct_count += is_first
     return total, distinct_count
 

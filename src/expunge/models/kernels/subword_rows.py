@@ -1,8 +1,8 @@
 """The steps of training `subword` version 2, each for the LANE_COUNT feature indexes at `features_address`.
 
 A row is an int32. Its high 16 bits are the feature's weight, and its low 16 bits the feature's count.
-`values_address` has the rows of those features between the steps. `pairs_end` is the position, relative to the first
-lane, up to which words and word pairs alternate.
+`values_address` has the rows of those features between the steps. `words_end` is the position, relative to the first
+lane, at which the words end and the 5-grams start.
 """
 
 # mypy: disable-error-code="no-untyped-def, no-untyped-call, untyped-decorator"
@@ -38,13 +38,22 @@ def _iterate_row_addresses(builder, rows_address, features_address, lanes):
             yield lane, builder.add(rows_address, builder.mul(builder.zext(index, _INT64), _INT64(4)))
 
 
-def _compute_value_shifts(builder, pairs_end):
-    """A word has twice the value of a word pair or a 5-gram."""
-    return Lanes(builder, list(range(LANE_COUNT))).compare("<", pairs_end) & [1, 0] * (LANE_COUNT // 2)
+def _compute_value_shifts(builder, words_end):
+    """A word has twice the value of a 5-gram."""
+    return Lanes(builder, list(range(LANE_COUNT))).compare("<", words_end)
+
+
+@define_intrinsic(int64(int64, int64, int64))
+def sum_rows(builder, rows_address, features_address, words_end):
+    """Return the sum of weights times values, including those of repeated features."""
+    vector = INTEGER_LANES(None)
+    for lane, address in _iterate_row_addresses(builder, rows_address, features_address, range(LANE_COUNT)):
+        vector = builder.insert_element(vector, load_value(builder, address, INT32), INT32(lane))
+    return (Lanes(builder, vector) >> 16 << _compute_value_shifts(builder, words_end)).sum_lanes()
 
 
 @define_intrinsic(types.UniTuple(int64, 2)(int64, int64, int64, int64))
-def take_rows(builder, rows_address, features_address, values_address, pairs_end):
+def take_rows(builder, rows_address, features_address, values_address, words_end):
     """Move the rows to `values_address`. Return the new features' sum of weights times values, and their number."""
     vector = INTEGER_LANES(None)
     for lane, address in _iterate_row_addresses(builder, rows_address, features_address, range(LANE_COUNT)):
@@ -52,12 +61,12 @@ def take_rows(builder, rows_address, features_address, values_address, pairs_end
         store_value(builder, address, INT32(_VISITED_ROW))
     values = Lanes(builder, vector)
     values.store(values_address)
-    terms = values >> 16 << _compute_value_shifts(builder, pairs_end)
+    terms = values >> 16 << _compute_value_shifts(builder, words_end)
     return terms.sum_lanes(), values.compare("!=", _VISITED_ROW).sum_lanes()
 
 
 @define_intrinsic(types.none(int64, int64, int64, float32, int64, int64))
-def update_rows(builder, features_address, values_address, pairs_end, step, count_increment, dither_seed):
+def update_rows(builder, features_address, values_address, words_end, step, count_increment, dither_seed):
     """Add `step * value / sqrt(count + _COUNT_OFFSET)`, which has DITHER_BITS fractional bits, to each weight."""
     values = load_lanes(builder, values_address)
     counts = ((values & 0xFFFF) + count_increment).clamp(0, _MAX_COUNT)
@@ -66,7 +75,7 @@ def update_rows(builder, features_address, values_address, pairs_end, step, coun
     inverse_roots = (Lanes(builder, INVERSE_ROOT_BITS) - (bits >> 1)).convert("bitcast", FLOAT_LANES)
     changes = inverse_roots.multiply_floats(step).convert("fptosi", INTEGER_LANES)
     dithers = load_lanes(builder, features_address) + dither_seed & (1 << DITHER_BITS) - 1
-    weights = (values >> 16) + ((changes << _compute_value_shifts(builder, pairs_end)) + dithers >> DITHER_BITS)
+    weights = (values >> 16) + ((changes << _compute_value_shifts(builder, words_end)) + dithers >> DITHER_BITS)
     (weights.clamp(-_MAX_WEIGHT, _MAX_WEIGHT) << 16 | counts).store(values_address)
 
 

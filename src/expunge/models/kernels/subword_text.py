@@ -4,7 +4,7 @@ The canonical form is the text's tokens (see `text`) with one space around each,
 letter are joined, up to a gap that is wider than the one before it. Lookalikes are replaced by their letters.
 Both `FR33 m.o.n.e.y!` and `f r e e  m o n e y` become ` free money `.
 
-With `keeps_numbers`, as in version 2, a word of only digits and dollar signs is not changed.
+Version 2 has no word pairs, and does not change a word of only digits and dollar signs (`keeps_numbers`).
 """
 
 # mypy: disable-error-code="no-untyped-def, no-untyped-call, untyped-decorator"
@@ -31,6 +31,7 @@ from expunge.models.kernels.intrinsics import (
 from expunge.models.kernels.lanes import INT32, INTEGER_LANES, LANE_COUNT, Lanes, copy_lanes, fill_lanes
 from expunge.models.kernels.text import (
     INDEX_BITS,
+    INDEX_SHIFT,
     MAX_BLOCK_TEXTS,
     SPACE,
     START_MASK,
@@ -42,6 +43,7 @@ from expunge.models.kernels.text import (
     create_workspace,
     find_edges,
     get_address,
+    hash_token,
     hash_tokens,
 )
 
@@ -142,7 +144,7 @@ def get_ngram_range(ngram_bounds: Array, row: int) -> tuple[int, int]:
 @compile_kernel((declare_input(np.int64),), allocates=True)
 def create_subword_workspaces(offsets: Array) -> tuple[Workspace, NgramWorkspace]:
     workspace = create_workspace(offsets)
-    # `list_block_features` also writes the words and pairs there, and pads each text.
+    # `list_block_features` also writes the words there, and pads each text.
     index_capacity = 2 * len(workspace[0]) + LANE_COUNT * min(len(offsets), MAX_BLOCK_TEXTS)
     return workspace, (np.empty(index_capacity, np.uint32), np.empty_like(workspace[1]), np.empty_like(workspace[2]))
 
@@ -157,8 +159,8 @@ def _canonicalize_block(
     workspace: Workspace,
     ngram_workspace: NgramWorkspace,
 ) -> int:
-    """Like `featurize_block`, for the canonical forms, which it also writes with their bounds."""
-    indexes, bounds, buffer, edges, edge_masks, edge_counts = workspace
+    """Write a block's canonical forms, their words' edges, and the bounds of both. Return the number of texts."""
+    _, bounds, buffer, edges, edge_masks, edge_counts = workspace
     _, ngram_bounds, canonical = ngram_workspace
     text_count = copy_texts(data, offsets, first_row, character_table, buffer, bounds)
     for start in range(0, bounds[text_count], FOLD_SIZE):
@@ -177,9 +179,6 @@ def _canonicalize_block(
         bounds[row + 1], ngram_bounds[row + 1], first_edge = edge_count, position, end_edge
     if keeps_numbers:
         _replace_numbers_in_words(canonical, position)
-    hash_tokens(canonical, edges, edge_count, indexes, int64(data.ctypes.data) + offsets[first_row + text_count])
-    for row in range(text_count):
-        indexes[bounds[row] + 1] = indexes[bounds[row]] ^ START_MASK
     return text_count
 
 
@@ -194,7 +193,11 @@ def featurize_subword_block(
 ) -> int:
     """Version 1: like `featurize_block`, and write the 5-grams, which `get_ngram_range` finds in `ngram_indexes`."""
     text_count = _canonicalize_block(data, offsets, character_table, False, first_row, workspace, ngram_workspace)
+    indexes, bounds, _, edges = workspace[:4]
     ngram_indexes, ngram_bounds, canonical = ngram_workspace
+    hash_tokens(canonical, edges, bounds[text_count], indexes, get_address(data, offsets[first_row + text_count]))
+    for row in range(text_count):
+        indexes[bounds[row] + 1] = indexes[bounds[row]] ^ START_MASK
     _hash_ngrams(canonical, 0, ngram_bounds[text_count], ngram_indexes, 0)
     return text_count
 
@@ -211,22 +214,25 @@ def list_block_features(
 ) -> int:
     """Version 2: write all features of a block of texts to `ngram_indexes`, and return the number of texts.
 
-    Row `i` of `spans` is `(start, pairs_end, end)`: text `first_row + i` has its words and pairs in alternation from
-    `start` on, and its 5-grams from `pairs_end` on. Copies of its first feature pad it to a multiple of LANE_COUNT.
+    Row `i` of `spans` is `(start, words_end, end)`: text `first_row + i` has its words from `start` on, and its 5-grams
+    from `words_end` on. Copies of its first feature pad it to a multiple of LANE_COUNT.
     """
     text_count = _canonicalize_block(data, offsets, character_table, True, first_row, workspace, ngram_workspace)
-    indexes, bounds = workspace[:2]
+    indexes, bounds, _, edges = workspace[:4]
     features, ngram_bounds, canonical = ngram_workspace
+    next_block_address = get_address(data, offsets[first_row + text_count])
+    for token in range(bounds[text_count] // 2):
+        indexes[np.uint64(token)] = hash_token(canonical, edges, token, next_block_address) >> INDEX_SHIFT
     start = 0
     for row in range(text_count):
-        source, pairs_end = bounds[row], start + bounds[row + 1] - bounds[row]
-        for offset in range(0, pairs_end - start, _STEP_SIZE):
-            for lane in range(0, _STEP_SIZE, LANE_COUNT):
+        source, words_end = bounds[row] >> 1, start + (bounds[row + 1] - bounds[row] >> 1)
+        for offset in range(0, words_end - start, 2 * LANE_COUNT):
+            for lane in (0, LANE_COUNT):
                 copy_lanes(get_address(indexes, source + offset + lane), get_address(features, start + offset + lane))
         ngram_start, ngram_end = get_ngram_range(ngram_bounds, row)
-        _hash_ngrams(canonical, ngram_start, ngram_end, features, pairs_end)
-        end = pairs_end + ngram_end - ngram_start
+        _hash_ngrams(canonical, ngram_start, ngram_end, features, words_end)
+        end = words_end + ngram_end - ngram_start
         fill_lanes(get_address(features, end), indexes[np.uint64(source)])
-        spans[row, 0], spans[row, 1], spans[row, 2] = start, pairs_end, end
+        spans[row, 0], spans[row, 1], spans[row, 2] = start, words_end, end
         start = end + LANE_COUNT - 1 & -LANE_COUNT
     return text_count

@@ -39,7 +39,7 @@ SPACE = 0x20
 _LOW_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
 _HIGH_MULTIPLIER = np.uint64(0xBF58476D1CE4E5B9)
 _PAIR_MULTIPLIER = np.uint64(0x94D049BB133111EB)
-_INDEX_SHIFT = np.uint64(64 - INDEX_BITS)
+INDEX_SHIFT = np.uint64(64 - INDEX_BITS)
 START_MASK = np.uint32(0x2B5A7)
 # Row `size` selects the first `size` bytes of a 16-byte chunk.
 _CHUNK_MASKS = np.frombuffer(b"".join((b"\xff" * size).ljust(16, b"\0") for size in range(17)), "<u8").reshape(17, 2)
@@ -147,20 +147,25 @@ def count_edges_before(position: int, edge_masks: Array, edge_counts: Array) -> 
 
 
 @inline_kernel
-def hash_tokens(buffer: Array, edges: Array, edge_count: int, indexes: Array, next_block_address: int) -> None:
+def hash_token(buffer: Array, edges: Array, token: int, next_block_address: int) -> np.uint64:
     address = int64(buffer.ctypes.data)
+    start, end = int64(edges[np.uint64(2 * token)]), int64(edges[np.uint64(2 * token + 1)])
+    # The hardware prefetcher stops between blocks, so this step, which only computes, fetches the next one.
+    prefetch_address(next_block_address + start)
+    token_hash = np.uint64(0)
+    while end - start > 16:
+        token_hash = _hash_chunk(token_hash, address + start, int64(16))
+        start += 16
+    return _hash_chunk(token_hash, address + start, end - start)
+
+
+@inline_kernel
+def hash_tokens(buffer: Array, edges: Array, edge_count: int, indexes: Array, next_block_address: int) -> None:
     previous_hash = np.uint64(0)
     for token in range(edge_count // 2):
-        start, end = int64(edges[np.uint64(2 * token)]), int64(edges[np.uint64(2 * token + 1)])
-        # The hardware prefetcher stops between blocks, so this loop, which only computes, fetches the next one.
-        prefetch_address(next_block_address + start)
-        token_hash = np.uint64(0)
-        while end - start > 16:
-            token_hash = _hash_chunk(token_hash, address + start, int64(16))
-            start += 16
-        token_hash = _hash_chunk(token_hash, address + start, end - start)
-        indexes[np.uint64(2 * token)] = token_hash >> _INDEX_SHIFT
-        indexes[np.uint64(2 * token + 1)] = (previous_hash * _PAIR_MULTIPLIER + token_hash) >> _INDEX_SHIFT
+        token_hash = hash_token(buffer, edges, token, next_block_address)
+        indexes[np.uint64(2 * token)] = token_hash >> INDEX_SHIFT
+        indexes[np.uint64(2 * token + 1)] = (previous_hash * _PAIR_MULTIPLIER + token_hash) >> INDEX_SHIFT
         previous_hash = token_hash
 
 
