@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import math
 import random
 import socket
@@ -284,6 +285,22 @@ async def test_overload_that_makes_every_call_late_reads_no_model_twice_on_a_nod
     await asyncio.wait_for(asyncio.gather(*map(retry_sum, range(STORE_COUNT))), 120)
     assert len(reads) > SHARD_COUNT
     assert (max(reads.values()), max(peak_counts.values())) == (1, 2)
+
+
+@pytest.mark.parametrize("degraded_count", [3, 5])
+async def test_models_stay_with_their_owners_however_many_nodes_are_degraded(shards, monkeypatch, degraded_count):
+    disable_timeouts(monkeypatch)
+    monkeypatch.setattr("expunge.transport.peer_table.MIN_AVOIDANCE_SECONDS", 600)
+    ranking, reads = shards.cluster.rank_indexes(shards.voters[0].reference.key), []
+    for pool, index in itertools.product(shards.pools.values(), ranking[:degraded_count]):
+        pool.peers.report_degraded(shards.cluster.nodes[index], "reducer")
+
+    async def record_read(node_name, key):
+        reads.append(int(node_name.removeprefix("node-")) in shards.cluster.rank_indexes(key)[:3])
+
+    intercept_reads(monkeypatch, record_read)
+    await shards.check_sums()
+    assert reads == [True] * SHARD_COUNT
 
 
 async def test_next_sum_reads_only_the_changed_models_and_calls_only_their_owners(shards, monkeypatch):

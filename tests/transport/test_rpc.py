@@ -1,5 +1,6 @@
 import asyncio
 import random
+import socket
 from collections.abc import AsyncIterator, Iterator
 from contextlib import ExitStack
 from datetime import timedelta
@@ -12,6 +13,7 @@ from expunge.cluster.ports import reserve_ports
 from expunge.config import NodeConfig, TlsConfig
 from expunge.errors import ExpungeError, InvalidInputError, NotLeaderError, UnavailableError
 from expunge.protocol import GetLedgerHead, JobAssignment, PollJobs, ReleasePin, RemoveNode, RequestAudit
+from expunge.transport import rpc
 from expunge.transport.frames import FrameProtocol, encode_body
 from expunge.transport.rpc import BulkRead, BulkRequest, RpcPool, RpcServer
 from tests.support.waiting import wait_until_async
@@ -158,6 +160,22 @@ async def test_replies_that_wait_for_a_slow_link_are_dropped_when_their_reads_ar
     await last_call
     assert len(received_sizes) < 50
     await pool.close()
+
+
+async def test_reads_from_a_silent_peer_end_long_before_their_timeout_until_it_answers(port, monkeypatch):
+    monkeypatch.setattr(rpc, "_READ_CHECK_SECONDS", 0.01)
+    monkeypatch.setattr(rpc, "_SILENT_PING_COUNT", 1)
+    pool, server = RpcPool("token", None), RpcServer("token", None, {ReadZeros: lambda _: asyncio.sleep(0, b"")})
+    with socket.create_server((HOST, port)):
+        with pytest.raises(UnavailableError, match="was closed"):
+            await pool.call(HOST, port, ReadZeros(0), 600)
+        with pytest.raises(UnavailableError, match="answers no ping"):
+            await pool.call(HOST, port, ReadZeros(0), 600)
+    await server.start(HOST, port)
+    await wait_until_async(lambda: not pool._silent_addresses)
+    assert await pool.call(HOST, port, ReadZeros(0), 60) == b""
+    await pool.close()
+    await server.close()
 
 
 async def test_pool_reconnects_after_a_restart(service: Service) -> None:

@@ -37,6 +37,8 @@ logger = logging.getLogger(__name__)
 
 Reply = TypeVar("Reply")
 Handler = Callable[[Any], Awaitable[Any]]
+# A peer's host and port, and whether the connection is for bulk calls.
+_Destination = tuple[str, int, bool]
 # By the name of the request's class.
 _Routes = dict[str, tuple[msgspec.msgpack.Decoder[Any], Handler]]
 
@@ -55,6 +57,10 @@ _CONNECT_TIMEOUT_SECONDS = 3
 _MAX_PENDING_BYTES = 128 * 1024**2
 _CALL_OVERHEAD_BYTES = 4096
 PING_TIMEOUT_SECONDS = 0.5
+# A BulkRead that is unanswered for this long starts pings. After that many have timed out, its peer counts as silent.
+_READ_CHECK_SECONDS = 1
+_SILENT_PING_COUNT = 4
+_MAX_PING_COUNT = 120
 
 
 class TokenRefusedError(UnavailableError, UnauthorizedError):
@@ -260,8 +266,9 @@ class _ServerConnection(FrameProtocol):
 class _ClientConnection(FrameProtocol):
     """Connects in the background. Calls wait until the transport accepts writes."""
 
-    def __init__(self, host: str, port: int, token: bytes, context: ssl.SSLContext | None) -> None:
+    def __init__(self, route: _Destination, token: bytes, context: ssl.SSLContext | None) -> None:
         super().__init__(MAX_BODY_BYTES)
+        host, port, _ = self.route = route
         self.is_reusable = True
         self._address = f"{host}:{port}"
         self._token = token
@@ -358,8 +365,11 @@ class RpcPool:
         self.peers = PeerTable(self.send_ping)
         self._token = token.encode()
         self._context = create_client_context(tls)
-        self._connections: dict[tuple[str, int, bool], _ClientConnection] = {}
+        self._connections: dict[_Destination, _ClientConnection] = {}
         self._open_connections: list[_ClientConnection] = []
+        self._watches: dict[Address, asyncio.Task[None]] = {}
+        # A BulkRead from one of these fails at once. A read of a lost object would otherwise wait for each in turn.
+        self._silent_addresses: set[Address] = set()
 
     async def call(self, host: str, port: int, request: Request[Reply], timeout_seconds: float) -> Reply:
         """Return the reply, or raise the handler's ExpungeError. A timeout or a lost connection is UnavailableError."""
@@ -385,19 +395,49 @@ class RpcPool:
         return True
 
     async def _send_request(self, host: str, port: int, request: Request[Reply], timeout_seconds: float) -> Reply:
+        address, is_read = (host, port), isinstance(request, BulkRead)
+        if is_read and address in self._silent_addresses:
+            raise UnavailableError(f"{host}:{port} answers no ping")
         route = (host, port, isinstance(request, BulkRequest))
         connection = self._connections.get(route)
         if connection is None or not connection.is_reusable:
-            connection = self._connections[route] = _ClientConnection(host, port, self._token, self._context)
+            connection = self._connections[route] = _ClientConnection(route, self._token, self._context)
             self._open_connections = [other for other in self._open_connections if not other.is_closed()]
             self._open_connections.append(connection)
         request_type: type = type(request)
-        is_read = isinstance(request, BulkRead)
-        body = await connection.call(request_type.__name__, encode_body(request), timeout_seconds, is_read)
+        loop = asyncio.get_running_loop()
+        check = loop.call_later(_READ_CHECK_SECONDS, self._start_watch, address, connection) if is_read else None
+        try:
+            body = await connection.call(request_type.__name__, encode_body(request), timeout_seconds, is_read)
+        finally:
+            if check is not None:
+                check.cancel()
         reply: Reply = _create_reply_decoder(request_type).decode(body)
         return reply
 
+    def _start_watch(self, address: Address, connection: _ClientConnection) -> None:
+        if address not in self._watches:
+            self._watches[address] = asyncio.create_task(self._watch_peer(address, connection))
+
+    async def _watch_peer(self, address: Address, connection: _ClientConnection) -> None:
+        """Return when the peer answers, refuses a connection, or sends data over a link that is too full for pings."""
+        loop, read_count = asyncio.get_running_loop(), connection.read_count
+        for ping_count in range(1, _MAX_PING_COUNT):
+            start_time = loop.time()
+            has_answered = await self.send_ping(address) or loop.time() < start_time + PING_TIMEOUT_SECONDS / 2
+            if has_answered or connection.read_count != read_count:
+                break
+            if ping_count == _SILENT_PING_COUNT:
+                self._silent_addresses.add(address)
+                for other in self._open_connections:
+                    if other.route == (*address, True):
+                        other.close()
+        self._silent_addresses.discard(address)
+        del self._watches[address]
+
     async def close(self) -> None:
+        for watch in self._watches.values():
+            watch.cancel()
         for connection in self._open_connections:
             connection.close()
         await asyncio.sleep(0)  # The transports release their sockets in the next iteration of the event loop.

@@ -19,7 +19,7 @@ from expunge.control.replicas import REPLICA_COUNT, compute_quorum_size, get_lay
 from expunge.errors import ExpungeError, UnavailableError, UnreadableModelsError
 from expunge.protocol import Reply, Request
 from expunge.services.sums.protocol import VoterSet
-from expunge.transport.peer_table import get_address
+from expunge.transport.peer_table import PeerState, get_address
 from expunge.transport.rpc import RpcPool
 
 logger = logging.getLogger(__name__)
@@ -108,7 +108,7 @@ class _Distribution(Generic[Item, Result]):
 
     async def run_round(self, rankings: Mapping[Item, Sequence[str]], round_count: int) -> list[Result]:
         """`round_count` rounds remain, including this one."""
-        assignments = self._assign_items(rankings)
+        assignments = self._assign_items(rankings, owner_count=round_count)
         calls = {name: asyncio.create_task(self._call_node(name, items)) for name, items in assignments.items()}
         try:
             await self._wait_for_calls(calls, is_last_round=round_count == 1)
@@ -126,11 +126,20 @@ class _Distribution(Generic[Item, Result]):
         finally:
             _cancel_tasks(calls.values())
 
-    def _assign_items(self, rankings: Mapping[Item, Sequence[str]]) -> dict[str, frozenset[Item]]:
+    def _assign_items(self, rankings: Mapping[Item, Sequence[str]], owner_count: int) -> dict[str, frozenset[Item]]:
+        """Work must not pile up on few nodes. So it leaves the owners only if they have failed, and a degraded node
+        only while those are a minority.
+        """
         states = {name: self._pool.peers.get_state(node, "reducer") for name, node in self._nodes.items()}
+        if 2 * sum(state is not PeerState.HEALTHY for state in states.values()) > len(states):
+            states = {name: state if state is PeerState.FAILED else PeerState.HEALTHY for name, state in states.items()}
         assignments = defaultdict(list)
         for item, names in rankings.items():
-            assignments[min(names, key=states.__getitem__) if states[names[0]] else names[0]].append(item)
+            if states[name := names[0]] is not PeerState.HEALTHY:
+                name = min(names[:owner_count], key=states.__getitem__)
+            if states[name] is PeerState.FAILED:
+                name = min(names, key=states.__getitem__)
+            assignments[name].append(item)
         return {name: frozenset(items) for name, items in assignments.items()}
 
     async def _call_node(self, name: str, items: frozenset[Item]) -> list[Result]:
