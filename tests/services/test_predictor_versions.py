@@ -19,6 +19,8 @@ from expunge.protocol import PollVersion, ReleasePredictor
 from expunge.services.clock import LEASE_CLOCK
 from expunge.services.predictor import scoring
 from expunge.services.predictor.batcher import WaitLimits
+from expunge.services.predictor.weight_sharing import open_shared_file
+from expunge.storage.objects import compute_digest
 from tests.support.fake_serving import (
     GRANTOR_NAMES,
     FakeControlPlane,
@@ -31,6 +33,16 @@ from tests.support.model_plugins import ByteModel
 from tests.support.waiting import wait_until_async
 
 UNFUSED = EnsembleConfig(aggregation="mean_probability")
+
+
+@pytest.fixture(autouse=True)
+def isolate_shared_models(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    """The predictor of a concurrent test with an equal model would otherwise pass it on, and nothing would be read."""
+
+    def open_private_file(digest: bytes, *arguments: Any) -> Any:
+        return open_shared_file(compute_digest(digest + bytes(tmp_path)), *arguments)
+
+    monkeypatch.setattr("expunge.services.predictor.model_loader.open_shared_file", open_private_file)
 
 
 async def test_pushed_drop_is_applied_and_confirmed_without_the_metadata_store(tmp_path: Path) -> None:

@@ -261,7 +261,7 @@ async def test_overload_that_makes_every_call_late_reads_no_model_twice_on_a_nod
     monkeypatch.setattr(reducer_client, "LEVEL_TIMEOUT_SECONDS", 0.01)
     monkeypatch.setattr(reducer_client, "MIN_SUMMED_BYTES_PER_SECOND", math.inf)
     monkeypatch.setattr(model_reads, "MAX_CONCURRENT_READ_COUNT", 2)
-    monkeypatch.setattr(server, "RETENTION_SECONDS", 600)
+    monkeypatch.setattr(server, "MODEL_RETENTION_SECONDS", 600)
     for index in range(STORE_COUNT):
         await shards.stop_reducer(index)
         await shards.start_reducer(index)
@@ -353,8 +353,8 @@ async def test_corrupt_copy_is_replaced_by_another_replica(shards):
 
 
 async def test_sums_and_models_leave_the_memory_after_their_sweep(shards, monkeypatch):
-    for module in (server, sum_service):
-        monkeypatch.setattr(module, "RETENTION_SECONDS", 0)
+    monkeypatch.setattr(server, "MODEL_RETENTION_SECONDS", 0)
+    monkeypatch.setattr(sum_service, "RETENTION_SECONDS", 0)
     await shards.check_sums()
     tainted_voters = list(shards.voters.values())
     del shards.voters[0]

@@ -45,7 +45,8 @@ class ModelReader(Generic[Model]):
             while queue:
                 voter = queue.pop()
                 with contextlib.suppress(ObjectUnavailableError):
-                    models[voter] = await self._models.get_result(voter, functools.partial(self._read_in_slot, voter))
+                    read = self._models.get_result(voter, functools.partial(self._read_in_slot, voter))
+                    models[voter] = await asyncio.shield(read)  # The next request probably needs the model too.
 
         await asyncio.gather(*(read_queued_models() for _ in range(min(len(queue), MAX_CONCURRENT_READ_COUNT))))
         if keys := [voter.reference.key for voter in voters if voter not in models]:

@@ -20,7 +20,7 @@ from expunge.protocol import Request
 from expunge.services.model_reads import ModelReader
 from expunge.services.node_ledger import EntryCache, NodeLedger, ReadCachedAncestors
 from expunge.services.reducer.known_voters import KnownVoters
-from expunge.services.reducer.sum_service import RETENTION_SECONDS, SumService
+from expunge.services.reducer.sum_service import SumService
 from expunge.services.store.concurrency import repeat_forever
 from expunge.services.sums.protocol import (
     EncodedStripe,
@@ -42,6 +42,8 @@ from expunge.transport.rpc import Handler, RpcPool, RpcServer
 LEDGER_FAN_OUT = 4
 MAINTENANCE_INTERVAL_SECONDS = 1
 STORE_TIMEOUT_SECONDS = 1
+# A model that no partial sum holds stays in memory for this long, so that an abandoned sum's retry finds it.
+MODEL_RETENTION_SECONDS = 8
 
 
 class Reducer:
@@ -87,7 +89,7 @@ class Reducer:
         await self._update_layout()
         self._ledger.cache_node = self._find_ledger_parent()
         self._entries.drop_old_entries()
-        self._models.drop_idle_models(RETENTION_SECONDS)
+        self._models.drop_idle_models(MODEL_RETENTION_SECONDS)
 
     async def _update_layout(self) -> None:
         """While this node's store is down, the last layout stays in use, and no purge can finish."""

@@ -1,19 +1,19 @@
 """Shares one computation among all concurrent requests for it, and keeps the most recently used results."""
 
 import asyncio
-import contextlib
 import time
+from collections import Counter
 from collections.abc import Callable, Coroutine, Hashable
 from typing import Any, Generic, TypeVar
 
-from expunge.errors import ExpungeError, OverloadedError
+from expunge.errors import OverloadedError
 
 Key = TypeVar("Key", bound=Hashable)
 Result = TypeVar("Result")
 
 
 class ResultCache(Generic[Key, Result]):
-    """A computation outlives its waiters, so that a retry finds its progress. An error is not kept."""
+    """A computation is cancelled with its last waiter, so abandoned work delays no other. An error is not kept."""
 
     def __init__(self, max_result_count: int, max_running_count: int) -> None:
         self.max_result_count = max_result_count
@@ -22,6 +22,7 @@ class ResultCache(Generic[Key, Result]):
         self.results: dict[Key, Result] = {}
         self._use_times: dict[Key, float] = {}
         self._tasks: dict[Key, asyncio.Task[Result]] = {}
+        self._waiter_counts: Counter[Key] = Counter()
 
     def close(self) -> None:
         for task in self._tasks.values():
@@ -38,8 +39,14 @@ class ResultCache(Generic[Key, Result]):
             if len(self._tasks) >= self.max_running_count:
                 raise OverloadedError(f"{self.max_running_count} other sums are in progress")
             self._tasks[key] = asyncio.create_task(compute_result())
-            self._tasks[key].add_done_callback(lambda _: self._finish_task(key))
-        return await asyncio.shield(self._tasks[key])
+        self._waiter_counts[key] += 1
+        try:
+            return self.store_result(key, await asyncio.shield(self._tasks[key]))
+        finally:
+            self._waiter_counts[key] -= 1
+            if not self._waiter_counts[key]:
+                del self._waiter_counts[key]
+                self._tasks.pop(key).cancel()
 
     def list_idle_keys(self, idle_seconds: float) -> list[Key]:
         return [key for key, use_time in self._use_times.items() if use_time + idle_seconds <= time.monotonic()]
@@ -47,10 +54,6 @@ class ResultCache(Generic[Key, Result]):
     def drop_result(self, key: Key) -> None:
         self.results.pop(key, None)
         self._use_times.pop(key, None)
-
-    def _finish_task(self, key: Key) -> None:
-        with contextlib.suppress(ExpungeError, asyncio.CancelledError):
-            self.store_result(key, self._tasks.pop(key).result())
 
     def store_result(self, key: Key, result: Result) -> Result:
         self.drop_result(key)
