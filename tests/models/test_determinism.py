@@ -50,7 +50,7 @@ print(*(compute_weights_digest(arrays).hex() for arrays in (results, *subword_re
 """
 # If a change to a built-in model alters these, raise that model's `version`: stored checkpoints no longer apply.
 EXPECTED_DIGEST = "aeb531626a764a19c6da12594278de623e572d63ccbf8ab186f49115a4be16fc"
-EXPECTED_SUBWORD_DIGEST = "48e82c637125de9a8489d4403e2faec6135726a1bcd9bc2db1823d3b0ecf03ab"
+EXPECTED_SUBWORD_DIGEST = "9c228938b1780e806848e893e8f6e3f81f78e8716c219149e204f98aa497eee7"
 EXPECTED_SUBWORD_V1_DIGEST = "d3528d53eb427f8538c85b4b792638d03762189dab59badc8cd4cf54607a87af"
 
 

@@ -56,6 +56,6 @@ class SubwordModel:
         return self.evaluate_inputs(weights["codes"], self.weight_scale, weights["bias"][0], False, inputs)
 
     def evaluate_inputs(self, weights: Array, scale: float, bias: float, as_probability: bool, inputs: Inputs) -> Array:
-        """Return the logit or the probability of each input. `weights` holds codes or int32, in units of `scale`."""
+        """Return the logit or the probability of each input. `weights` holds codes or integers, in units of `scale`."""
         check_inputs(inputs, 0)
         return subword.evaluate_texts(weights, scale, bias, as_probability, inputs[0], inputs[1], SKELETON_TABLE)

@@ -10,8 +10,13 @@ import numpy as np
 
 from expunge.models.base import Weights
 from expunge.models.fused_ensemble import Accumulators, ScoreFunction
-from expunge.models.kernels.count_weights import compute_log_odds, compute_normalizing_scale, scale_rare_weights
-from expunge.models.kernels.feature_codes import CODE_COUNTS, CODE_WEIGHTS, add_decoded_values
+from expunge.models.kernels.count_weights import (
+    compute_log_odds,
+    compute_normalizing_scale,
+    narrow_weights,
+    scale_rare_weights,
+)
+from expunge.models.kernels.feature_codes import CODE_WEIGHTS, add_decoded_rows
 from expunge.models.kernels.subword_rows import NEGATIVE_COUNT_UNITS
 from expunge.models.logistic_fusions import MeanLogitFusion, add_bias_term, check_weight_count
 from expunge.models.subword import SubwordModel
@@ -24,6 +29,8 @@ LOWER_COUNT_OFFSET = 8 * NEGATIVE_COUNT_UNITS
 _MERGED_UNITS = 64
 # The root mean square of the served weights, weighted by the counts.
 WEIGHT_RMS = 0.5
+# The unit of a served weight, which limits it to ±128.
+_SERVED_WEIGHT_SCALE = 2.0**-8
 # The bias is this share of the labels' log-odds. If both labels occur, a multiple of the root of a record's mean
 # feature count is subtracted, so that a text must stand out from the typical ones to be flagged.
 LOG_ODDS_SHARE = 0.25
@@ -34,7 +41,7 @@ class SubwordMeanLogitFusion(MeanLogitFusion):
     def add_terms(self, accumulators: Accumulators, weights: Weights, sign: int) -> None:
         check_weight_count(weights["codes"], SubwordModel.weight_count)
         add_bias_term(accumulators, weights, sign)
-        add_decoded_values(accumulators["weights"], weights["codes"], CODE_WEIGHTS, sign)
+        accumulators["weights"] += (sign * CODE_WEIGHTS).take(weights["codes"])
 
 
 class CountWeightedFusion:
@@ -55,8 +62,7 @@ class CountWeightedFusion:
     def add_terms(self, accumulators: Accumulators, weights: Weights, sign: int) -> None:
         check_weight_count(weights["codes"], self._model.weight_count)
         accumulators["record_counts"] += sign * weights["record_counts"]
-        add_decoded_values(accumulators["weights"], weights["codes"], CODE_WEIGHTS, sign)
-        add_decoded_values(accumulators["counts"], weights["codes"], CODE_COUNTS, sign)
+        add_decoded_rows(accumulators["weights"], accumulators["counts"], weights["codes"], sign)
 
     def merge_accumulators(self, accumulators: Accumulators, voter_count: int) -> ScoreFunction:
         counts, record_counts = accumulators["counts"], accumulators["record_counts"].tolist()
@@ -67,8 +73,10 @@ class CountWeightedFusion:
         gain = np.float32(_MERGED_UNITS / voter_count)
         scale_rare_weights(accumulators["weights"], counts, upper_offset, lower_offset, gain, weights)
         scale = compute_normalizing_scale(weights, counts, count_total, WEIGHT_RMS)
+        served_weights = np.empty(len(weights), np.int16)
+        narrow_weights(weights, np.float32(scale / _SERVED_WEIGHT_SCALE), served_weights)
         bias = LOG_ODDS_SHARE * compute_log_odds(*record_counts)
         if all(record_counts):
             mean_feature_count = count_total / (NEGATIVE_COUNT_UNITS * record_counts[0] + record_counts[1])
             bias -= BIAS_PER_ROOT_FEATURE_COUNT * math.sqrt(mean_feature_count)
-        return partial(self._model.evaluate_inputs, weights, scale, bias, True)
+        return partial(self._model.evaluate_inputs, served_weights, _SERVED_WEIGHT_SCALE, bias, True)

@@ -15,6 +15,7 @@ RATIO_PRIOR = 16
 _OUTPUT_UNITS = np.float32(16)
 _ROOT_HALF_BITS = np.int32(0x3F3504F3)
 _LN_2 = np.float32(0.6931472)
+_MAX_INT16 = np.float32(2**15 - 1)
 _ONE = np.float32(1)
 # The number of independent partial sums. It is part of the summation order, so it must not depend on the CPU.
 _LANE_COUNT = 256
@@ -53,6 +54,13 @@ def scale_rare_weights(
         count = np.float32(counts[index])
         factor = gain * (count + upper_offset) / (count + lower_offset)
         output[index] = np.int32(np.rint(np.float32(weight_sums[index]) * factor))
+
+
+@compile_kernel((declare_input(np.int32), float32, declare_output(np.int16)))
+def narrow_weights(weights: Array, gain: np.float32, output: Array) -> None:
+    """Write `gain * weights`, clamped to int16, of which twice as many fit the CPU cache."""
+    for index in range(len(output)):
+        output[index] = np.int32(np.rint(min(max(gain * np.float32(weights[index]), -_MAX_INT16), _MAX_INT16)))
 
 
 @compile_kernel((*[declare_input(np.int32)] * 3, float32, float32, float32, boolean, float32, declare_output(np.int32)))

@@ -16,6 +16,9 @@ _COUNT_LEVELS = np.array([1, 6, 32, 64, 160, 512, 2000, 8000, 45000], np.int32)
 # The weight and the count of each of the 256 codes. Code 0 stands for a feature that no record had.
 CODE_WEIGHTS = np.resize(np.array([0, *np.tile(_WEIGHT_LEVELS, len(_COUNT_LEVELS))], np.int32), 256)
 CODE_COUNTS = np.resize(np.array([0, *_COUNT_LEVELS.repeat(len(_WEIGHT_LEVELS))], np.int32), 256)
+_CODE_ROWS = CODE_WEIGHTS << 16 | CODE_COUNTS
+# It divides the number of features.
+_CHUNK_SIZE = 1024
 
 
 def _find_nearest_levels(levels: Array, dtype: type) -> Array:
@@ -36,7 +39,13 @@ def encode_rows(rows: Array, codes: Array) -> None:
         codes[index] = _WEIGHT_CODES[np.uint16(rows[index] >> 16)] + _COUNT_CODES[np.uint16(rows[index])]
 
 
-@compile_kernel((declare_output(np.int32), declare_input(np.uint8), declare_input(np.int32), int64))
-def add_decoded_values(sums: Array, codes: Array, code_values: Array, sign: int) -> None:
-    for index in range(len(sums)):
-        sums[index] += sign * code_values[codes[index]]
+@compile_kernel((declare_output(np.int32), declare_output(np.int32), declare_input(np.uint8), int64), allocates=True)
+def add_decoded_rows(weight_sums: Array, count_sums: Array, codes: Array, sign: int) -> None:
+    """The lookups and the additions are separate loops over each chunk, so that the additions are vectorized."""
+    rows = np.empty(_CHUNK_SIZE, np.int32)
+    for start in range(0, len(codes), _CHUNK_SIZE):
+        for offset in range(_CHUNK_SIZE):
+            rows[offset] = _CODE_ROWS[codes[np.uint64(start + offset)]]
+        for offset in range(_CHUNK_SIZE):
+            weight_sums[np.uint64(start + offset)] += sign * (rows[offset] >> 16)
+            count_sums[np.uint64(start + offset)] += sign * (rows[offset] & 0xFFFF)

@@ -143,7 +143,7 @@ def train_texts(
 ) -> None:
     """Train on the texts in `ranges` in one pass."""
     workspace, ngram_workspace = create_subword_workspaces(offsets[ranges[0, 0] : ranges[-1, 1] + 1])
-    features, spans = ngram_workspace[0], np.empty((MAX_BLOCK_TEXTS, 3), np.int64)
+    features, spans = ngram_workspace[0], np.empty((min(len(offsets), MAX_BLOCK_TEXTS), 3), np.int64)
     values = np.empty(len(features), np.int32)
     marks_all_rows = ranges[-1, 1] - ranges[0, 0] >= _MIN_RECORDS_TO_MARK_ALL_ROWS
     if marks_all_rows:
@@ -171,6 +171,16 @@ def train_texts(
 
 
 @inline_kernel
+def _take_weight(weights: Array, bitmap: Array, index: np.uint64) -> tuple[int, int]:
+    """Clear the bit of feature `index`. Return its weight and 1 if the bit was set, and otherwise zeros."""
+    word, bit = bitmap[index >> np.uint64(6)], index & np.uint64(63)
+    bitmap[index >> np.uint64(6)] = word & ~(np.uint64(1) << bit)
+    was_set = int(np.int64(word >> bit) & 1)
+    weight = CODE_WEIGHTS[np.uint8(weights[index])] if weights.itemsize == 1 else np.int32(weights[index])
+    return was_set * int(weight), was_set
+
+
+@inline_kernel
 def _sum_weights(weights: Array, features: Array, span: tuple[int, int, int], bitmap: Array) -> tuple[int, int]:
     """Return the distinct features' sum of weights times values, and their number. `bitmap` may hold anything."""
     start, words_end, end = span
@@ -178,17 +188,12 @@ def _sum_weights(weights: Array, features: Array, span: tuple[int, int, int], bi
     for position in range(start, end, LANE_COUNT):
         for lane in range(LANE_COUNT):
             bitmap[features[np.uint64(position + lane)] >> np.uint64(6)] = ~np.uint64(0)
-    for position in range(start, end, LANE_COUNT):
-        for lane in range(LANE_COUNT):
-            index = np.uint64(features[np.uint64(position + lane)])
-            word, bit = bitmap[index >> np.uint64(6)], index & np.uint64(63)
-            bitmap[index >> np.uint64(6)] = word & ~(np.uint64(1) << bit)
-            is_first = int(np.int64(word >> bit) & 1)
-            term = is_first * int(
-                CODE_WEIGHTS[np.uint8(weights[index])] if weights.itemsize == 1 else np.int32(weights[index])
-            )
-            total += 2 * term if position + lane < words_end else term
-            distinct_count += is_first
+    for position in range(start, words_end):
+        weight, count = _take_weight(weights, bitmap, np.uint64(features[np.uint64(position)]))
+        total, distinct_count = total + 2 * weight, distinct_count + count
+    for position in range(words_end, end):
+        weight, count = _take_weight(weights, bitmap, np.uint64(features[np.uint64(position)]))
+        total, distinct_count = total + weight, distinct_count + count
     return total, distinct_count
 
 
@@ -202,7 +207,7 @@ def evaluate_texts(
     """Return the logit or the probability of each text. A weight is `scale` times the integer or code in `weights`."""
     results = np.empty(len(offsets) - 1)
     workspace, ngram_workspace = create_subword_workspaces(offsets)
-    features, spans = ngram_workspace[0], np.empty((MAX_BLOCK_TEXTS, 3), np.int64)
+    features, spans = ngram_workspace[0], np.empty((min(len(offsets), MAX_BLOCK_TEXTS), 3), np.int64)
     bitmap = np.empty(INDEX_COUNT // 64, np.uint64)
     first_row = 0
     while first_row < len(results):
