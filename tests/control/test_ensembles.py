@@ -1,6 +1,7 @@
 """The leader's decisions about a second ensemble: creation, priority, fences, promotion and deletion."""
 
 from array import array
+from collections import Counter
 
 import pytest
 
@@ -25,12 +26,16 @@ def create_batch(attempt_id):
     return formats.BatchObject(create_reference(f"batches/{attempt_id}-batch"), 1, b"")
 
 
+def create_copy_result(job):
+    routes = {target.id: ALL_LOCAL_INDEXES for target in job.copy_targets}
+    batch = protocol.CopiedBatch(create_batch(job.attempt_id), b"", routes)
+    return protocol.FinishCopy(job.attempt_id, job.snapshot.ledger_head, [batch])
+
+
 def finish_jobs(driver, ensemble_ids=(0, 1)):
     for job in driver.list_jobs():
         if job.kind == "copy":
-            routes = {target.id: ALL_LOCAL_INDEXES for target in job.copy_targets}
-            batch = protocol.CopiedBatch(create_batch(job.attempt_id), b"", routes)
-            driver.run_iteration(protocol.FinishCopy(job.attempt_id, job.snapshot.ledger_head, [batch]))
+            driver.run_iteration(create_copy_result(job))
         elif get_ensemble_id(job.snapshot.shard_index) in ensemble_ids:
             driver.run_iteration(driver.create_result(job))
     driver.advance_time(TICK_SECONDS)
@@ -88,6 +93,26 @@ def test_wave_takes_every_slot_from_a_build():
     assert [job.kind for job in driver.list_jobs()] == ["copy", "copy"]
     driver.erase(*range(8))
     assert [job.kind for job in driver.list_jobs()] == ["train", "train"]
+
+
+@pytest.mark.parametrize("slot_count", [1, 6])
+def test_build_gets_an_eighth_of_a_small_cluster_whose_erasures_never_stop(slot_count):
+    driver = ControlDriver(trainer_count=slot_count, training_seconds=0.5)
+    create_ensemble(driver)
+    while driver.machine.shards.pending_copy_counts[1]:
+        finish_jobs(driver, ensemble_ids=())
+    busy_ticks = Counter()
+    while not driver.machine.shards.catalog.get_ensemble("second").is_ready:
+        assert busy_ticks[True] < 400 * slot_count
+        if len(driver.machine.erasures.untrained_shards) < 8:
+            driver.erase(*range(8))
+        for shard in list(driver.machine.trainers.open_shards.values()):
+            if (attempt := shard.attempt) and attempt.result is None:
+                busy_ticks[shard.is_promoted] += attempt.job.kind == "train"
+                if driver.now >= attempt.start_time + 0.5:
+                    driver.run_iteration(driver.create_result(attempt.job))
+        driver.advance_time(0.25)
+    assert busy_ticks[False] < busy_ticks[True] / 6
 
 
 def test_promotion_and_rollback_are_one_version_each_and_survive_a_failover(driver):

@@ -2,7 +2,8 @@
 
 1. An unpromoted shard is fenced as soon as an erasure names it, so it never delays an acknowledgment.
 2. A retrain of the promoted ensemble takes any of these slots at once. Its other jobs take those of long jobs.
-3. A share of the slots is guaranteed, so that builds and purges finish under any load (P7, P8).
+3. A share of the slots is guaranteed, so that builds and purges finish under any load (P7, P8). Where that is less
+   than one slot, it is a share of the time.
 """
 
 import dataclasses
@@ -71,6 +72,11 @@ class BackgroundDispatcher:
         self._is_purge_waiting = False
         # The running jobs that the last preemption left, plus SLOT_RETURN_PER_JOB for each later one, and its time.
         self._remaining_job_count, self._preemption_time = 0.0, -math.inf
+        # Since when jobs have waited without a whole slot, the slot time that they have been granted since, and the job
+        # that is using it.
+        self._starvation_time = math.inf
+        self._used_slot_seconds = 0.0
+        self._protected_attempt: Attempt | None = None
         self._erasure_jobs = JobQueue(trainers)
         self._ingest_jobs = JobQueue(trainers)
         self._copy_jobs = JobQueue(trainers)
@@ -102,6 +108,11 @@ class BackgroundDispatcher:
             self._scan_shards(conditions)
 
         running, guaranteed_count = self._list_running_jobs(), self._count_guaranteed_slots()
+        has_jobs = any([running, self._copy_jobs, self._erasure_jobs, self._audit_jobs, self._ingest_jobs])
+        if guaranteed_count or not has_jobs:
+            self._starvation_time, self._used_slot_seconds, self._protected_attempt = math.inf, 0, None
+        else:
+            guaranteed_count = int(self._grant_slot_time(list(running.values())))
         # The job that started last loses the least work.
         while len(running) > guaranteed_count and self._trainers.count_free_slots("train") < retrain_count:
             self._transitions.close_attempt(running.popitem()[0])
@@ -140,9 +151,20 @@ class BackgroundDispatcher:
         copy_slot_count = int(slot_count > 1 and self._table.pending_copy_counts[self._table.catalog.promoted_id] > 0)
         if wave_seconds < WAVE_PAUSE_SECONDS:
             return copy_slot_count
-        # In a small cluster one slot is a large share, so it is taken only from erasures that never stop.
-        is_overdue = wave_seconds >= self._config.erasure.deadline_seconds
-        return max(int(slot_count * WAVE_SLOT_SHARE), int(is_overdue), copy_slot_count)
+        return max(int(slot_count * WAVE_SLOT_SHARE), copy_slot_count)
+
+    def _grant_slot_time(self, running: list[Attempt]) -> bool:
+        """Return whether one job may have a slot. It must have earned its expected time, and is then not preempted."""
+        self._starvation_time = min(self._starvation_time, self._now)
+        if self._protected_attempt in running:
+            return True
+        if self._protected_attempt is not None:
+            self._used_slot_seconds += self._now - self._protected_attempt.start_time
+        earning_seconds = self._now - self._starvation_time - WAVE_PAUSE_SECONDS
+        earned_seconds = earning_seconds * WAVE_SLOT_SHARE * self._trainers.count_slots("train")
+        is_granted = earned_seconds >= self._used_slot_seconds + self._trainers.estimate_job_seconds(self._shards[0])
+        self._protected_attempt = running[0] if is_granted and running else None
+        return is_granted
 
     def _list_running_jobs(self) -> dict[Shard, Attempt]:
         """Return the jobs of this dispatcher that hold a training slot, oldest first."""
