@@ -2,14 +2,15 @@
 
 import asyncio
 import contextlib
-import functools
 import sys
 from collections.abc import Awaitable, Callable, Collection
+from functools import partial
 from typing import Generic, TypeVar
 
 from expunge.errors import ObjectUnavailableError, UnreadableModelsError
 from expunge.formats import ObjectReference, Voter
 from expunge.services.sums.result_cache import ResultCache
+from expunge.transport.quorum import discard_peer_error
 
 Model = TypeVar("Model")
 
@@ -45,7 +46,8 @@ class ModelReader(Generic[Model]):
             while queue:
                 voter = queue.pop()
                 with contextlib.suppress(ObjectUnavailableError):
-                    read = self._models.get_result(voter, functools.partial(self._read_in_slot, voter))
+                    read = asyncio.create_task(self._models.get_result(voter, partial(self._read_in_slot, voter)))
+                    read.add_done_callback(discard_peer_error)
                     models[voter] = await asyncio.shield(read)  # The next request probably needs the model too.
 
         await asyncio.gather(*(read_queued_models() for _ in range(min(len(queue), MAX_CONCURRENT_READ_COUNT))))

@@ -59,7 +59,7 @@ async def gather_quorum(
                     next_index += 1
     finally:
         for task in running:
-            task.add_done_callback(_discard_peer_error)
+            task.add_done_callback(discard_peer_error)
             detach_task(task)
     return results
 
@@ -78,6 +78,6 @@ async def gather_replies(
     return results
 
 
-def _discard_peer_error(task: asyncio.Task[Any]) -> None:
+def discard_peer_error(task: asyncio.Task[Any]) -> None:
     if not task.cancelled() and not isinstance(task.exception(), ExpungeError):
         task.result()  # The event loop logs any other exception.

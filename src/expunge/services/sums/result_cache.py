@@ -7,6 +7,7 @@ from collections.abc import Callable, Coroutine, Hashable
 from typing import Any, Generic, TypeVar
 
 from expunge.errors import OverloadedError
+from expunge.transport.quorum import discard_peer_error
 
 Key = TypeVar("Key", bound=Hashable)
 Result = TypeVar("Result")
@@ -39,6 +40,7 @@ class ResultCache(Generic[Key, Result]):
             if len(self._tasks) >= self.max_running_count:
                 raise OverloadedError(f"{self.max_running_count} other sums are in progress")
             self._tasks[key] = asyncio.create_task(compute_result())
+            self._tasks[key].add_done_callback(discard_peer_error)
         self._waiter_counts[key] += 1
         try:
             return self.store_result(key, await asyncio.shield(self._tasks[key]))
