@@ -16,7 +16,14 @@ from expunge.cluster.processes import RESTART_DELAY_SECONDS
 from expunge.cluster.temporary import TemporaryCluster
 from expunge.errors import DiskFullError
 from tests.support.commands import get_json_output
-from tests.support.disks import create_canary, find_canary, keep_node_down, read_files, replace_directory
+from tests.support.disks import (
+    create_canary,
+    find_canary,
+    keep_node_down,
+    read_files,
+    replace_directory,
+    wait_until_flushed,
+)
 from tests.support.in_memory_shard import create_record
 from tests.support.system import (
     SHARD_COUNT,
@@ -87,6 +94,7 @@ def test_damaged_objects_are_never_used_and_are_repaired(start_cluster, damage):
         wait_until(
             lambda: count_segment_copies(cluster) == {3} and not any(cluster.data_directory.glob("*/*/batches/*"))
         )
+        wait_until_flushed(cluster)
         for kind in ("segment", "manifest"):
             damage_files(sorted(cluster.data_directory.glob(f"node-[01]/objects/*/*-{kind}*")), damage)
         for kind in ("checkpoint", "model"):

@@ -19,6 +19,7 @@ from tests.support.disks import (
     list_metadata_directories,
     read_files,
     replace_directory,
+    wait_until_flushed,
 )
 from tests.support.restores import (
     NO_ARCHIVE_CONFIG,
@@ -50,6 +51,7 @@ def test_purged_erasure_stays_purged_and_untouched_shards_serve_at_once(start_cl
     secrets = json.loads((cluster.data_directory / "secrets.json").read_text())
     assert not any(secrets["tombstone_key"].encode() in data for data in read_files(backup).values())
     shard_index = get_shard_index("u0")
+    wait_until_flushed(cluster)
     with cluster.create_client() as client:
         tainted_objects = {
             data

@@ -51,7 +51,7 @@ def list_listening_ports(cluster: MachineCluster, name: str) -> set[int]:
 def test_every_port_has_a_verified_certificate_and_ignores_plaintext(cluster):
     node: NodeConfig = cluster.nodes["a"]
     ports = list_listening_ports(cluster, "a")
-    assert ports == set(range(node.base_port, node.base_port + 9))
+    assert ports == set(range(node.base_port, node.base_port + 10))
     etcd_authority = CertificateAuthority(cluster.secrets.internal_token).issue_credentials("test", ["127.0.0.1"])
     etcd_context = ssl.create_default_context(cadata=etcd_authority.ca_certificate.decode())
     etcd_ports = {node.get_port("etcd"), node.get_port("etcd_peer")}
@@ -144,6 +144,8 @@ def test_prometheus_scrapes_every_metric_that_the_rules_use(cluster, tmp_path):
             return reply.body["data"]["result"] if reply.status == 200 else []
         return []
 
+    # A cluster with records and no backup would raise ExpungeBackupOld.
+    get_json_output("backup", "--output", tmp_path / "backup", "--data-directory", cluster.get_data_directory("a"))
     get_json_output("status", "--wait-healthy", "--data-directory", cluster.get_data_directory("a"))
     command = ["prometheus", f"--web.listen-address={address}", "--config.file=prometheus.yml"]
     with subprocess.Popen(command, cwd=directory) as prometheus:

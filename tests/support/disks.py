@@ -10,6 +10,7 @@ import psutil
 
 from expunge.cluster.temporary import TemporaryCluster
 from tests.support.in_memory_shard import Record, create_record
+from tests.support.system import SHARD_COUNT
 from tests.support.waiting import wait_until
 
 
@@ -29,6 +30,19 @@ def read_files(directory: Path, pattern: str = "**/*") -> dict[Path, bytes]:
 def find_canary(directory: Path, user_id: str) -> list[Path]:
     token = create_canary(user_id)["text"].encode()
     return [path for path, data in read_files(directory).items() if token in data]
+
+
+def wait_until_flushed(cluster: TemporaryCluster) -> None:
+    """Wait for the stores' write delay, until each shard's first pack and three copies of its model are files."""
+
+    def count_files(shard_index: int, name: str) -> int:
+        return len(list(cluster.data_directory.glob(f"node-*/objects/shard-{shard_index}/[0-9]*-{name}")))
+
+    wait_until(
+        lambda: all(
+            count_files(index, "checkpoints-0") and count_files(index, "model") == 3 for index in range(SHARD_COUNT)
+        )
+    )
 
 
 def list_metadata_directories(cluster: TemporaryCluster) -> list[Path]:
