@@ -5,16 +5,20 @@ import dataclasses
 import os
 import random
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from expunge.config import NodeConfig
 from expunge.errors import AttemptClosedError, InvalidInputError, ObjectUnavailableError, OverloadedError
 from expunge.formats import ByteRange, ObjectReference
 from expunge.protocol import ShardReferences
 from expunge.services.object_access import LocalObjectAccess
 from expunge.services.store import directory
 from expunge.services.store.buffer_pool import BLOCK_BYTES, BufferPool
+from expunge.services.store.options import StoreOptions
+from expunge.services.store.repairer import Repairer
 from expunge.storage import durability
 from expunge.storage.io_classes import IoClass
 from expunge.storage.local_objects import LocalObjects, SharedBuffer
@@ -181,6 +185,13 @@ async def test_fast_model_that_stays_in_use_reaches_three_disks(tmp_path, pools)
         await put_model(cluster, 0)
         await wait_until_async(lambda: cluster.list_holders(MODEL_KEY) == set(cluster.rank_indexes(MODEL_KEY)[:3]))
         await wait_until_async(lambda: has_only_zeros(pools))
+
+
+@pytest.mark.parametrize(("age_seconds", "expected_count"), [(30, 0), (50, 1)])
+def test_third_copy_of_a_model_is_not_reported_missing_during_its_regular_pull(age_seconds, expected_count) -> None:
+    repairer = Repairer(NodeConfig("node-0"), None, None, None, None, StoreOptions(write_delay_seconds=20))
+    repairer._missing_keys, repairer._missing_model_times = {MODEL_KEY}, {MODEL_KEY: time.monotonic() - age_seconds}
+    assert repairer.get_missing_copy_count() == expected_count
 
 
 async def test_buffered_model_can_be_mapped(tmp_path) -> None:

@@ -69,7 +69,12 @@ class Repairer:
         self._lost_view_counts: dict[str, int] = {}
 
     def get_missing_copy_count(self) -> int:
-        return len(self._missing_keys)
+        """A model's third copy is pulled after the write delay, so it counts only once that pull is as late again."""
+        model_times, earliest_time = (
+            self._missing_model_times or {},
+            time.monotonic() - 2 * self._options.write_delay_seconds,
+        )
+        return sum(model_times.get(key, -math.inf) <= earliest_time for key in self._missing_keys)
 
     def record_lost_key(self, key: str) -> None:
         self._lost_view_counts.setdefault(key, self._references.view_count)
