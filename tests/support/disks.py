@@ -33,14 +33,14 @@ def find_canary(directory: Path, user_id: str) -> list[Path]:
 
 
 def wait_until_flushed(cluster: TemporaryCluster) -> None:
-    """Wait for the stores' write delay, until each shard's first pack and three copies of its model are files."""
+    """Wait for the stores' write delay, until each shard's checkpoints and three copies of its model are files."""
 
     def count_files(shard_index: int, name: str) -> int:
         return len(list(cluster.data_directory.glob(f"node-*/objects/shard-{shard_index}/[0-9]*-{name}")))
 
     wait_until(
         lambda: all(
-            count_files(index, "checkpoints-0") and count_files(index, "model") == 3 for index in range(SHARD_COUNT)
+            count_files(index, "checkpoint*") and count_files(index, "model") == 3 for index in range(SHARD_COUNT)
         )
     )
 
