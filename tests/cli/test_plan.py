@@ -102,4 +102,26 @@ def test_disk_estimate_matches_the_checkpoints_and_weights_that_a_job_writes(mod
     shard.ingest(table)
     slice_count = shard.train().slice_count
     expected = sum(len(data) for key, data in shard.objects.data.items() if "-checkpoint" in key or "-model" in key)
-    assert measure_model_bytes(specification, table.num_rows, slice_count) == pytest.approx(expected, rel=0.15)
+    model_bytes = measure_model_bytes(specification, table.num_rows, slice_count)
+    assert model_bytes.checkpoints + model_bytes.weights == pytest.approx(expected, rel=0.15)
+
+
+# 16 shards of 10 slices. In all, the segments take 150 MB, the checkpoints 160 MB and the models 16 MB.
+@pytest.mark.parametrize(
+    ("training_seconds", "expected_written_bytes", "expected_sent_bytes", "expected_buffer_bytes"),
+    [(8, 3 * (150e6 + 16e6) + 160e6, 2 * 16e6, 1.5 * 160e6), (3200, 3 * (150e6 + 16e6 + 160e6), 2 * 176e6, 0)],
+)
+def test_fast_checkpoints_need_memory_and_slow_ones_need_bandwidth(
+    capsys, training_seconds, expected_written_bytes, expected_sent_bytes, expected_buffer_bytes
+):
+    options = "--records 1000000 --users 300000 --wave-size 100 --shape new --records-per-second 0 --shards 16"
+    options += " --erasures-per-day 0 --slots 2 --slice-days 108 --record-bytes 86 --state-bytes 1000000"
+    resources = run_plan(capsys, f"{options} --training-hours {training_seconds / 3600}")["resources"]
+    retrain_seconds = training_seconds / 2
+    expected = {
+        "wave_written_bytes": expected_written_bytes,
+        "disk_bytes_per_second": expected_written_bytes / max(900, retrain_seconds),
+        "link_bytes_per_second": expected_sent_bytes / retrain_seconds,
+        "memory_bytes": expected_buffer_bytes + 3 * 150e6 + 2 * 800 * 2**20,
+    }
+    assert resources == pytest.approx(expected, rel=0.01)

@@ -19,6 +19,16 @@ class ServingPlan(Struct, frozen=True):
     bytes_per_process: int
 
 
+class ResourcePlan(Struct, frozen=True):
+    """Totals over all nodes, without the predictors."""
+
+    # By a wave that hits every shard, and by its purge.
+    wave_written_bytes: int
+    disk_bytes_per_second: int
+    link_bytes_per_second: int
+    memory_bytes: int
+
+
 class Plan(Struct, frozen=True):
     workload: Workload
     layout: Layout
@@ -31,6 +41,7 @@ class Plan(Struct, frozen=True):
     # Empty if the layout keeps the promises.
     problems: list[str]
     serving: ServingPlan
+    resources: ResourcePlan
 
 
 def format_seconds(seconds: float | None) -> str:
@@ -40,7 +51,7 @@ def format_seconds(seconds: float | None) -> str:
 
 
 def format_plan(plan: Plan) -> str:
-    layout, day, serving = plan.layout, plan.ordinary_day, plan.serving
+    layout, day, serving, resources = plan.layout, plan.ordinary_day, plan.serving, plan.resources
     max_worker_count = layout.workers.max_slot_count
     settings = [
         ("shard_count", f"{layout.shard_count}"),
@@ -50,6 +61,13 @@ def format_plan(plan: Plan) -> str:
         ("Trainer slots", f"{layout.slot_count} in all"),
         ("Longest retrain", format_seconds(plan.longest_retrain_seconds)),
         ("Disk", f"{plan.disk_bytes_per_copy / 1e9:,.2f} GB for each of three copies"),
+        (
+            "Disk bandwidth",
+            f"{resources.disk_bytes_per_second / 1e6:,.1f} MB/s in all, to write"
+            f" {resources.wave_written_bytes / 1e9:,.2f} GB in a uniform wave and its purge",
+        ),
+        ("Link bandwidth", f"{resources.link_bytes_per_second * 8 / 1e6:,.1f} Mbit/s in all, each way"),
+        ("Memory", f"{resources.memory_bytes / 1e9:,.1f} GB in all, without serving"),
         (
             "Serving cores",
             f"{serving.core_count:,} for {serving.predictions_per_second:,.0f} predictions a second, each of which"

@@ -2,6 +2,7 @@
 
 import math
 import time
+from typing import NamedTuple
 
 from expunge.config import TrainingSpecification
 from expunge.data.synthetic import SyntheticData
@@ -14,6 +15,14 @@ from expunge.training.state_delta import DeltaEncoder
 SAMPLE_RECORD_COUNT = 2000
 MAX_SAMPLE_RECORD_COUNT = 50_000
 MIN_MEASURED_SECONDS = 1
+
+
+class ModelBytes(NamedTuple):
+    """The sizes of one shard's training state, of all its checkpoints, and of its exported weights."""
+
+    state: int
+    checkpoints: float
+    weights: int
 
 
 def create_sample(specification: TrainingSpecification, text_count: int = SAMPLE_RECORD_COUNT) -> Slice:
@@ -37,8 +46,10 @@ def measure_record_seconds(specification: TrainingSpecification) -> float:
     return elapsed_seconds / record_count
 
 
-def measure_model_bytes(specification: TrainingSpecification, shard_record_count: float, slice_count: int) -> float:
-    """Return the size of one shard's checkpoints and weights, from the delta of one synthetic slice of the mean size.
+def measure_model_bytes(
+    specification: TrainingSpecification, shard_record_count: float, slice_count: int
+) -> ModelBytes:
+    """Estimate the checkpoints from the delta of one synthetic slice of the mean size.
 
     If that slice trains for more than about a second, its other records are assumed to change uniformly random rows.
     """
@@ -58,4 +69,5 @@ def measure_model_bytes(specification: TrainingSpecification, shard_record_count
     delta_bytes = slice_count * changed_share * state_bytes
     # A full checkpoint replaces the delta before the last slice once the deltas are larger than the state.
     full_bytes = (1 - changed_share) * state_bytes if delta_bytes > state_bytes else 0
-    return delta_bytes + full_bytes + sum(array.nbytes for array in model.export_weights(state).values())
+    weight_bytes = sum(array.nbytes for array in model.export_weights(state).values())
+    return ModelBytes(state_bytes, delta_bytes + full_bytes, weight_bytes)

@@ -36,6 +36,11 @@ _DURABLE_STATE_BYTES = 1_500_000
 _MIN_SAMPLE_SHARE = 0.01
 
 
+def compute_durable_slice_seconds(state_bytes: int) -> float:
+    """Return the duration of a slice from which its checkpoint is replicated."""
+    return _DURABLE_SLICE_SECONDS * max(1, state_bytes // _DURABLE_STATE_BYTES)
+
+
 def run_job(context: JobContext) -> FinishShardJob | FinishAudit | FinishCopy:
     """Run `context.job`. Raises concurrent.futures.CancelledError if it is cancelled."""
     context.check_cancellation()
@@ -113,8 +118,7 @@ def _train_slices(
     entries = update.manifest.slices[chain.position :]
     slices = group_slices(update.iterate_parts(entries[0].index))
     training_seconds = 0.0
-    state_bytes = sum(array.nbytes for array in state.values())
-    durable_slice_seconds = _DURABLE_SLICE_SECONDS * max(1, state_bytes // _DURABLE_STATE_BYTES)
+    durable_slice_seconds = compute_durable_slice_seconds(sum(array.nbytes for array in state.values()))
     last_commit_time = first_start_time = time.monotonic()
     trained_record_count, total_record_count = 0, sum(entry.record_count for entry in entries)
     for trained_count, entry in enumerate(entries, 1):

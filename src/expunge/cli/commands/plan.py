@@ -115,8 +115,9 @@ def run_plan(
     json
         Print the result as JSON.
     """
+    from expunge.cli.resource_cost import plan_resources
     from expunge.cli.serving_cost import plan_serving
-    from expunge.cli.training_cost import measure_model_bytes, measure_record_seconds
+    from expunge.cli.training_cost import ModelBytes, measure_model_bytes, measure_record_seconds
 
     settings = load_founding_config(config)
     if not 0 < predictions_per_second <= 1e9:
@@ -172,18 +173,21 @@ def run_plan(
             settings.get_specification(), records / layout.shard_count, layout.slice_count
         )
     else:
-        model_bytes = (layout.slice_count + 1) * state_bytes
+        model_bytes = ModelBytes(state_bytes, layout.slice_count * state_bytes, state_bytes)
     plan = Plan(
         workload,
         layout,
         slice_days,
         round(population.get_longest_retrain_seconds(), 2),
-        recommendation.estimate_disk_bytes(workload, layout, record_bytes, model_bytes),
+        recommendation.estimate_disk_bytes(
+            workload, layout, record_bytes, model_bytes.checkpoints + model_bytes.weights
+        ),
         waves,
         ordinary_day,
         prediction.list_warnings(population, waves),
         prediction.list_problems(population, waves, ordinary_day),
         plan_serving(settings.get_specification(), layout.shard_count, predictions_per_second),
+        plan_resources(workload, layout, record_bytes, model_bytes),
     )
     if chart:
         shape = max(timelines, key=lambda key: timelines[key].seconds[-1])

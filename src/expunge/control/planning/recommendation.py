@@ -22,7 +22,7 @@ MIN_SHARD_BLOCK_COUNT = 5
 MAX_ORDINARY_SLOT_SHARE = 0.5
 
 # A record's hashes, ids, date and label in a segment, and the fixed part of a segment and of a checkpoint.
-RECORD_OVERHEAD_BYTES = 32
+RECORD_OVERHEAD_BYTES = 64
 SLICE_OVERHEAD_BYTES = 4096
 
 

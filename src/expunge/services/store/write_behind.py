@@ -22,7 +22,7 @@ _WORKER_COUNT = 2
 # The supervisor kills a process 10 s after it was told to stop.
 _STOP_TIMEOUT_SECONDS = 5
 # A wave replaces all checkpoints of the node. Those that it supersedes may be buffered too, until the next sweep.
-_RESIDENT_BYTES_PER_CHECKPOINT_BYTE = 1.5
+RESIDENT_BYTES_PER_CHECKPOINT_BYTE = 1.5
 _PREFAULT_INTERVAL_SECONDS = 5
 _PREFAULT_STEP_BYTES = 8 * 1024**2
 
@@ -68,7 +68,7 @@ class WriteBehind:
     async def _prefault_buffers(self) -> None:
         """Make the system allocate the pages that a wave will need, which would otherwise slow the first one."""
         pool = self._directory.pool
-        target_bytes = _RESIDENT_BYTES_PER_CHECKPOINT_BYTE * self._count_checkpoint_bytes()
+        target_bytes = RESIDENT_BYTES_PER_CHECKPOINT_BYTE * self._count_checkpoint_bytes()
         while pool.get_resident_bytes() + _PREFAULT_STEP_BYTES <= target_bytes:
             if (buffer := pool.allocate_new_blocks(_PREFAULT_STEP_BYTES)) is None:
                 return

@@ -1,0 +1,43 @@
+"""Estimates the disk bandwidth, link bandwidth and memory that the stores and trainers need, over all nodes."""
+
+from expunge.cli.plan_report import ResourcePlan
+from expunge.cli.training_cost import ModelBytes
+from expunge.control.planning.recommendation import estimate_disk_bytes
+from expunge.control.planning.workload import Layout, Workload
+from expunge.control.replicas import REPLICA_COUNT
+from expunge.control.scheduler import SUMMED_INGEST_INTERVAL_SECONDS, get_ingest_interval_seconds
+from expunge.services.store.options import BUFFER_MEMORY_SHARE, CACHE_MEMORY_SHARE
+from expunge.services.store.write_behind import RESIDENT_BYTES_PER_CHECKPOINT_BYTE
+from expunge.training.jobs import compute_durable_slice_seconds
+
+# The private memory of a trainer after a wave at full size (docs/performance.md).
+TRAINER_PROCESS_BYTES = 800 * 1024**2
+
+
+def plan_resources(workload: Workload, layout: Layout, record_bytes: int, model_bytes: ModelBytes) -> ResourcePlan:
+    """The bandwidths are those of a wave that hits every shard, beside live ingest."""
+    shard_count, peer_count = layout.shard_count, REPLICA_COUNT - 1
+    segment_bytes = estimate_disk_bytes(workload, layout, record_bytes, model_bytes=0)
+    checkpoint_bytes, weight_bytes = shard_count * model_bytes.checkpoints, shard_count * model_bytes.weights
+    slice_seconds = workload.training_seconds / (shard_count * layout.slice_count)
+    # A slow model's checkpoints are replicated at once. Those of a fast one wait in one store's buffers.
+    is_slow = slice_seconds >= compute_durable_slice_seconds(model_bytes.state)
+    replicated_bytes = weight_bytes + (checkpoint_bytes if is_slow else 0)
+    buffered_bytes = 0 if is_slow else checkpoint_bytes
+    # The purge rewrites every segment. The peers get those as small patches.
+    written_bytes = REPLICA_COUNT * (segment_bytes + replicated_bytes) + buffered_bytes
+    retrain_seconds = workload.training_seconds / min(layout.slot_count, shard_count)
+    ingest_interval_seconds = min(get_ingest_interval_seconds(shard_count), SUMMED_INGEST_INTERVAL_SECONDS)
+    job_rate = min(workload.records_per_second, shard_count / ingest_interval_seconds)
+    buffer_bytes = RESIDENT_BYTES_PER_CHECKPOINT_BYTE * buffered_bytes
+    # The segments should stay in the page cache, because each wave and its purge read them all.
+    cache_bytes = REPLICA_COUNT * segment_bytes
+    used_bytes = buffer_bytes + cache_bytes + layout.slot_count * TRAINER_PROCESS_BYTES
+    return ResourcePlan(
+        wave_written_bytes=round(written_bytes),
+        disk_bytes_per_second=round(written_bytes / max(workload.deadline_seconds, retrain_seconds)),
+        link_bytes_per_second=round(
+            peer_count * (replicated_bytes / max(1, retrain_seconds) + job_rate * model_bytes.weights)
+        ),
+        memory_bytes=round(max(buffer_bytes / BUFFER_MEMORY_SHARE, cache_bytes / CACHE_MEMORY_SHARE, used_bytes)),
+    )
