@@ -1,4 +1,4 @@
-"""What waits for the ledger archive, as explicit event sequences, and how a controller interprets the archive."""
+"""What waits for the ledger archive, as explicit event sequences."""
 
 import pytest
 
@@ -6,8 +6,6 @@ from expunge.control import events
 from expunge.control.archive_progress import MAX_ACKNOWLEDGMENT_DELAY_SECONDS
 from expunge.control.archive_writer import WRITE_INTERVAL_SECONDS
 from expunge.control.status import create_status
-from expunge.formats import LedgerEntry, LedgerErasure
-from expunge.recovery.archive_relation import ArchiveRelation, classify_archive
 from tests.control.test_leader import ScriptedDriver
 
 
@@ -65,21 +63,3 @@ def test_acknowledgment_stops_waiting_after_the_timeout_and_the_health_degrades(
     assert driver.take_commands(events.AppendToArchive) == [append]
     confirm_append(driver, append)
     assert "archive_lagging" not in list_problem_codes(driver)
-
-
-@pytest.mark.parametrize(
-    ("archive_ids", "local_ids", "archive_version", "expected"),
-    [
-        ("", "", 5, ArchiveRelation.BEHIND_OR_EQUAL),
-        ("", "a", 4, ArchiveRelation.BEHIND_OR_EQUAL),
-        ("", "", 6, ArchiveRelation.AHEAD),
-        ("a", "", 5, ArchiveRelation.AHEAD),
-        ("ab", "ca", 5, ArchiveRelation.FORKED),
-        ("ab", "cab", 5, ArchiveRelation.MERGED),
-    ],
-)
-def test_archive_is_classified_by_its_entries_and_its_version(archive_ids, local_ids, archive_version, expected):
-    def create_entries(erasure_ids):
-        return [LedgerEntry(1, 1, b"", 1, b"", [LedgerErasure(erasure_id, 0, b"", b"")]) for erasure_id in erasure_ids]
-
-    assert classify_archive(create_entries(archive_ids), create_entries(local_ids), archive_version, 5) is expected

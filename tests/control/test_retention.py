@@ -9,7 +9,6 @@ from expunge.config import RetentionConfig, TrainingSpecification
 from expunge.control.retention import MAX_CLOCK_STEP_DAYS, RETENTION_KEY, SECONDS_PER_DAY
 from expunge.control.status import create_status
 from expunge.errors import ConflictError
-from expunge.recovery.archive_relation import ArchiveRelation, classify_archive
 from expunge.recovery.commit import create_recovery_commit
 from expunge.recovery.evidence import LedgerContents
 from expunge.recovery.ledger_merge import compute_head, find_missing_sequence, merge_entries
@@ -131,8 +130,6 @@ def test_merge_keeps_a_cutoff_from_a_fork_or_from_after_a_gap(sequence):
     assert find_missing_sequence(entries, []) == (2 if sequence == 3 else None)
     chain = list(merge_entries(entries, 10).chain.values())
     assert (len(chain), formats.find_cutoff_day(chain)) == (2, 900)
-    assert classify_archive([cutoff_entry], [entry], 0, 0) is ArchiveRelation.FORKED
-    assert classify_archive([cutoff_entry], chain, 0, 0) is ArchiveRelation.MERGED
 
 
 def promote_ensemble(driver, slice_days):

@@ -7,10 +7,11 @@ from msgspec import msgpack
 
 from expunge.control.state import UNREAD_DATA_KEY
 from expunge.errors import ArchiveForkedError, InvalidInputError, RolledBackError
-from expunge.formats import EPOCH_SHIFT, ErasureDetails, ErasureStatus, LedgerHead
+from expunge.formats import EPOCH_SHIFT, ErasureDetails, ErasureStatus, LedgerEntry, LedgerHead
 from expunge.protocol import UnreadData
 from expunge.recovery.evidence import Consent, Inventory, LedgerContents, StoredManifest
 from expunge.recovery.history import MAX_EPOCH, SKIPPED_EPOCH_COUNT
+from expunge.recovery.ledger_merge import compute_head
 from expunge.recovery.plan import plan_recovery
 from tests.recovery.test_ledger_merge import append_entries, join_erasure_ids
 from tests.support.control import ControlDriver
@@ -128,6 +129,31 @@ def test_start_repairs_a_ledger_without_a_new_epoch_and_refuses_a_fork():
     assert isinstance(
         plan_recovery(dataclasses.replace(evidence, nodes=NEW, archives=[fork])).refusal, ArchiveForkedError
     )
+
+
+def append_cutoff(parent):
+    entry = LedgerEntry(1, parent.head.sequence + 1, parent.head.digest, 15, b"", [], cutoff_day=900)
+    return LedgerContents(parent.entries | {compute_head(entry): entry}, 16, compute_head(entry), parent.erasures)
+
+
+@pytest.mark.parametrize(
+    ("cluster", "archive", "archive_version", "expected"),
+    [
+        (NEW, NEW, 1, "current"),
+        (NEW, OLD, 1, "current"),
+        (NEW, NEW, 2, "recovered"),
+        (OLD, NEW, 1, "recovered"),
+        (NEW, append_cutoff(OLD), 1, "refused"),
+        (append_cutoff(NEW), append_cutoff(OLD), 1, "current"),
+        (purge_erasures(OLD, EPOCH, "xbc"), NEW, 1, "current"),
+    ],
+    ids=["equal", "behind", "later version", "later entry", "forked cutoff", "merged cutoff", "merged erasures"],
+)
+def test_start_recovers_only_if_the_archive_has_something_new(cluster, archive, archive_version, expected):
+    evidence = create_evidence(cluster, metadata=cluster, inventory=Inventory())
+    archives = [create_archive(archive, archive_version)]
+    plan = plan_recovery(dataclasses.replace(evidence, consent=Consent(), archives=archives))
+    assert ("refused" if plan.refusal else "recovered" if plan.replaces_state else "current") == expected
 
 
 @pytest.mark.parametrize(

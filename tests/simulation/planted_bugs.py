@@ -25,7 +25,6 @@ from tests.simulation.recovery.planted_bugs import RECOVERY_BUGS
 from tests.simulation.trainer import Trainer
 
 acknowledge_erasures = ErasureTracker.acknowledge_erasures
-is_behind = OldState.is_behind
 start_iteration = Leader._start_iteration
 write_watermark = Leader._write_watermark
 sweep_objects = Sweeper.sweep
@@ -128,9 +127,7 @@ PLANTED_BUGS = (
             "P2", ArchiveProgress, "delays_acknowledgment", lambda *arguments: False
         ),
         "purge_ignores_archive": PlantedBug("P2 archive", PurgeTracker, "advance_erasures", purge_without_archive),
-        "rollback_check_ignores_version": PlantedBug(
-            "P2", OldState, "is_behind", lambda state, head, *numbers: is_behind(state, head, 0, None)
-        ),
+        "rollback_check_ignores_version": PlantedBug("P2", OldState, "is_behind", lambda state, *numbers: False),
         "purge_ignores_pins": PlantedBug(
             "P8",
             PurgeTracker,

@@ -94,13 +94,9 @@ class OldState:
         keys = [shard.record.manifest.key for shard in self.shards if shard.record.manifest]
         return keys + [batch.object.reference.key for batch in self.batches]
 
-    def is_behind(self, head: LedgerHead, version: int, change_number: int | None) -> bool:
-        """Return whether a commit with these values, and with a `head` on this state's chain, is a later one."""
-        return (
-            head.sequence > self.header.ledger_head.sequence
-            or version > self.version_history.version
-            or (change_number or 0) > self.header.change_number
-        )
+    def is_behind(self, version: int, change_number: int | None) -> bool:
+        """Return whether a commit with these values is a later one."""
+        return version > self.version_history.version or (change_number or 0) > self.header.change_number
 
 
 class StoredManifest(NamedTuple):
@@ -165,8 +161,10 @@ class Evidence:
 
     def is_archive_ahead(self) -> bool:
         """Return whether an archive knows a later commit than the old state."""
-        return any(
-            self.metadata.is_behind(item.ledger.head, item.version, item.change_number) for item in self.archives
+        state, head = self.metadata, self.metadata.header.ledger_head
+        entries = (entry for archive in self.archives for entry in archive.ledger.entries.values())
+        return any(state.is_behind(archive.version, archive.change_number) for archive in self.archives) or any(
+            LedgerHead(entry.sequence - 1, entry.parent_digest) == head for entry in entries
         )
 
     def requires_new_epoch(self) -> bool:

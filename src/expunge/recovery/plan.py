@@ -55,7 +55,7 @@ class RecoveryPlan:
 
 
 def plan_recovery(evidence: Evidence) -> RecoveryPlan:
-    """A restore calls this again once it has rewritten the shards. The history stays the same."""
+    """A restore calls this again once it has rewritten the shards. The history and the refusal stay the same."""
     history = plan_history(evidence)
     shards = plan_shards(evidence, history)
     erasures = plan_erasures(evidence, history, shards)

@@ -57,7 +57,7 @@ def _find_start_of_lost_changes(evidence: Evidence) -> float | None:
     if evidence.inventory.last_attempt_id > old_state.header.reserved_attempt_id:
         return None  # The disks are newer than the metadata, and nothing shows by how much.
     has_lost_changes = any(
-        old_state.is_behind(item.ledger.head, item.version, None)
+        evidence.is_archive_ahead()
         if item.change_number is None or old_state.header.format_version < _FIRST_COUNTING_FORMAT
         else item.change_number > old_state.header.change_number
         for item in evidence.archives

@@ -7,11 +7,10 @@ from pathlib import Path
 import pytest
 
 from expunge.formats import ErasureDetails, ErasureStatus, LedgerHead
-from expunge.recovery.archive_relation import ArchiveRelation
 from expunge.recovery.evidence import Consent, LedgerContents
 from expunge.recovery.ledger_copies import LedgerCopies
 from expunge.recovery.plan import plan_recovery
-from expunge.services.controller.archive_client import backfill_archive, compare_archive
+from expunge.services.controller.archive_client import backfill_archive, is_archive_on_chain
 from expunge.services.controller.archive_monitor import scrub_block
 from expunge.storage.archive_files import open_archive_files
 from expunge.storage.ledger import get_entry_head
@@ -32,12 +31,11 @@ async def test_long_ledger_is_back_filled_and_a_gap_below_its_head_is_repaired(t
         ledger = cluster.open_ledger()
         await ledger.merge_items(items)
         await ledger.put_erasures([details])
-        assert (await compare_archive(ledger, archive, head, 7)).relation is ArchiveRelation.BEHIND_OR_EQUAL
-        assert (await compare_archive(ledger, foreign_archive, head, 7)).relation is ArchiveRelation.FORKED
+        assert await is_archive_on_chain(ledger, archive, head)
+        assert not await is_archive_on_chain(ledger, foreign_archive, head)
         await backfill_archive(ledger, archive, head)
         assert await read_chain(files) == items
-        comparison = await compare_archive(ledger, archive, get_entry_head(items[9]), 7)
-        assert comparison.relation is ArchiveRelation.AHEAD
+        assert not await is_archive_on_chain(ledger, archive, get_entry_head(items[9]))
 
     shutil.rmtree(tmp_path / "nodes")
     async with run_store_cluster(tmp_path / "nodes", 3) as cluster:
@@ -88,10 +86,9 @@ async def test_comparison_and_plan_skip_gaps(tmp_path):
     archive = await ArchiveLocation(files).find_archive(OWNER)
     async with run_store_cluster(tmp_path / "nodes", 3) as cluster:
         await cluster.open_ledger().merge_items(items[:2])
-        comparison = await compare_archive(cluster.open_ledger(), archive, get_entry_head(items[1]), 2)
+        assert not await is_archive_on_chain(cluster.open_ledger(), archive, get_entry_head(items[1]))
         copies = LedgerCopies(key_fingerprint=b"")
         nodes = await copies.read_nodes(cluster.open_ledger(), reads_all_nodes=False)
-    assert comparison.relation is ArchiveRelation.AHEAD
     plan = plan_recovery(dataclasses.replace(create_evidence(nodes), archives=[await copies.read_archive(archive)]))
     assert list(plan.erasures.erasures) == [f"erasure-{sequence}" for sequence in (1, 2, 3, 5)]
     assert plan.refusal and plan.record.report.lost_sequence == 4

@@ -1,17 +1,14 @@
-"""Runs a start or a restore on stopped disks: the real plan, ledger writes and commit. Only the objects are a model."""
+"""Runs a start or a restore on stopped disks: the real plan and its executor. Only the objects are a model."""
 
 import dataclasses
 from collections import defaultdict
 
-from msgspec import msgpack
 from msgspec.structs import replace
 
 from expunge.catalog import get_ensemble_id
-from expunge.control.recovery_report import RECOVERY_KEY
-from expunge.control.write_batch import Changes
 from expunge.formats import ShardCopy, create_object_key, get_shard_group
-from expunge.recovery.commit import create_recovery_commit
 from expunge.recovery.evidence import BackupContents, Evidence, Inventory, LedgerContents, OldState, StoredManifest
+from expunge.recovery.execution import PlanExecutor
 from expunge.recovery.history import get_attempt_id
 from expunge.recovery.ledger_copies import LedgerCopies
 from expunge.recovery.plan import plan_recovery
@@ -95,37 +92,28 @@ class Recovery:
         )
         evidence = dataclasses.replace(evidence, inventory=inventory)
         plan = _create_plan(evidence)
-        await self._copies.write_chain(self._storage, evidence, plan)
-        if plan.replaces_state:
-            changes = create_recovery_commit(evidence, plan)
-            await log.take_over(b"recovery")
-            await log.replace_state(plan.first_number, changes)
-            await self._copies.start_epoch(self._storage, plan)
+        await PlanExecutor(self._storage, log, self._copies).execute_start(evidence, plan, b"recovery")
         return plan
 
     async def restore_cluster(self, backup, consent):
         """The counterpart of cluster/backup/restoration.py."""
         log, evidence = await self._collect_evidence()
         evidence = dataclasses.replace(evidence, backup=backup and self._read_backup(backup), consent=consent)
-        plan = _create_plan(evidence)
-        await self._copies.write_chain(self._storage, evidence, plan)
-        await self._copies.start_epoch(self._storage, plan)
-        await log.stop_serving()
-        record_keys = [] if consent.discards_newer_records else self._disks.list_record_keys()
-        while shard_indexes := sorted(plan.shards.conditions.keys() - evidence.inventory.copies.keys()):
+        record_keys, plans = [] if consent.discards_newer_records else self._disks.list_record_keys(), []
+        users = frozenset().union(*(self._disks.contents[key].users for key in record_keys))
+
+        async def write_shards(plan, inventory):
+            shard_indexes = sorted(plan.shards.conditions.keys() - inventory.copies.keys())
             copies = {index: self._write_shard(plan, index, backup, record_keys) for index in shard_indexes}
-            users = frozenset().union(*(self._disks.contents[key].users for key in record_keys))
             erasures = (erasure for entry in plan.history.ledger.chain.values() for erasure in entry.erasures)
             erasure_ids = {item.id for item in erasures if not users.isdisjoint(decode_tombstones(item.tombstones))}
-            inventory = evidence.inventory
-            inventory = dataclasses.replace(inventory, copies={**inventory.copies, **copies}, erasure_ids=erasure_ids)
-            evidence = dataclasses.replace(evidence, inventory=inventory)
-            plan = _create_plan(evidence)
-        await log.replace_state(plan.first_number, create_recovery_commit(evidence, plan))
-        if plan.record.state == "new":
-            printed_record = msgpack.encode(replace(plan.record, state="printed"))
-            await CommitLog(self._storage, log.position).commit(Changes({RECOVERY_KEY: printed_record}, {}))
-        return plan
+            return dataclasses.replace(inventory, copies={**inventory.copies, **copies}, erasure_ids=erasure_ids)
+
+        executor = PlanExecutor(self._storage, log, self._copies)
+        await executor.execute_restore(
+            evidence, _create_plan(evidence), write_shards, lambda _, plan: plans.append(plan)
+        )
+        return plans[0]
 
     async def _collect_evidence(self):
         disks, manifests = self._disks, defaultdict(dict)

@@ -1,42 +1,45 @@
-"""I9: executes a plan with the operator's consent, against running stores and a metadata store without a controller.
+"""I9: collects the evidence of a restore from running stores and a metadata store without a controller, and runs it.
 
-1. The evidence is collected, and the plan is checked. Nothing has changed yet.
-2. The merged ledger starts a new epoch. From here on the old metadata counts as rolled back, so no controller leads.
-3. The shards are written to the object store under the new epoch, without the data that the ledger erases.
-4. One commit replaces the control state. The stores then sweep the older objects that the restore has read.
-After a crash at any point, the same command starts again with a later epoch.
+Nothing changes before the plan has passed every check. The shards are then written under the new epoch, without the
+data that the ledger erases. After the next start, the stores sweep the older objects that the restore has read.
 """
 
 import asyncio
-import contextlib
 import dataclasses
+import functools
 import logging
 import time
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
-from typing import Literal, NamedTuple, TypeVar
+from typing import Literal, NamedTuple
 
 import msgspec
-from msgspec.structs import replace
 
 from expunge.api import RecoveryReport
 from expunge.cluster.backup.directory import Backup
 from expunge.cluster.backup.record_merge import RecordMerge, ReportProgress
 from expunge.cluster.backup.surviving_disks import SurvivingDisks
-from expunge.config import NodeConfig, ProcessSettings, Service, TrainingSpecification
+from expunge.config import NodeConfig, ProcessSettings, TrainingSpecification
 from expunge.control.membership import load_members
 from expunge.control.quorum import compute_majority_size
-from expunge.control.recovery_report import RECOVERY_KEY
 from expunge.control.replicas import compute_quorum_size
 from expunge.control.start_rule import count_tolerated_absences
-from expunge.control.write_batch import Changes
 from expunge.errors import DiskFullError, InvalidInputError, InvariantError, UnavailableError
 from expunge.formats import EPOCH_SHIFT, ClusterIdentity
-from expunge.protocol import GetLedgerHead, Request
-from expunge.recovery.commit import create_recovery_commit
-from expunge.recovery.evidence import ArchiveContents, BackupContents, Consent, Evidence, LedgerContents, OldState
+from expunge.protocol import GetLedgerHead
+from expunge.recovery.evidence import (
+    ArchiveContents,
+    BackupContents,
+    Consent,
+    Evidence,
+    Inventory,
+    LedgerContents,
+    OldState,
+)
+from expunge.recovery.execution import PlanExecutor
 from expunge.recovery.history import SKIPPED_EPOCH_COUNT
 from expunge.recovery.ledger_copies import LedgerCopies
+from expunge.recovery.nodes import call_available_nodes
 from expunge.recovery.plan import LOST_LEDGER_ADVICE, RecoveryPlan, plan_recovery
 from expunge.services.ensemble_models import load_ensemble_model
 from expunge.services.identity import IDENTITY_KEY
@@ -52,12 +55,9 @@ from expunge.transport.rpc import RpcPool
 
 logger = logging.getLogger(__name__)
 
-Reply = TypeVar("Reply")
 # How much of the nodes' ledger the operator accepts to have lost.
 LedgerLoss = Literal["none", "one_node", "all_nodes"]
 
-NODE_TIMEOUT_SECONDS = 10
-RETRY_DELAY_SECONDS = 0.1
 # A leader that any standby does not hear from commits four times a second.
 LEADER_SILENCE_SECONDS = 0.6
 
@@ -163,21 +163,14 @@ class Restoration:
         for ensemble in plan.shards.catalog.ensembles:
             load_ensemble_model(ensemble)  # A missing plug-in must fail before anything has changed.
 
-        await self._copies.write_chain(ledger, evidence, plan)
-        await self._copies.start_epoch(ledger, plan)
-        await log.stop_serving()
-        # Reading a shard can show that it is lost, and the next plan may then need the records of another ensemble.
-        while plan.shards.conditions.keys() - evidence.inventory.copies.keys():
-            evidence = await self._write_shards(evidence, plan, observer.report_progress)
-            plan = _create_plan(evidence)
         # An empty cluster that was founded only to be restored may have recorded other defaults than the backup's.
         await store.compare_and_write({}, {IDENTITY_KEY: msgspec.json.encode(self._identity)})
-        await log.replace_state(plan.first_number, create_recovery_commit(evidence, plan))
-
-        observer.report_result(self._create_result(evidence, plan))
-        if plan.record.state == "new":
-            printed_record = msgspec.msgpack.encode(replace(plan.record, state="printed"))
-            await CommitLog(store, log.position).commit(Changes({RECOVERY_KEY: printed_record}, {}))
+        await PlanExecutor(ledger, log, self._copies).execute_restore(
+            evidence,
+            plan,
+            functools.partial(self._write_shards, report_progress=observer.report_progress),
+            lambda evidence, plan: observer.report_result(self._create_result(evidence, plan)),
+        )
 
     def _create_result(self, evidence: Evidence, plan: RecoveryPlan) -> RestoreResult:
         copies = [evidence.inventory.copies[index] for index in plan.shards.catalog.get_ensemble(None).shard_indexes]
@@ -203,7 +196,7 @@ class Restoration:
 
     async def _read_node_ledger(self) -> LedgerContents:
         quorum_nodes = self._quorum_nodes
-        nodes = list(await _call_nodes(self._pool, quorum_nodes, "ledger", ReadItems([WATERMARK_KEY])))
+        nodes = list(await call_available_nodes(self._pool, quorum_nodes, "ledger", ReadItems([WATERMARK_KEY])))
         absent_names = [node.name for node in quorum_nodes if node not in nodes]
         if len(absent_names) > count_tolerated_absences(len(quorum_nodes)):
             has_majority = len(nodes) >= compute_majority_size(len(quorum_nodes))
@@ -292,42 +285,25 @@ class Restoration:
                 " give this one another etcd_prefix"
             )
 
-    async def _write_shards(self, evidence: Evidence, plan: RecoveryPlan, report_progress: ReportProgress) -> Evidence:
+    async def _write_shards(
+        self, plan: RecoveryPlan, inventory: Inventory, report_progress: ReportProgress
+    ) -> Inventory:
         disks = None if self._options.discards_newer_records else self._disks
-        merge = RecordMerge(self._settings, plan, evidence.inventory, self._backup, disks)
+        merge = RecordMerge(self._settings, plan, inventory, self._backup, disks)
         try:
-            inventory = await merge.write_shards(list(self._disks.descriptions), report_progress)
+            return await merge.write_shards(list(self._disks.descriptions), report_progress)
         except DiskFullError as error:
             raise DiskFullError(
                 f"{error}. A restore needs room for the old and the new objects: free space or add nodes, and run it"
                 " again"
             ) from error
-        return dataclasses.replace(evidence, inventory=inventory)
 
 
 async def describe_disks(pool: RpcPool, nodes: Sequence[NodeConfig]) -> dict[NodeConfig, DiskDescription]:
     try:
-        return await _call_nodes(pool, nodes, "store", DescribeDisk())
+        return await call_available_nodes(pool, nodes, "store", DescribeDisk())
     except InvalidInputError as error:
         raise InvalidInputError(f"start every node with --restore: {error}") from error
-
-
-async def _call_nodes(
-    pool: RpcPool, nodes: Sequence[NodeConfig], service: Service, request: Request[Reply]
-) -> dict[NodeConfig, Reply]:
-    """Return the replies of the nodes that answer within NODE_TIMEOUT_SECONDS."""
-    replies = {}
-
-    async def call_node(node: NodeConfig) -> None:
-        deadline = time.monotonic() + NODE_TIMEOUT_SECONDS
-        while (timeout_seconds := deadline - time.monotonic()) > 0:
-            with contextlib.suppress(UnavailableError):
-                replies[node] = await pool.call(node.host, node.get_port(service), request, timeout_seconds)
-                return
-            await asyncio.sleep(RETRY_DELAY_SECONDS)
-
-    await asyncio.gather(*map(call_node, nodes))
-    return replies
 
 
 def _create_plan(evidence: Evidence) -> RecoveryPlan:

@@ -3,8 +3,7 @@
 import asyncio
 import logging
 import secrets
-from collections.abc import AsyncIterator
-from dataclasses import dataclass
+from collections.abc import Container
 
 from msgspec import msgpack
 from msgspec.structs import replace
@@ -13,7 +12,6 @@ from expunge.config import ProcessSettings
 from expunge.control import events
 from expunge.errors import ArchiveForkedError, UnavailableError
 from expunge.formats import EPOCH_SHIFT, LedgerHead
-from expunge.recovery.archive_relation import ArchiveRelation, classify_archive
 from expunge.storage.archive_search import (
     NO_LOCATION,
     ArchiveSearch,
@@ -26,7 +24,7 @@ from expunge.storage.archive_search import (
     open_location,
 )
 from expunge.storage.commit_log import LeadershipLostError
-from expunge.storage.ledger import Ledger, create_entry_item, decode_entry, get_entry_head, get_parent_head
+from expunge.storage.ledger import Ledger, create_entry_item, decode_entry, get_parent_head
 from expunge.storage.ledger_archive import ARCHIVE_KEY, ArchiveRecord, LedgerArchive
 from expunge.storage.ledger_protocol import LedgerItem, create_item
 
@@ -37,44 +35,11 @@ class RollbackSuspectedError(LeadershipLostError):
     """The leader has found its state behind the archive, or ahead of the ledger. It repeats the start-up checks."""
 
 
-@dataclass(frozen=True)
-class ArchiveComparison:
-    relation: ArchiveRelation
-    # After a fork, the digest of the first entry of the cluster's branch.
-    branch_digest: bytes
-
-
-async def compare_archive(ledger: Ledger, archive: LedgerArchive, head: LedgerHead, version: int) -> ArchiveComparison:
-    """Compare `archive` with the committed `head` and `version`. Each chain is read only back to their common entry."""
-    local_items = _iterate_ledger(ledger, head)
-    archived_items = (item async for page in archive.iterate_intact_entries() for item in page)
-    archive_items, archive_head, common_head, branch_digest = [], archive.head, head, b""
-    next_item: LedgerItem | None = None
-    while archive_head != common_head:
-        if archive_head.sequence < common_head.sequence:
-            branch_digest = common_head.digest
-            common_head = get_parent_head(await anext(local_items))
-            continue
-        next_item = next_item or await anext(archived_items, None)
-        next_head = get_entry_head(next_item) if next_item else LedgerHead()
-        if next_item and next_head == archive_head:
-            archive_items.append(next_item)
-            archive_head, next_item = get_parent_head(next_item), None
-        else:
-            archive_head = next_head  # This skips a gap.
-    archive_items.reverse()
-    # The cluster may be ahead by its whole ledger, so its entries are kept in memory only after a fork.
-    local_entries = await ledger.read_entries(common_head, head) if archive_items else []
-    relation = classify_archive(list(map(decode_entry, archive_items)), local_entries, archive.version, version)
-    return ArchiveComparison(relation, branch_digest)
-
-
-async def _iterate_ledger(ledger: Ledger, head: LedgerHead) -> AsyncIterator[LedgerItem]:
-    while head.sequence:
-        page = await ledger.read_ancestors(0, head)
-        for item in page:
-            yield item
-        head = get_parent_head(page[-1])
+async def is_archive_on_chain(ledger: Ledger, archive: LedgerArchive, head: LedgerHead) -> bool:
+    """Return whether the archive ends with an entry of the chain through the committed `head`."""
+    while head.sequence > archive.head.sequence > 0:
+        head = get_parent_head((await ledger.read_ancestors(archive.head.sequence, head))[-1])
+    return archive.head in (head, LedgerHead())
 
 
 async def backfill_archive(ledger: Ledger, archive: LedgerArchive, head: LedgerHead) -> None:
@@ -134,14 +99,16 @@ class ArchiveClient:
             await archive.write_id_rules(id_rules)
         return archive
 
-    async def prepare_archive(self, head: LedgerHead, version: int) -> None:
-        """Put the configured archive on the chain of `head` and into the epoch of `version`, before that is served."""
+    async def prepare_archive(self, head: LedgerHead, version: int, merged_heads: Container[LedgerHead]) -> None:
+        """Put the configured archive on the chain of `head` and into the epoch of `version`, before that is served.
+
+        The chain has every erasure of an archive that ends with one of `merged_heads`, perhaps under another sequence.
+        """
         if not self.is_enabled:
             return
         archive = await self.open_archive()
-        comparison = await compare_archive(self.ledger, archive, head, version)
-        if comparison.relation is ArchiveRelation.MERGED:
-            archive = archive.create_generation(comparison.branch_digest)
+        if archive.head in merged_heads and not await is_archive_on_chain(self.ledger, archive, head):
+            archive = archive.create_generation(head.digest)
             await backfill_archive(self.ledger, archive, head)
             await archive.write_watermark(version)
         elif archive.version >> EPOCH_SHIFT < version >> EPOCH_SHIFT:
@@ -240,9 +207,12 @@ class ArchiveSession:
             archive = await self.client.open_archive()
         except ArchiveForkedError as error:
             raise RollbackSuspectedError(str(error)) from error
-        comparison = await compare_archive(self.client.ledger, archive, command.head, command.version)
-        if comparison.relation is not ArchiveRelation.BEHIND_OR_EQUAL:
-            raise RollbackSuspectedError(f"the ledger archive is {comparison.relation.name.lower()}")
+        if archive.version > command.version or not await is_archive_on_chain(
+            self.client.ledger, archive, command.head
+        ):
+            raise RollbackSuspectedError(
+                f"the ledger archive is ahead or forked: {archive.version=}, {archive.head.sequence=}"
+            )
         # This proves that the archive is writable, and records the version before a back-fill, which may take long.
         await archive.write_change_number(command.change_number)
         await archive.write_watermark(command.version)

@@ -16,12 +16,11 @@ from expunge.config import ProcessSettings
 from expunge.control.recovery_report import describe_findings
 from expunge.errors import ArchiveUnreadableError, RolledBackError, UnavailableError
 from expunge.formats import LedgerHead
-from expunge.recovery.archive_relation import ArchiveRelation
-from expunge.recovery.commit import create_recovery_commit
 from expunge.recovery.evidence import Evidence, Inventory, OldState
+from expunge.recovery.execution import PlanExecutor
 from expunge.recovery.ledger_copies import LedgerCopies
 from expunge.recovery.plan import plan_recovery
-from expunge.services.controller.archive_client import ArchiveClient, RollbackSuspectedError, compare_archive
+from expunge.services.controller.archive_client import ArchiveClient, RollbackSuspectedError, is_archive_on_chain
 from expunge.services.controller.object_inventory import collect_inventory
 from expunge.services.identity import create_identity
 from expunge.storage.archive_search import ArchiveSearch
@@ -67,11 +66,13 @@ class RollbackGuard:
             raise LeadershipLostError("another controller has taken over")
         state = OldState(self._settings.config, log.state, position.commit_number)
         # The evidence includes the whole ledger, so it is collected only if the ends of the chains differ.
-        has_missing_entry = await find_missing_entry(self._ledger, state.header.ledger_head, position.commit_number)
-        if has_missing_entry or await self._is_any_archive_ahead(search, state) or search.error:
+        if search.error or not await self._is_state_current(state, search):
             state = await self._recover_cluster(log, leader_id, state, search)
+        merged_heads = [archive.head for archive in search.archives if archive.is_own]
         with self._apply_override(), self._report_archive_errors():
-            await self.archive_client.prepare_archive(state.header.ledger_head, state.version_history.version)
+            await self.archive_client.prepare_archive(
+                state.header.ledger_head, state.version_history.version, merged_heads
+            )
         self.is_at_rest = self.suspects_rollback = False
         return log.position
 
@@ -83,41 +84,33 @@ class RollbackGuard:
                     raise RollbackSuspectedError(f"the ledger lacks the entry with sequence={missing_head.sequence}")
             await asyncio.sleep(LEDGER_CHECK_INTERVAL_SECONDS)
 
-    async def _is_any_archive_ahead(self, search: ArchiveSearch, state: OldState) -> bool:
+    async def _is_state_current(self, state: OldState, search: ArchiveSearch) -> bool:
+        """Return whether the ledger has the state's chain, and no archive has anything else."""
+        head = state.header.ledger_head
+        if await find_missing_entry(self._ledger, head, state.commit_number):
+            return False
         for archive in search.archives:
-            with self._report_archive_errors():
-                comparison = await compare_archive(self._ledger, archive, state.header.ledger_head, archive.version)
-            if comparison.relation is ArchiveRelation.FORKED and not archive.is_own:
-                logger.warning("this cluster has diverged from its original, whose ledger archive is ignored")
-            elif comparison.relation in (ArchiveRelation.AHEAD, ArchiveRelation.FORKED) or state.is_behind(
-                LedgerHead(), archive.version, archive.change_number
-            ):
-                return True
-        return False
+            is_ahead = state.is_behind(archive.version, archive.change_number)
+            if is_ahead or not await is_archive_on_chain(self._ledger, archive, head):
+                return False
+        return True
 
     async def _recover_cluster(
         self, log: CommitLog, leader_id: bytes, state: OldState, search: ArchiveSearch
     ) -> OldState:
-        """Execute the plan, and return the state after it. After a crash, the next start plans again."""
+        """Execute the plan, and return the state after it."""
         copies = LedgerCopies(create_identity(self._settings).key_fingerprint)
         evidence = await self._collect_evidence(copies, state, search)
         plan = await asyncio.to_thread(plan_recovery, evidence)
         if plan.refusal:
             raise plan.refusal
-        await copies.write_chain(self._ledger, evidence, plan)
-        if not plan.replaces_state:
-            logger.warning("the ledger had lost entries, and was repaired from the ledger archive")
-            return state
-        changes = await asyncio.to_thread(create_recovery_commit, evidence, plan)
-        # Several controllers get this far at once. The takeover lets only one of them continue.
-        await log.take_over(leader_id)
-        await log.replace_state(plan.first_number, changes)
-        # This follows the commit, because only a restore can continue from a ledger that is ahead of the metadata.
-        await copies.start_epoch(self._ledger, plan)
-        findings = " ".join(describe_findings(plan.record.report)) or "Nothing is lost."
-        logger.warning("the cluster has recovered in epoch %d. %s", plan.history.epoch, findings)
-        stored = {key: value for key, value in changes.state.items() if value is not None}
-        return OldState(self._settings.config, stored, plan.first_number)
+        state = await PlanExecutor(self._ledger, log, copies).execute_start(evidence, plan, leader_id)
+        if plan.replaces_state:
+            findings = " ".join(describe_findings(plan.record.report)) or "Nothing is lost."
+            logger.warning("the cluster has recovered in epoch %d. %s", plan.history.epoch, findings)
+        elif missing_count := len(plan.history.ledger.chain.keys() - evidence.nodes.entries.keys()):
+            logger.warning("the ledger lacked %d entries, and was repaired from the ledger archive", missing_count)
+        return state
 
     async def _collect_evidence(self, copies: LedgerCopies, state: OldState, search: ArchiveSearch) -> Evidence:
         archives, head = [], state.header.ledger_head
@@ -127,6 +120,8 @@ class RollbackGuard:
             # A copy of a cluster follows its original only until it has an entry of its own.
             if archive.is_own or head == LedgerHead() or head in contents.ledger.entries:
                 archives.append(contents)
+            else:
+                logger.warning("this cluster has diverged from its original, whose ledger archive is ignored")
         evidence = Evidence(
             config=self._settings.config,
             unix_time=time.time(),
