@@ -139,6 +139,10 @@ class Grantor:
         """Call this if the clock may have stood still. For the expiry of the grants, a slow clock is safe."""
         self._countdown_end_time -= paused_seconds
 
+    def suspend_grants(self) -> None:
+        """Grant nothing until the next update. Call this if a controller finds that erasures may have been undone."""
+        self._countdown_end_time = -math.inf
+
     # Predictors
 
     def renew_lease(self, request: RenewLease, now: float) -> LeaseReply:

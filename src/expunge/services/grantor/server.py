@@ -10,7 +10,7 @@ import math
 
 from expunge.config import ProcessSettings
 from expunge.control.grantor import Grantor, LeaseReply, RenewLease
-from expunge.errors import ExpungeError
+from expunge.errors import ArchiveUnreadableError, ExpungeError, RolledBackError
 from expunge.protocol import GrantorReport, PollGrantor
 from expunge.services.clock import LEASE_CLOCK, follow_hardware_clock, read_clock
 from expunge.services.leader_client import LeaderCaller, LeaderClient
@@ -74,6 +74,9 @@ class GrantorService:
                 await self._send_poll(poll, sent_time)
             except ExpungeError as error:
                 logger.debug("a poll failed: %s", error)
+                # An archive that is merely unreadable is no evidence against the served version.
+                if isinstance(error, RolledBackError) and not isinstance(error, ArchiveUnreadableError):
+                    self._grantor.suspend_grants()
                 await asyncio.sleep(RETRY_DELAY_SECONDS)
         self._may_have_changed.set()
 
