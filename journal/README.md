@@ -28,6 +28,7 @@ iteration, individual erasure and ingest job.
 - [Backup and restore](backup-and-restore.md)
 - [Backups that a restore accepts](consistent-backups.md)
 - [One restore](one-restore.md)
+- [One recovery](one-recovery.md)
 
 ## The leader
 
