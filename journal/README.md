@@ -57,6 +57,7 @@ iteration, individual erasure and ingest job.
 - [Background work on a shared disk](disk-contention.md)
 - [One I/O scheduler for each node](io-scheduler.md)
 - [Checkpoints and models in memory first](memory-first.md)
+- [The wave on standard cloud machines](production-wave.md)
 - [Damaged, removed and full disks, and the soak](disk-failures-and-soak.md)
 - [The `s3` object store](s3-object-store.md)
 - [One owner for each bucket prefix](bucket-ownership.md)

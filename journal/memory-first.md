@@ -19,9 +19,9 @@ page of the page cache was new. On the test machines, copying 1 MiB takes 5.0 ms
 | **The trainer fills a reused memory file, and the store copies it into its own reused blocks** | 2 | Chosen |
 
 None of the others was built. The second copy takes 0.13 ms for each MiB, in a thread of the store, and buys simple ownership: the store
-alone keeps objects, so the sweep, the refusal of late writes and the index work as they do for files. The manifest's format is unchanged.
+alone keeps objects, so the sweep, the refusal of late writes and the index work as they do for files.
 
-**The job still hashes its blocks.** That takes 0.19 ms for each MiB, or about 3 ms of a job. Hashing later would need a
+**The job still hashes its blocks.** With XXH3 that takes 0.02 ms for each MiB, or 1 ms of a job. Hashing later would need a
 self-verifying file format, and would leave the bytes unverified between the trainer and the flush. With the digest in the manifest, a
 reader needs no lock against the reuse of a block.
 
@@ -33,4 +33,29 @@ reader needs no lock against the reuse of a block.
   shard's model and last checkpoint within 10 s, so those are never written on an ordinary day.
 - A sweep cancels a flush at its next step, and clears the blocks. A trainer clears its buffer once the store has answered, and
   discards it if the store has not, because a late copy could put the next job's bytes under the old key.
-- With a full pool, an erasure's job drops its packs, and any other job waits for the disk.
+- With a full pool, a job drops its packs. Once no wave or purge is running, the leader retrains such shards from nothing, one at a
+  time, and only that job waits for the disk. I first let every job without an erasure wait. That was withdrawn unmeasured: after a wave,
+  each job on new records would have held its shard while it queued behind the purge.
+- Version 1 of `subword` has 4 GB of checkpoints on a node with 32 GB, and some nodes dropped packs. Version 2 has 2.4 GB.
+
+## Models
+
+A fused model whose last checkpoint is not worth replicating goes to two memories: the trainer's node, and the first other owner. The
+reducer that sums a shard is on its first owner, so it always finds a copy on its own node. Repair adds the third copy only after the
+write delay. If both copies are lost, the shard is retrained (`tests/system/test_buffered_models.py`).
+
+## The ordinary day: differences, or less often
+
+5,000 new records a second change every shard between any two jobs, so the cost is the number of jobs times their fixed cost.
+
+| For one node of six, capped, with TLS | Jobs a second | Written, MB/s | Sent, MB/s |
+|---|---|---|---|
+| f3ac7f7, on 16 machines without TLS | 20 | 125 | 100 |
+| Models and checkpoints in memory, version 2, a job every 8 s, the rule below | 8 | 4.9 | 9.5 |
+
+Publishing less often met both targets, so sparse differences of models were not built. They would save about 2 MB/s of the link, and
+would need bases, a rule for tainted ones, and a rewrite before each purge. The changes in the second row were not measured one by one.
+
+What remains on the disk is the delta segment, which each job writes whole. With a base of B rows and a new rows in each job, merging
+after n jobs costs B/n + an/2 rows for each, which is least when the delta has sqrt(2aB) rows. That is about 850 rows for a slice of 9,000,
+where the old rule waited for 2,250.

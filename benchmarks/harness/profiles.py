@@ -79,6 +79,7 @@ class Profile:
     hedge_seconds: float = define_option(0, "above 0, retry on another predictor, and hedge after this silence")
 
     max_prediction_seconds: float = define_option(0, "above 0, a prediction fails without a 200 within this time")
+    awaits_writes: bool = define_option(False, "keep the load on until the wave's models and checkpoints are on disk")
     min_recall_ratio: float = define_option(0.9, "lowest accepted recall, relative to the settled ensemble's")
     verify_each_wave: bool = define_option(True, "recompute scores and audit after each wave, not only the last")
 
@@ -108,6 +109,7 @@ _PRODUCTION = dataclasses.replace(
     model="",
     slots_per_node=0,
     day_seconds=120,
+    awaits_writes=True,
     quiet_seconds=10,
     connections=4096,
     hedge_seconds=0.2,

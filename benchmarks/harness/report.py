@@ -10,7 +10,7 @@ from benchmarks.harness.checks import select_answered
 from benchmarks.harness.gateway import ErasureTrace, list_state_times
 from benchmarks.harness.load import summarize_requests, summarize_seconds
 from benchmarks.harness.machine_usage import FIGURES, summarize_usage
-from benchmarks.harness.wave import WARM_UP_SECONDS, WaveHistory
+from benchmarks.harness.wave import WARM_UP_SECONDS, WaveHistory, find_write_time
 from expunge.formats import ERASURE_STATES
 
 MAX_TIMELINE_POINTS = 2000
@@ -57,7 +57,7 @@ def summarize_wave(history: WaveHistory) -> dict[str, Any]:
     scheduled_at = predictions["scheduled_at"]
     quiet = predictions[(scheduled_at >= scheduled_at[0] + WARM_UP_SECONDS * 10**9) & (scheduled_at < started_at)]
     during_wave = predictions[(scheduled_at >= started_at) & (scheduled_at <= recovered_at)]
-    status = history.settled_status
+    status, written_at = history.settled_status, find_write_time(history)
     summary = {
         "start_unix_time": round(min(times["queued"] for times in cluster_times) / 1e9, 3),
         "recovery_seconds": round((recovered_at - started_at) / 1e9, 3),
@@ -65,6 +65,7 @@ def summarize_wave(history: WaveHistory) -> dict[str, Any]:
         "last_send_seconds": round((max(trace.sent_at for trace in history.wave) - started_at) / 1e9, 3),
         "last_acknowledgment_seconds": round((reached_at["acknowledged"] - started_at) / 1e9, 3),
         "purge_seconds": round((reached_at["purged"] - started_at) / 1e9, 3),
+        "write_seconds": written_at and round((written_at - started_at) / 1e9, 3),
         "matched_records": sum(trace.info.matched_records or 0 for trace in history.wave),
         "lowest_voter_count": int(select_answered(predictions)["voter_count"].min(initial=status.total_shards)),
         "settled_voter_count": status.voting_shards,
@@ -103,6 +104,7 @@ def select_main_figures(summary: dict[str, Any]) -> dict[str, float | None]:
         "recovery_s": summary["recovery_seconds"],
         "after_last_send_s": round(summary["recovery_seconds"] - summary["last_send_seconds"], 3),
         "purge_s": summary["purge_seconds"],
+        "written_s": summary["write_seconds"],
         "lowest_voters": summary["lowest_voter_count"],
         "quiet_p99_ms": summary["predictions"]["quiet"].get("p99_ms"),
         "wave_p99_ms": summary["predictions"]["during_wave"].get("p99_ms"),

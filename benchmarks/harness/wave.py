@@ -27,6 +27,8 @@ from expunge.formats import ErasureState
 
 WARM_UP_SECONDS = 1
 STATUS_INTERVAL_SECONDS = 0.25
+# A status reply has a report of each store that is up to this old.
+STORE_REPORT_SECONDS = 1
 INGEST_REQUESTS_PER_SECOND = 5
 SETTLED_LOAD_SECONDS = 0.5
 FOLLOWED_SINGLE_REQUESTS = 64
@@ -51,6 +53,8 @@ class WaveHistory:
     trained_batch_samples: list[tuple[int, int]] = field(default_factory=list)
     # The time, and the desired, busy and worker slots, of each status reply.
     slot_samples: list[tuple[int, int, int, int]] = field(default_factory=list)
+    # The time of each status reply, and the creation time of the oldest model or checkpoint that is only in memory.
+    unwritten_samples: list[tuple[int, int]] = field(default_factory=list)
     ingest_seconds: list[float] = field(default_factory=list)
     # The send time and the `batch_number` of each ingest request.
     ingested_batches: list[tuple[int, int]] = field(default_factory=list)
@@ -66,6 +70,12 @@ class WaveHistory:
     scrapes: dict[str, tuple[Scrapes, Scrapes]] = field(default_factory=dict)
     # The end of the ordinary day, or 0 if the run had none.
     day_ended_at: int = 0
+
+
+def find_write_time(history: WaveHistory) -> int | None:
+    """Return when the stores had written, or replaced, every model and checkpoint of the wave."""
+    recovered_at = max(trace.reached_at["retrained"] for trace in history.wave)
+    return next((sampled_at for sampled_at, created_at in history.unwritten_samples if created_at > recovered_at), None)
 
 
 def create_prediction_load(
@@ -149,6 +159,8 @@ class WaveRun:
                             profile.worker_loss_seconds, worker_machines[0].kill_members
                         )
                     history.wave = await send_wave()
+                    while self._final_state == "purged" and profile.awaits_writes and find_write_time(history) is None:
+                        await asyncio.sleep(STATUS_INTERVAL_SECONDS)
                     stop_requests.set()
                     history.scrapes["wave_until_purged"] = await first_scrapes, await scrape_gateways(self._gateway)
                 stop_sampling.set()
@@ -236,6 +248,8 @@ class WaveRun:
         status = await self._gateway.get_status()
         self._history.queue_samples.append((time.monotonic_ns(), status.queued_erasures))
         self._history.trained_batch_samples.append((time.monotonic_ns(), status.trained_batch_number))
+        now, unwritten_seconds = time.monotonic_ns(), max(node.oldest_unwritten_seconds for node in status.nodes)
+        self._history.unwritten_samples.append((now, now - round((unwritten_seconds + STORE_REPORT_SECONDS) * 1e9)))
         worker_count = sum(worker.trainer_count for worker in status.workers)
         slot_counts = (status.desired_trainer_slots, status.busy_trainer_slots, worker_count)
         self._history.slot_samples.append((time.monotonic_ns(), *slot_counts))

@@ -133,6 +133,8 @@ class NodeStatus(Struct, frozen=True):
     missing_trainer_count: int = 0
     missing_predictor_count: int = 0
     zone: str | None = None
+    # The age of the oldest model or checkpoint that is only in the store's memory.
+    oldest_unwritten_seconds: float = 0
 
 
 class WorkerStatus(Struct, frozen=True):

@@ -358,6 +358,7 @@ class PollSweep(Request[SweepView], frozen=True):
     known_round: int = 0
     # The disk's throughput when it was last busy.
     disk_bytes_per_second: float | None = None
+    oldest_unwritten_seconds: float = 0
 
 
 # Gateways
@@ -376,6 +377,8 @@ class IngestAttempt(Message, frozen=True):
 
 class OpenIngest(Request[IngestAttempt], frozen=True):
     """Raises OverloadedError while too many batches are uncompacted."""
+
+    is_bulk: bool = False
 
 
 class CommitBatch(Request[int], frozen=True):

@@ -401,3 +401,15 @@ def test_only_live_records_start_ingest_jobs_at_a_limited_rate(is_bulk, expected
         driver.advance_time(seconds)
         job_counts.append(len(driver.list_jobs()))
     assert job_counts == pytest.approx(expected_counts, abs=1)
+
+
+def test_training_waits_while_a_slow_batch_of_an_import_is_being_written():
+    driver = ControlDriver()
+    driver.ingest_batch(range(8), is_bulk=True)
+    (attempt,) = driver.run_iteration(protocol.OpenIngest(is_bulk=True))
+    for _ in range(20):
+        driver.advance_time(0.5)
+    assert driver.list_jobs() == []
+    driver.ingest_batch(range(8), attempt, is_bulk=True)
+    driver.advance_time(1.5)
+    assert driver.list_jobs() != []

@@ -36,6 +36,7 @@ MAX_TRACKED_USER_COUNT = 400_000
 class OpenIngestAttempt:
     filtered_sequence: int
     expiry_time: float
+    is_bulk: bool = False
     # The user prefixes of each entry that was admitted after `filtered_sequence`, in order.
     erased_prefixes: list[frozenset[int]] = field(default_factory=list)
 
@@ -77,8 +78,8 @@ class IngestTracker:
         )
         return sum(number >= first_number for number in self.batches)
 
-    def open_attempt(self, attempt_id: int, filtered_sequence: int, now: float) -> None:
-        self.attempts[attempt_id] = OpenIngestAttempt(filtered_sequence, now + ATTEMPT_TIMEOUT_SECONDS)
+    def open_attempt(self, attempt_id: int, filtered_sequence: int, now: float, is_bulk: bool) -> None:
+        self.attempts[attempt_id] = OpenIngestAttempt(filtered_sequence, now + ATTEMPT_TIMEOUT_SECONDS, is_bulk)
 
     def close_attempt(self, attempt_id: int) -> OpenIngestAttempt:
         if attempt_id not in self.attempts:
@@ -156,6 +157,9 @@ class IngestTracker:
 
     def close_expired_attempts(self, now: float) -> None:
         self.attempts = {key: attempt for key, attempt in self.attempts.items() if now < attempt.expiry_time}
+        # An import has not paused while a batch is being written, however slow the disks or the links are.
+        if any(attempt.is_bulk for attempt in self.attempts.values()):
+            self.bulk_end_time = max(self.bulk_end_time, now)
 
     def get_excess_batch_number(self) -> int:
         """Return the batch number through which to compact, so that ingest stays far from MAX_UNCOMPACTED_BATCHES."""

@@ -70,6 +70,8 @@ class _PendingRequest:
     # The reply is held until the committed version is served, so that the caller's next prediction reflects it.
     awaits_activation: bool = False
     result: Any = None
+    # Set on a trainer's poll once it has had nothing to report.
+    idle_trainer_id: str | None = None
 
 
 class _ServingPoll(NamedTuple):
@@ -303,7 +305,15 @@ class Leader:
             else:
                 self._held_polls.append(request)
         self._applied_requests = []
-        self._held_polls = [request for request in self._held_polls if not self._answer_poll(request, now)]
+        changed_ids = self.machine.trainers.changed_trainer_ids
+        self._held_polls = [
+            request
+            for request in self._held_polls
+            # Most polls are those of trainers, and few of those change in one iteration.
+            if (request.idle_trainer_id and request.idle_trainer_id not in changed_ids and now < request.expiry_time)
+            or not self._answer_poll(request, now)
+        ]
+        changed_ids.clear()
 
     def _answer_poll(self, request: _PendingRequest, now: float) -> bool:
         """Answer the poll if it has expired or has something to report, and return whether it was answered."""
@@ -314,6 +324,7 @@ class Leader:
         except UnavailableError as error:
             result = error
         if result is None and not is_expired:
+            request.idle_trainer_id = request.poll.trainer_id if isinstance(request.poll, protocol.PollJobs) else None
             return False
         self._commands.append(SendReply(request.caller, result))
         return True

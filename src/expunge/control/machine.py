@@ -206,7 +206,7 @@ class ControlMachine:
             case protocol.OpenIngest():
                 self.ingest.check_capacity()
                 attempt_id = self._create_attempt_id()
-                self.ingest.open_attempt(attempt_id, self.header.ledger_head.sequence, self.now)
+                self.ingest.open_attempt(attempt_id, self.header.ledger_head.sequence, self.now, request.is_bulk)
                 nodes = self.membership.list_storage_nodes()
                 return protocol.IngestAttempt(
                     attempt_id,

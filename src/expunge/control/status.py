@@ -252,6 +252,7 @@ def _list_nodes(machine: ControlMachine) -> list[NodeStatus]:
                 missing_copy_count=report.missing_copy_count,
                 free_bytes=report.free_bytes,
                 is_disk_full=report.is_disk_full,
+                oldest_unwritten_seconds=report.oldest_unwritten_seconds,
                 has_reported=True,
             )
         if report and is_store_up and machine.now - machine.start_time >= CONTACT_TIMEOUT_SECONDS:

@@ -82,6 +82,8 @@ class TrainerPool:
         self.audited_shards: dict[Shard, None] = {}
         self.rewritten_shards: dict[Shard, None] = {}
         self._closed_shards: dict[Shard, None] = {}
+        # The trainers whose jobs have changed since the leader last answered their polls.
+        self.changed_trainer_ids: set[str] = set()
         self._job_durations: deque[float] = deque(maxlen=DURATION_SAMPLE_COUNT)
         # None if `_job_durations` has changed since it was computed.
         self._median_job_seconds: float | None = 0
@@ -231,6 +233,7 @@ class TrainerPool:
 
     def assign_job(self, shard: Shard, job: Job, trainer: Trainer, is_speculative: bool = False) -> None:
         trainer.slots[JOB_SLOT_KINDS[job.kind]] = job
+        self.changed_trainer_ids.add(trainer.id)
         self._update_free_slots(trainer)
         match job.kind:
             case "train":
@@ -279,6 +282,7 @@ class TrainerPool:
         """Take the job from its trainer. The attempt stays open, as it does while its model awaits publication."""
         if (trainer := self.trainers.get(attempt.trainer_id)) is None:
             return
+        self.changed_trainer_ids.add(trainer.id)
         trainer.ending_jobs.pop(attempt.job.attempt_id, None)
         slot_kind = JOB_SLOT_KINDS[attempt.job.kind]
         if trainer.slots.get(slot_kind) is attempt.job:

@@ -7,6 +7,7 @@ an error code. A large frame is received directly into its own buffer, and a tra
 import asyncio
 import mmap
 import struct
+from collections import deque
 from typing import Any, cast
 
 import msgspec
@@ -18,6 +19,8 @@ _HEADER = struct.Struct("<IQB")  # Body size, call id, label size.
 _SHARED_BUFFER_BYTES = 64 * 1024
 # From this size, an anonymous mapping replaces a bytearray, whose zeroing would block the event loop.
 _MAPPED_BUFFER_BYTES = 8 * 1024**2
+# TLS encrypts each write at once into a buffer of its own, so a larger one would block the event loop for long.
+_MAX_WRITE_BYTES = 1024**2
 _EMPTY_BINARY = msgspec.msgpack.encode(b"")
 _BINARY_32_HEADER = struct.Struct(">BI")
 _BINARY_32_MARKER = 0xC6
@@ -62,14 +65,50 @@ class FrameProtocol(asyncio.BufferedProtocol):
         self._filled_bytes = 0
         # The call id and the label of the frame whose body `_buffer` receives, if that is not the shared buffer.
         self._partial_frame: tuple[int, str] | None = None
+        self._unsent_parts: deque[memoryview] = deque()
+        self._is_paused = False
+
+    @property
+    def is_writable(self) -> bool:
+        """Whether the transport takes more. `send_frame` queues a frame in any case."""
+        return not self._is_paused and not self._unsent_parts
+
+    def handle_drain(self) -> None:
+        """Called when `is_writable` has become true again."""
 
     def handle_frame(self, call_id: int, label: str, body: memoryview) -> None:
         raise NotImplementedError
 
     def send_frame(self, call_id: int, label: str, body: Body) -> None:
-        if not self.transport.is_closing():
-            header = _HEADER.pack(sum(map(len, body)), call_id, len(label))
-            self.transport.writelines([header + label.encode("ascii"), *body])
+        if self.transport.is_closing():
+            return
+        body_size = sum(map(len, body))
+        parts = [_HEADER.pack(body_size, call_id, len(label)) + label.encode("ascii"), *body]
+        if body_size <= _MAX_WRITE_BYTES and not self._unsent_parts:
+            self.transport.writelines(parts)
+        else:
+            self._unsent_parts += map(memoryview, parts)
+            self._write_unsent_parts()
+
+    def pause_writing(self) -> None:
+        self._is_paused = True
+
+    def resume_writing(self) -> None:
+        self._is_paused = False
+        # A transport may call this from within a write.
+        asyncio.get_running_loop().call_soon(self._continue_writing)
+
+    def _continue_writing(self) -> None:
+        self._write_unsent_parts()
+        if self.is_writable:
+            self.handle_drain()
+
+    def _write_unsent_parts(self) -> None:
+        while self._unsent_parts and not self._is_paused and not self.transport.is_closing():
+            part = self._unsent_parts.popleft()
+            if len(part) > _MAX_WRITE_BYTES:
+                self._unsent_parts.appendleft(part[_MAX_WRITE_BYTES:])
+            self.transport.write(part[:_MAX_WRITE_BYTES])
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)

@@ -159,7 +159,6 @@ class _ServerConnection(FrameProtocol):
         self._server = server
         # None until the client is authenticated.
         self._routes: _Routes | None = None
-        self._is_writable = True
         self._is_reading = True
         self._pending_bytes = 0
         # By call id: the running BulkReads, and the frames that wait for the transport's buffer to drain.
@@ -178,11 +177,7 @@ class _ServerConnection(FrameProtocol):
         for call_id in [*self._reads, *self._replies]:
             self._cancel_read(call_id)
 
-    def pause_writing(self) -> None:
-        self._is_writable = False
-
-    def resume_writing(self) -> None:
-        self._is_writable = True
+    def handle_drain(self) -> None:
         self._flush_replies()
 
     def handle_frame(self, call_id: int, label: str, body: memoryview) -> None:
@@ -248,7 +243,7 @@ class _ServerConnection(FrameProtocol):
         return label, body
 
     def _flush_replies(self) -> None:
-        while self._replies and self._is_writable:
+        while self._replies and self.is_writable:
             call_id = next(iter(self._replies))
             self.send_frame(call_id, *self._take_reply(call_id))
         self._update_flow_control()
@@ -273,7 +268,7 @@ class _ClientConnection(FrameProtocol):
         self._address = f"{host}:{port}"
         self._token = token
         self._error: ExpungeError | None = None
-        self._is_writable = asyncio.Event()
+        self._may_send = asyncio.Event()
         self._replies: dict[int, asyncio.Future[tuple[str, memoryview] | None]] = {}
         self._last_call_id = _HANDSHAKE_CALL_ID
         self._connect_task = asyncio.create_task(self._open_transport(host, port, context))
@@ -288,16 +283,17 @@ class _ClientConnection(FrameProtocol):
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         super().connection_made(transport)
         self.send_frame(_HANDSHAKE_CALL_ID, _HANDSHAKE_LABEL, [self._token])
-        self._is_writable.set()
+        self._may_send.set()
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._fail_calls(UnavailableError(f"the connection to {self._address} was lost"))
 
     def pause_writing(self) -> None:
-        self._is_writable.clear()
+        super().pause_writing()
+        self._may_send.clear()
 
-    def resume_writing(self) -> None:
-        self._is_writable.set()
+    def handle_drain(self) -> None:
+        self._may_send.set()
 
     def handle_frame(self, call_id: int, label: str, body: memoryview) -> None:
         if call_id == _HANDSHAKE_CALL_ID:
@@ -311,8 +307,8 @@ class _ClientConnection(FrameProtocol):
         self._replies[call_id] = asyncio.get_running_loop().create_future()
         try:
             async with asyncio.timeout(timeout_seconds):
-                while self._error is None and not self._is_writable.is_set():
-                    await self._is_writable.wait()
+                while self._error is None and not self._may_send.is_set():
+                    await self._may_send.wait()
                 if self._error is None:
                     self.send_frame(call_id, label, body)
                 result = await self._replies[call_id]
@@ -350,7 +346,7 @@ class _ClientConnection(FrameProtocol):
     def _fail_calls(self, error: ExpungeError) -> None:
         self._error = self._error or error
         self.is_reusable = False
-        self._is_writable.set()
+        self._may_send.set()
         for reply in self._replies.values():
             if not reply.done():
                 reply.set_result(None)

@@ -75,7 +75,7 @@ class Ingestor:
 
     async def _commit_batch(self, table: pa.Table, is_bulk: bool) -> tuple[EncodedBatch, int]:
         leader = self._context.leader
-        attempt = await leader.call(OpenIngest())
+        attempt = await leader.call(OpenIngest(is_bulk))
         try:
             batch, batch_object = await self._write_batch(table, attempt)
         except ExpungeError:

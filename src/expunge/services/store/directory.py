@@ -85,6 +85,10 @@ class ObjectDirectory:
     def get_free_bytes(self) -> int:
         return shutil.disk_usage(self.disk.path).free
 
+    def get_oldest_buffered_seconds(self) -> float:
+        oldest = next(iter(self.buffered.values()), None)
+        return 0 if oldest is None else round(time.monotonic() - oldest.creation_time, 1)
+
     def is_full(self) -> bool:
         """Return whether `check_free_space` refuses even a small batch."""
         try:

@@ -189,6 +189,7 @@ class Store:
             known_term=known_view.leader_term,
             known_round=known_view.round,
             disk_bytes_per_second=self._directory.disk.scheduler.controller.estimate_disk_speed(),
+            oldest_unwritten_seconds=self._directory.get_oldest_buffered_seconds(),
             missing_copy_count=self._repairer.get_missing_copy_count(),
             lost_keys=self._repairer.list_lost_keys(),
             free_bytes=self._directory.get_free_bytes(),
