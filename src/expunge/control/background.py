@@ -227,7 +227,7 @@ class BackgroundDispatcher:
 
     def _is_rewrite_due(self, shard: Shard) -> bool:
         conditions = self._conditions
-        if not shard.is_ready and shard.batches and self._is_purge_deferred(shard.batches[0].commit_time):
+        if not shard.is_built and shard.batches and self._is_purge_deferred(shard.batches[0].commit_time):
             conditions = dataclasses.replace(conditions, purge_sequence=0)
         return scheduler.is_rewrite_due(shard, conditions, self._now)
 
@@ -243,7 +243,7 @@ class BackgroundDispatcher:
 
     def _awaits_copies(self, shard: Shard) -> bool:
         """Each batch of a copy job invalidates most checkpoints, so a build trains once all have been committed."""
-        return not shard.is_ready and self._table.pending_copy_counts[get_ensemble_id(shard.record.index)] > 0
+        return not shard.is_built and self._table.pending_copy_counts[get_ensemble_id(shard.record.index)] > 0
 
     def _is_ingest_job_due(self, shard: Shard) -> bool:
         if self._awaits_copies(shard):

@@ -299,7 +299,7 @@ class ErasureTracker:
 
     def mark_partial_counts(self, shards: Iterable[Shard], max_sequence: float) -> None:
         """Record that `shards` will never report on their pending erasures through `max_sequence`."""
-        for erasure in (erasure for shard in shards for erasure in shard.untrained if shard.is_ready):
+        for erasure in (erasure for shard in shards for erasure in shard.untrained if shard.is_built):
             status = erasure.record.status
             if status.sequence <= max_sequence and status.retrained_at is None and not status.has_partial_counts:
                 self._update_status(erasure, has_partial_counts=True)

@@ -41,7 +41,7 @@ def _check_shard(machine: ControlMachine, shard: Shard, erasures: list[Erasure])
             raise InvariantError(f"{name} of shard {record.index} is not its erasures after {sequence=}")
     if bool(shard.untrained and shard.is_promoted) != (record.index in machine.erasures.untrained_shards):
         raise InvariantError(f"untrained_shards is wrong about shard {record.index}")
-    if shard.is_promoted and not shard.is_ready:
+    if shard.is_promoted and not shard.is_built:
         raise InvariantError(f"shard {record.index} is promoted before the end of its build")
     if shard.batches and shard.untrained_time is None:
         raise InvariantError(f"P7: shard {record.index} has new records, and no job is due for them")

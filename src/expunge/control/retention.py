@@ -150,7 +150,7 @@ class RetentionManager:
             self._waiting_shards = deque(shard for shard in shards if shard.record.cutoff_day < cutoff_day)
         # A shard whose jobs fail, or which waits for its build, must not delay the others.
         self._expiring_shards = [
-            shard for shard in self._expiring_shards if shard.is_expiring and shard.is_ready and shard.error is None
+            shard for shard in self._expiring_shards if shard.is_expiring and shard.is_built and shard.error is None
         ]
         if self._expiring_shards:
             self._progress_time = now

@@ -199,7 +199,7 @@ class ShardTransitions:
             shard.last_node_name = result.checkpoint_node_name or self._trainers.trainers[attempt.trainer_id].node_name
             self._trainers.release_slot(attempt)
             attempt.result, attempt.finish_time = result, now
-            if not shard.is_ready:  # No predictor loads the model.
+            if not shard.is_built:  # No predictor loads the model.
                 self.publish_model(shard, attempt, result, now, unix_time)
 
     def remove_timed_out_trainers(self, now: float) -> None:
@@ -257,7 +257,7 @@ class ShardTransitions:
         record.audited_at = record.audited_at or unix_time
         self._replace_model(shard, result.model if is_publishable else None)
         weights_digest = result.model.weights_digest if result.model else b""
-        if shard.is_ready:  # A build has only some of the records, so a receipt must not state its counts or models.
+        if shard.is_built:  # A build has only some of the records, so a receipt must not state its counts or models.
             self._erasures.add_restored_digests(shard, weights_digest)
             self._erasures.add_results(result.results, weights_digest)
         self._commit_manifest(shard, attempt, result, now, unix_time)

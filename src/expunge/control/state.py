@@ -204,7 +204,7 @@ class Shard:
         return max(self.record.full_training_seconds, self.paced_training_seconds)
 
     @property
-    def is_ready(self) -> bool:
+    def is_built(self) -> bool:
         """Whether the shard's ensemble can answer predictions."""
         return self.ready_sequence < math.inf
 

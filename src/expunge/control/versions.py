@@ -67,7 +67,7 @@ class VersionTracker:
         self, shard_index: int, old_model: ModelReference | None, new_model: ModelReference | None
     ) -> None:
         shard = self._shards[shard_index]
-        if not shard.is_ready:
+        if not shard.is_built:
             return
         # After several replacements in one iteration, the first old model is the one that the last version had.
         self._replaced.setdefault(shard_index, _create_voter_record(old_model))
@@ -110,7 +110,7 @@ class VersionTracker:
     def get_history(self) -> VersionHistory:
         """Return the history through the last finished iteration."""
         voters = {
-            shard.record.index: _create_voter_record(shard.record.model) for shard in self._shards if shard.is_ready
+            shard.record.index: _create_voter_record(shard.record.model) for shard in self._shards if shard.is_built
         }
         voters |= self._replaced
         current_voters = {index: voter for index, voter in voters.items() if voter}
@@ -125,7 +125,7 @@ class VersionTracker:
         models: dict[int, ModelReference] = {}
         for shards in self._shards.by_ensemble.values():
             page_size = _compute_page_size(shards)
-            page_shards = shards[page_index * page_size : (page_index + 1) * page_size] if shards[0].is_ready else []
+            page_shards = shards[page_index * page_size : (page_index + 1) * page_size] if shards[0].is_built else []
             models |= {shard.record.index: shard.record.model for shard in page_shards if shard.record.model}
         return VoterPage(
             {index: model.reference for index, model in models.items()},
