@@ -316,5 +316,7 @@ class Campaign:
         change_count = node.disk_change_count
         if change_count % 2 == 0:
             search = await asyncio.to_thread(self._searchers[node].search_files, directory, node.forged_paths)
+            for store in node.list_processes("store"):
+                await asyncio.to_thread(self._searchers[node].search_buffers, search, store.pid)
             if node.disk_change_count == change_count:
                 self._history.add_event(search)

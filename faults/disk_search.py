@@ -14,9 +14,11 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from faults.history import DiskSearch
+from faults.memory_search import read_stable_blocks
 from faults.records import TOKEN_PATTERN
 
 _TOKEN_EXPRESSION = re.compile(TOKEN_PATTERN)
+BUFFER_POOL_NAME = "the buffer pool"
 _DELTA_MAGIC = b"EXPDELTA"
 # By array name, the type that spans one feature, and whether the array belongs to a model or else to a checkpoint.
 _WEIGHT_ARRAYS = {"weights": ("<i2", True), "codes": ("u1", True), "parameters": ("<u8", False), "rows": ("<u4", False)}
@@ -116,7 +118,7 @@ class DiskSearcher:
             with contextlib.suppress(OSError):
                 status = path.stat()
                 key = (path, status.st_ino, status.st_size, status.st_mtime_ns)
-                contents = self._cache.get(key) or self._read_file(path)
+                contents = self._cache.get(key) or self._decode_data(path.read_bytes())
                 if path in ignored_paths:
                     continue
                 cache[key] = contents
@@ -131,8 +133,18 @@ class DiskSearcher:
         self._cache = cache
         return search
 
-    def _read_file(self, path: Path) -> FileContents:
-        tokens, *weight_indexes = decode_file(path.read_bytes())
+    def search_buffers(self, search: DiskSearch, store_pid: int) -> None:
+        """Add the weights in a store's buffer pool to `search`.
+
+        An object starts a block. Only that block of it is decoded, because its next one may be anywhere.
+        """
+        for block in read_stable_blocks(store_pid):
+            contents = self._decode_data(block)
+            search.checkpoint_weights.update(dict.fromkeys(contents.checkpoint_weights.tolist(), BUFFER_POOL_NAME))
+            search.model_weights.update(dict.fromkeys(contents.model_weights.tolist(), BUFFER_POOL_NAME))
+
+    def _decode_data(self, data: bytes) -> FileContents:
+        tokens, *weight_indexes = decode_file(data)
         return FileContents(
             tokens, *(indexes[~np.isin(indexes, self._ignored_weight_indexes)] for indexes in weight_indexes)
         )
