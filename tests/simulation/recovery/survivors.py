@@ -126,7 +126,7 @@ def create_backup(cluster, marker_key, unix_time):
     entries = cluster.ledger.list_chain(head).values()
     removed_users = list_erased_users(entries) | list_expired_users(state.header.cutoff_day)
     shards = {}
-    for record in (shard.record for shard in state.shards if shard.is_ready):
+    for record in (shard.record for shard in state.shards if shard.is_built):
         ensemble = state.shards.catalog.find_ensemble(get_ensemble_id(record.index))
         segment_key = record.manifest and contents[record.manifest.key].listed_keys.get("segment")
         rows = dict(contents[segment_key].records) if segment_key else {}
