@@ -75,6 +75,21 @@ def test_models_that_finish_within_one_interval_become_one_version():
     assert (predictor.load_models(), get_version(driver)) == (3, version + 1)
 
 
+def test_slowly_loaded_groups_of_new_records_are_announced_once_a_second():
+    driver = ControlDriver(shard_count=16, trainer_count=8)
+    predictor = Predictor(driver)
+    driver.ingest_batch([0, 1])
+    driver.advance_time(TICK_SECONDS)
+    finish_job(driver, 0)
+    driver.advance_time(TICK_SECONDS)
+    assert predictor.load_models() == 1
+    finish_job(driver, 1)
+    driver.advance_time(publication.MAX_ANNOUNCEMENT_INTERVAL_SECONDS)
+    assert predictor.load_models() == 0
+    driver.advance_time(publication.MAX_ANNOUNCEMENT_INTERVAL_SECONDS)
+    assert predictor.load_models() == 1
+
+
 def test_last_models_of_a_wave_do_not_wait_for_the_interval():
     driver, predictor, erasure_id = start_wave(3)
     finish_job(driver, 1)

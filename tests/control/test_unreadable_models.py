@@ -41,7 +41,9 @@ def test_shards_are_dropped_for_an_acknowledgment_and_return(driver):
         driver.poll_version(predictor_id=f"p{index}")
     assert driver.machine.activation.active_version == driver.machine.versions.header.version
     driver.finish_jobs()
-    driver.advance_time(10)
+    for index in [0, 1, 2] * 2:
+        driver.poll_version(predictor_id=f"p{index}", loaded_prefetch_number=driver.machine.publisher.prefetch_number)
+        driver.advance_time(TICK_SECONDS)
     assert driver.list_dropped_shards() == []
 
 

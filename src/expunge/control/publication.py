@@ -20,6 +20,10 @@ from expunge.formats import Voter
 MIN_ANNOUNCEMENT_INTERVAL_SECONDS = 0.1
 MAX_ANNOUNCEMENT_INTERVAL_SECONDS = 0.5
 INTERVAL_TO_LOAD_TIME_RATIO = 4
+# These apply to a group that only adds new records to voting shards. A version costs every node the same CPU time and
+# bytes however little it changes (journal/striped-sums.md).
+MAX_INGEST_INTERVAL_SECONDS = 1
+INGEST_INTERVAL_TO_LOAD_TIME_RATIO = 16
 # A group is committed after this time if half of the predictors have loaded it, so that it can become active at once.
 # The model of an individual erasure does not wait for any.
 MAX_PREFETCH_SECONDS = 1
@@ -41,9 +45,12 @@ def _serves_erasure(shard: Shard, attempt: Attempt) -> bool:
     return bool(shard.untrained) and shard.untrained[0].sequence <= attempt.job.snapshot.erasure_sequence
 
 
-def _compute_interval_seconds(load_seconds: float) -> float:
-    interval_seconds = INTERVAL_TO_LOAD_TIME_RATIO * load_seconds
-    return min(max(interval_seconds, MIN_ANNOUNCEMENT_INTERVAL_SECONDS), MAX_ANNOUNCEMENT_INTERVAL_SECONDS)
+def _compute_interval_seconds(load_seconds: float, is_ingest: bool) -> float:
+    if is_ingest:
+        interval_seconds = min(INGEST_INTERVAL_TO_LOAD_TIME_RATIO * load_seconds, MAX_INGEST_INTERVAL_SECONDS)
+    else:
+        interval_seconds = min(INTERVAL_TO_LOAD_TIME_RATIO * load_seconds, MAX_ANNOUNCEMENT_INTERVAL_SECONDS)
+    return max(interval_seconds, MIN_ANNOUNCEMENT_INTERVAL_SECONDS)
 
 
 class ModelPublisher:
@@ -59,7 +66,7 @@ class ModelPublisher:
         self._trainers = trainers
         self._predictors = predictors
         self._transitions = transitions
-        self._interval_seconds = MIN_ANNOUNCEMENT_INTERVAL_SECONDS
+        self._load_seconds = 0.0
         # The number and the time of the last group's announcement.
         self._group_number = 0
         self._announcement_time = -math.inf
@@ -115,7 +122,7 @@ class ModelPublisher:
             if attempt.prefetch_number <= loaded_number or now >= timeout_time:
                 self._transitions.publish_model(shard, attempt, attempt.result, now, unix_time)
                 if is_in_group:
-                    self._interval_seconds = _compute_interval_seconds(now - self._announcement_time)
+                    self._load_seconds = now - self._announcement_time
 
     def _announce_models(self, now: float) -> bool:
         """Return whether any model was announced. That of an individual erasure is announced at once, by itself."""
@@ -139,7 +146,9 @@ class ModelPublisher:
         """The last group of a wave waits for its last job, and not for the interval."""
         if any(0 < attempt.prefetch_number == self._group_number for _, attempt in attempts):
             return False
-        due_time = self._announcement_time + self._interval_seconds
+        is_ingest = all(shard.is_voting and not shard.untrained and not shard.is_model_lost for shard, _ in finished)
+        interval_seconds = _compute_interval_seconds(self._load_seconds, is_ingest)
+        due_time = self._announcement_time + interval_seconds
         retrains = [(shard, attempt) for shard, attempt in attempts if shard.is_promoted and shard.untrained]
         if not (erasures := [shard.untrained[0] for shard, attempt in finished if _serves_erasure(shard, attempt)]):
             return now >= due_time
@@ -147,7 +156,7 @@ class ModelPublisher:
         if sum(shard.untrained[0].sequence <= oldest.sequence for shard, _ in retrains) < oldest.untrained_count:
             return now >= due_time
         # Every remaining job has started. If loads are slow, a group announced now would delay the last one.
-        extension_seconds = self._interval_seconds - MIN_ANNOUNCEMENT_INTERVAL_SECONDS
+        extension_seconds = interval_seconds - MIN_ANNOUNCEMENT_INTERVAL_SECONDS
         is_complete = all(attempt.result is not None for shard, attempt in retrains if not shard.has_individual_erasure)
         return is_complete or now >= due_time + extension_seconds
 
