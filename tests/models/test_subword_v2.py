@@ -202,10 +202,13 @@ def test_scores_follow_formula():
         sum(levels[voter["codes"]] for voter in voters.values()) for levels in (CODE_WEIGHTS, CODE_COUNTS)
     )
     negative_count, positive_count = sum(voter["record_counts"] for voter in voters.values())
-    merged = weights * (counts / 32 + 16 * len(voters)) / (counts / 32 + 8 * len(voters) / 16)
+    merged = (
+        weights * (counts / 32 + np.where(weights < 0, 16, 10) * len(voters)) / (counts / 32 + 8 * len(voters) / 16)
+    )
     merged *= 0.5 / np.sqrt(np.average(merged**2, weights=counts))
-    bias = 0.25 * np.log((positive_count + 1) / (negative_count + 1))
-    bias -= 0.115 * np.sqrt(counts.sum() / (32 * negative_count + positive_count))
+    bias = 0.3 * np.log((positive_count + 1) / (negative_count + 1))
+    margin = 0.13 + 0.7 * max(np.average(merged, weights=counts), -0.15)
+    bias -= margin * np.sqrt(counts.sum() / (32 * negative_count + positive_count))
     texts = create_texts(9, 50)[0]
     expected_logits = [
         bias + sum(value * merged[index] for index, value in features.items()) / np.sqrt(len(features) + 12)

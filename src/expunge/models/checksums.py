@@ -13,7 +13,7 @@ from expunge.config import TrainingSpecification
 from expunge.models.base import Array, Model, Weights
 from expunge.models.ensemble import create_fusion
 from expunge.models.fused_ensemble import Accumulators
-from expunge.models.kernels.fixed_point import compute_dot_product_limbs
+from expunge.models.kernels.fixed_point import compute_dot_product
 
 CHECKSUM_MODULUS = 2**61 - 1
 
@@ -28,8 +28,7 @@ def compute_range_checksum(accumulator_name: str, size: int, element_range: slic
     multipliers = _create_multipliers(accumulator_name, size)[element_range]
     if values.size != multipliers.size:
         raise ValueError(f"{accumulator_name}: {values.size=}, {multipliers.size=}")
-    low, middle, high = compute_dot_product_limbs(values.ravel(), multipliers)
-    return (low + (middle << 32) + (high << 64)) % CHECKSUM_MODULUS
+    return compute_dot_product(values.ravel(), multipliers) % CHECKSUM_MODULUS
 
 
 def compute_voter_checksum(specification: TrainingSpecification, model: Model, weights: Weights) -> int | None:

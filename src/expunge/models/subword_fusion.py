@@ -17,24 +17,29 @@ from expunge.models.kernels.count_weights import (
     scale_rare_weights,
 )
 from expunge.models.kernels.feature_codes import CODE_WEIGHTS, add_decoded_rows
+from expunge.models.kernels.fixed_point import compute_dot_product
 from expunge.models.kernels.subword_rows import NEGATIVE_COUNT_UNITS
 from expunge.models.logistic_fusions import MeanLogitFusion, add_bias_term, check_weight_count
 from expunge.models.subword import SubwordModel
 
-# A feature's mean weight is multiplied by this factor of its mean count, because the mean dilutes what few voters saw:
-# (count + UPPER_COUNT_OFFSET) / (count + LOWER_COUNT_OFFSET / shard_count)
-UPPER_COUNT_OFFSET = 16 * NEGATIVE_COUNT_UNITS
-LOWER_COUNT_OFFSET = 8 * NEGATIVE_COUNT_UNITS
+# The mean over the voters dilutes what few of them saw, so a feature's mean weight is multiplied by
+# `(count + offset) / (count + DIVISOR_OFFSET / shard_count)`. `count` is its mean, and the sign selects `offset`.
+POSITIVE_OFFSET = 10 * NEGATIVE_COUNT_UNITS
+NEGATIVE_OFFSET = 16 * NEGATIVE_COUNT_UNITS
+DIVISOR_OFFSET = 8 * NEGATIVE_COUNT_UNITS
 # A voter with a weight has a count, so that product is at most 513 * 2^15, and these units of it fit int32.
 _MERGED_UNITS = 64
 # The root mean square of the served weights, weighted by the counts.
 WEIGHT_RMS = 0.5
 # The unit of a served weight, which limits it to ±128.
 _SERVED_WEIGHT_SCALE = 2.0**-8
-# The bias is this share of the labels' log-odds. If both labels occur, a multiple of the root of a record's mean
-# feature count is subtracted, so that a text must stand out from the typical ones to be flagged.
-LOG_ODDS_SHARE = 0.25
-BIAS_PER_ROOT_FEATURE_COUNT = 0.115
+# The bias is this share of the labels' log-odds. If both labels occur, a text must also stand out from typical ones:
+# `(MARGIN + MEAN_WEIGHT_SHARE * mean_weight) * sqrt(mean_feature_count)` is subtracted.
+LOG_ODDS_SHARE = 0.3
+MARGIN = 0.13
+MEAN_WEIGHT_SHARE = 0.7
+# This limit keeps the subtracted term positive, so that a text of unknown features does not stand out.
+MIN_MEAN_WEIGHT = -0.15
 
 
 class SubwordMeanLogitFusion(MeanLogitFusion):
@@ -68,15 +73,15 @@ class CountWeightedFusion:
         counts, record_counts = accumulators["counts"], accumulators["record_counts"].tolist()
         count_total = int(counts.sum())
         weights = np.empty(self._model.weight_count, np.int32)
-        upper_offset = np.float32(voter_count * UPPER_COUNT_OFFSET)
-        lower_offset = np.float32(voter_count * LOWER_COUNT_OFFSET / self._shard_count)
+        offsets = np.array([POSITIVE_OFFSET, NEGATIVE_OFFSET, DIVISOR_OFFSET / self._shard_count]) * voter_count
         gain = np.float32(_MERGED_UNITS / voter_count)
-        scale_rare_weights(accumulators["weights"], counts, upper_offset, lower_offset, gain, weights)
+        scale_rare_weights(accumulators["weights"], counts, offsets.astype(np.float32), gain, weights)
         scale = compute_normalizing_scale(weights, counts, count_total, WEIGHT_RMS)
         served_weights = np.empty(len(weights), np.int16)
         narrow_weights(weights, np.float32(scale / _SERVED_WEIGHT_SCALE), served_weights)
         bias = LOG_ODDS_SHARE * compute_log_odds(*record_counts)
         if all(record_counts):
             mean_feature_count = count_total / (NEGATIVE_COUNT_UNITS * record_counts[0] + record_counts[1])
-            bias -= BIAS_PER_ROOT_FEATURE_COUNT * math.sqrt(mean_feature_count)
+            mean_weight = scale * compute_dot_product(weights, counts) / max(count_total, 1)
+            bias -= (MARGIN + MEAN_WEIGHT_SHARE * max(mean_weight, MIN_MEAN_WEIGHT)) * math.sqrt(mean_feature_count)
         return partial(self._model.evaluate_inputs, served_weights, _SERVED_WEIGHT_SCALE, bias, True)

@@ -40,19 +40,13 @@ def _compute_logarithm(value: np.float32) -> np.float32:
     return np.float32(np.float32(exponent) * _LN_2 + ratio * series)
 
 
-@compile_kernel((declare_input(np.int32), declare_input(np.int32), float32, float32, float32, declare_output(np.int32)))
-def scale_rare_weights(
-    weight_sums: Array,
-    counts: Array,
-    upper_offset: np.float32,
-    lower_offset: np.float32,
-    gain: np.float32,
-    output: Array,
-) -> None:
-    """Version 2: write `gain * weight_sum * (count + upper_offset) / (count + lower_offset)` as integers."""
+@compile_kernel((*[declare_input(np.int32)] * 2, declare_input(np.float32), float32, declare_output(np.int32)))
+def scale_rare_weights(weight_sums: Array, counts: Array, offsets: Array, gain: np.float32, output: Array) -> None:
+    """Version 2: write `gain * weight_sum * (count + offsets[weight_sum < 0]) / (count + offsets[2])` as integers."""
+    positive_offset, negative_offset, divisor_offset = offsets[0], offsets[1], offsets[2]
     for index in range(len(output)):
-        count = np.float32(counts[index])
-        factor = gain * (count + upper_offset) / (count + lower_offset)
+        count, offset = np.float32(counts[index]), negative_offset if weight_sums[index] < 0 else positive_offset
+        factor = gain * (count + offset) / (count + divisor_offset)
         output[index] = np.int32(np.rint(np.float32(weight_sums[index]) * factor))
 
 

@@ -50,7 +50,7 @@ def divide_sums(numerators: Array, denominators: Array, prior: float, multiplier
 
 
 @compile_kernel(*[(declare_input(dtype), declare_input(np.int32)) for dtype in (np.int32, np.int64)])
-def compute_dot_product_limbs(values: Array, multipliers: Array) -> tuple[int, int, int]:
+def _compute_dot_product_limbs(values: Array, multipliers: Array) -> tuple[int, int, int]:
     """The exact dot product is `low + middle * 2^32 + high * 2^64`, for up to 2^30 non-negative `multipliers`."""
     low = middle = high = 0
     for index in range(len(values)):
@@ -61,3 +61,9 @@ def compute_dot_product_limbs(values: Array, multipliers: Array) -> tuple[int, i
         middle += (low_product >> 32) + (high_product & 0xFFFFFFFF)
         high += high_product >> 32
     return low, middle, high
+
+
+def compute_dot_product(values: Array, multipliers: Array) -> int:
+    """Return the exact result. `values` is int32 or int64, and `multipliers` is non-negative int32."""
+    low, middle, high = _compute_dot_product_limbs(values, multipliers)
+    return low + (middle << 32) + (high << 64)
