@@ -68,6 +68,7 @@ iteration, individual erasure and ingest job.
 - [The data path of a job](job-data-path.md)
 - [Reduce first, then broadcast](sum-distribution.md)
 - [Sums in stripes, without a root](striped-sums.md)
+- [Adopting jobs, and slow nodes](job-adoption.md)
 - [Where new records wait, and what a purge waits for](ingest-placement.md)
 - [Scheduling a wave that lasts seconds](short-waves.md)
 - [One erasure's acknowledgment, and the predictions that it stalls](individual-erasure-latency.md)
