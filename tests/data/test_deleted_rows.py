@@ -37,6 +37,7 @@ def count_records(path, **options):
     [
         ("Op", ["I", "U", "D"]),
         ("__op", ["r", "c", "d"]),
+        ("op", ["c", "t", "d"]),
         ("_change_type", ["insert", "update_postimage", "delete"]),
         ("METADATA$ACTION", ["INSERT", "INSERT", "DELETE"]),
         ("__$operation", [2, 4, 1]),
@@ -50,6 +51,7 @@ def count_records(path, **options):
         ("__deleted", ["false", "false", "true"]),
         ("_fivetran_deleted", [False, None, True]),
         ("IsDeleted", [0, 0, 1]),
+        ("Deleted", [0, 0, -1]),
         ("DEL_FLG", ["N", "N", "Y"]),
         ("_ab_cdc_deleted_at", [None, None, datetime(2025, 1, 1, tzinfo=UTC)]),
         ("deletedAt", ["0001-01-01T00:00:00Z", "NULL", "2025-01-01"]),
@@ -81,12 +83,25 @@ def test_deleted_row_is_found_without_a_header_and_in_a_partition(tmp_path):
         ("op", ["ann", "bo", "d"]),
         ("is_op", [True, False, True]),
         ("deleted_count", [0, 3, 1]),
+        ("num_deleted", [0, 3, 1]),
+        ("can_delete", [True] * 3),
+        ("isNotDeleted", [1] * 3),
+        ("days_until_deletion", [30] * 3),
+        ("deleted_at", ["infinity", "2999-12-31", "-infinity"]),
         ("model", ["a", "b", "c"]),
         ("delivered_at", ["2025-01-01"] * 3),
     ],
 )
 def test_column_with_another_meaning_is_ignored(tmp_path, suffix, name, values):
     assert count_records(write_file(tmp_path / f"records{suffix}", **{name: values})) == 3
+
+
+@pytest.mark.parametrize(
+    "flags", [pa.array([0, 0, 1], pa.decimal128(38, 10)), pa.array([b"\0", b"\0", b"\1"])], ids=["NUMBER", "BIT"]
+)
+def test_flag_may_have_a_type_of_oracle_or_mysql(tmp_path, flags):
+    with pytest.raises(InvalidInputError, match="row 3: column is_deleted marks a deleted row"):
+        count_records(write_file(tmp_path / "records.parquet", is_deleted=flags))
 
 
 def test_deletion_flag_may_be_the_label_or_nested(tmp_path):

@@ -10,18 +10,22 @@ import pyarrow.compute as pc
 
 # Each pattern matches the lower-case words of a column's name, joined by spaces.
 _FLAG_NAME = re.compile(
+    r"(?!.*\b(?:not|can|may|allow|num|n|count|total|times|until)\b)"  # A negation, a permission or a quantity.
     r"(?:.* )?(?:(?:is|has|was|soft)?(?:deleted?|tombstoned?)|deletion|del(?= ?fl))"
     r"(?: ?(?:at|on|date|datetime|time|timestamp|ts|dt|utc|flag|flg|ind|indicator|marker|yn))*"
 )
 _OPERATION_NAME = re.compile(r"(?:.*\b(?:op|oper|operation|action|change|cdc|dml|iud|crud|rowkind|row kind).*)?")
 _STATE_NAME = re.compile(r".*\b(?:event|type|kind|status|state).*")
-# A false flag, a missing value or a zero date.
-_UNSET_VALUE = re.compile(r"|0(?:\.0+)?|f|false|n|no|null|none|na[nt]?|n/a|\\n|(?:000[01]|1753|1900|1970|9999)-.*")
+# A false flag, also as a decimal or as a byte, a missing value, or a date that stands for "never".
+_UNSET_VALUE = re.compile(
+    r"|0(?:\.0+)?(?:e-\d+)?|\x00|f|false|n|no|null|none|na[nt]?|n/a|\\n"
+    r"|-?infinity|(?:000[01]|1753|1900|1970|2999|9999)-.*"
+)
 _DELETE_WORD = r".*(?:delet|remove).*"
 _WRITE_WORD = r".*(?:insert|updat|upsert|creat|read|snapshot|refresh|load|replace|modif|add|edit|new|put|active).*|"
 # Pairs of the values that mean a deletion, and the other values of such a column.
 _WORDS = re.compile(_DELETE_WORD), re.compile(_WRITE_WORD)
-_CODES = re.compile(rf"-?d|dl|del|{_DELETE_WORD}"), re.compile(rf"[+-]?[iucrambl]|u[bnop]|ins|upd|{_WRITE_WORD}")
+_CODES = re.compile(rf"-?d|dl|del|{_DELETE_WORD}"), re.compile(rf"[+-]?[iucramblt]|u[bnop]|ins|upd|{_WRITE_WORD}")
 _SQL_SERVER_CODES = re.compile("1"), re.compile("[2-5]")
 # A column of operations has few distinct values.
 _MAX_OPERATION_COUNT = 32
