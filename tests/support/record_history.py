@@ -36,6 +36,18 @@ class RecordHistory:
         keys = [get_record_key(record) for record in self.generator.choices(self.sent_records, k=count)]
         return [self._create_record(*key, self.generator.randrange(4)) for key in keys]
 
+    def create_inheriting_corrections(self, count: int) -> list[Record]:
+        """Return corrections of remaining records without a date. Under retention, each gets its record's earliest."""
+        dated_records = [record for record in self.list_remaining_records() if record["created_at"]]
+        dated_records.sort(key=lambda record: record["created_at"], reverse=True)
+        originals = {get_record_key(record): record for record in dated_records}
+        corrections = []
+        for key in self.generator.sample(sorted(originals), min(count, len(originals))):
+            record = self._create_record(*key, originals[key]["revision"] + 1)
+            record["created_at"] = originals[key]["created_at"]
+            corrections.append(record | {"created_at": None})
+        return corrections
+
     def create_erasure(self) -> Target:
         key = get_record_key(self.generator.choice(self.sent_records))
         target = self.generator.choice([key, key[0]])

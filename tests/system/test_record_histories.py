@@ -3,6 +3,7 @@
 Set EXPUNGE_HISTORY_SEEDS, such as to "1,2,3", to run other histories.
 """
 
+import contextlib
 import os
 import re
 import shutil
@@ -15,7 +16,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from expunge.cluster.archive_location import TEMPORARY_ARCHIVE_NAME
-from expunge.errors import ConflictError, InvalidInputError
+from expunge.errors import ConflictError, EnsembleBusyError, InvalidInputError
 from tests.support.commands import get_json_output
 from tests.support.disks import read_files, replace_directory
 from tests.support.ensembles import TEXTS, check_ensembles
@@ -49,7 +50,7 @@ class HistoryDriver:
     def __init__(self, cluster, seed, directory):
         self.cluster, self.directory = cluster, directory
         days = range(get_current_day() - 480, get_current_day())
-        # Under retention, the date of an undated correction depends on what is stored when it arrives.
+        # The date of an undated correction depends on what is stored, so `change_records` sends those separately.
         self.history = RecordHistory(seed, days, user_count=60, has_undated_corrections=False)
         self.generator = self.history.generator
         self.max_age_days = INITIAL_MAX_AGE_DAYS
@@ -76,6 +77,13 @@ class HistoryDriver:
         for part in (records[:50], records[50:]):
             result = client.ingest(part)
             assert result.accepted + result.suppressed + result.expired == len(part)
+        corrections = history.create_inheriting_corrections(10)
+
+        def send_corrections():
+            with contextlib.suppress(EnsembleBusyError):  # After a restore, the originals may still be being copied.
+                return client.ingest(corrections)
+
+        assert wait_until(send_corrections).undated == 0
         known_targets = set(history.erased_targets)
         while (target := history.create_erasure()) in known_targets:
             pass
