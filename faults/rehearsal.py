@@ -35,12 +35,13 @@ async def rehearse_restore(target: Target) -> AsyncIterator[str]:
     with ExitStack() as ports:
         arguments = ["restore", "--backup", backup.directory, "--data-directory", data_directory, "--allow-lost-ledger"]
         arguments += ["--base-port", reserve_ports(node_count, ports), "--nodes", node_count]
-        # With the original's configuration, the restore also reads the erasures in its ledger archive.
-        erased_before = time.monotonic() if has_config else backup.started_at
+        # The restore also applies the erasures in the original's ledger archive.
+        erased_before = time.monotonic() if has_config or not cluster.bucket else backup.started_at
         if has_config:
             await _restore_with_config(cluster, arguments, variables)
         else:
-            await run_command(arguments, variables)
+            # Without the configuration, it has no keys for an archive in a bucket.
+            await run_command([*arguments, *["--skip-archive-check"] * bool(cluster.bucket)], variables)
         async with _run_copy(cluster, data_directory, variables) as client:
             await client.wait_until_settled()
             texts = [text for _, _, text, _ in await export_rows(client)]

@@ -2,6 +2,7 @@
 
 import contextlib
 import shutil
+import signal
 import subprocess
 import sys
 from datetime import UTC, datetime, timedelta
@@ -9,7 +10,7 @@ from datetime import UTC, datetime, timedelta
 from tests.cluster.test_restore import CRASHING_COMMAND
 from tests.cluster.test_restore_after_losses import kill_cluster, restore_from_disks
 from tests.support.commands import get_json_output, run_expunge
-from tests.support.disks import create_canary, replace_directory
+from tests.support.disks import create_canary, find_canary, replace_directory
 from tests.support.ensembles import build_ensemble, check_ensembles
 from tests.support.restores import (
     NO_ARCHIVE_CONFIG,
@@ -72,6 +73,11 @@ def test_restore_never_promotes_a_deleted_ensemble(start_cluster, tmp_path):
     report = run_restore(cluster, tmp_path / "backup", "--discard-newer-records")["report"]
     assert (report["ensemble"], report["undeleted_ensembles"]) == ("second", ["default"])
     cluster.start()
+    # An erasure list is checked against the stored records, which have not yet been copied to `second`.
+    cluster.signal_processes(signal.SIGSTOP, role="trainer")
+    arguments = ["--file", "-", "--wait", "acknowledged", "--data-directory", cluster.data_directory]
+    get_json_output("erase", *arguments, stdin="@ann:example.org\n")
+    cluster.signal_processes(signal.SIGCONT, role="trainer")
     with cluster.create_client() as client:
         check_ensembles(client, old_records, ["default", "second"])
         assert client.get_status().ensemble == "second" and "recovery_unaccepted" not in list_problem_codes(client)
@@ -182,3 +188,65 @@ def test_restore_takes_omitted_settings_from_the_disks_of_several_machines(tmp_p
             get_json_output("restore", "--from-disks", "--config", config_path, "--data-directory", tmp_path / "absent")
         with run_nodes(tmp_path, names) as client:
             assert client.wait_until_settled(WAIT_SECONDS).record_count == len(RECORDS)
+
+
+def lose_cluster_after_erasure(start_cluster, tmp_path):
+    """Return the stopped cluster. Its erasure of u0 and one ingest are later than its backup."""
+    cluster = start_with_backup(start_cluster, tmp_path / "backup", create_archive_config(tmp_path), node_count=1)
+    with cluster.create_client() as client:
+        client.ingest([create_canary("late")])
+        client.erase(["u0"], wait="purged")
+    cluster.stop()
+    for name in ("node-0", "metadata"):
+        shutil.rmtree(cluster.data_directory / name)
+    return cluster
+
+
+def test_restore_of_a_lost_cluster_needs_the_archive_that_the_backup_names(start_cluster, tmp_path):
+    cluster, new_directory = lose_cluster_after_erasure(start_cluster, tmp_path), tmp_path / "replacement"
+    new_directory.mkdir()
+    shutil.copy(cluster.data_directory / "secrets.json", new_directory)
+    # The documented command has no --config, so only the backup says where the archive is.
+    arguments = ["restore", "--backup", tmp_path / "backup", "--allow-lost-ledger", "--base-port", cluster.base_port]
+    (tmp_path / "archive").rename(tmp_path / "unmounted")
+    for directory in (cluster.data_directory, new_directory):
+        result = get_json_output(*arguments, "--nodes", 1, "--data-directory", directory, expected_status=1)
+        assert "--skip-archive-check" in result["error"] and not find_canary(directory, "u0")
+    result = run_expunge(*arguments, "--data-directory", cluster.data_directory, "--skip-archive-check")
+    assert result.returncode == 0 and "A ledger archive could not be read" in result.stdout
+
+    (tmp_path / "unmounted").rename(tmp_path / "archive")
+    assert get_json_output(*arguments, "--nodes", 1, "--data-directory", new_directory)["erasure_sequence"] == 1
+    assert find_canary(new_directory, "u1") and not find_canary(new_directory, "u0")
+
+
+def test_restore_reports_lost_ingests_after_an_interrupted_attempt(start_cluster, tmp_path):
+    cluster = lose_cluster_after_erasure(start_cluster, tmp_path)
+    arguments = ["restore", "--backup", tmp_path / "backup", "--data-directory", cluster.data_directory]
+    command = [sys.executable, "-c", CRASHING_COMMAND, "expunge.storage.commit_log:CommitLog.replace_state"]
+    assert subprocess.run([*command, *arguments, "--allow-lost-ledger"]).returncode == 9
+    assert run_restore(cluster, tmp_path / "backup", "--allow-lost-ledger")["report"]["changes_lost_since"]
+
+
+def test_backup_is_restored_after_its_archive_was_moved_and_deleted(start_cluster, tmp_path):
+    cluster = start_with_backup(start_cluster, tmp_path / "backup", create_archive_config(tmp_path), node_count=1)
+    cluster.config_text = create_config(extra=create_archive_config(tmp_path / "new"))
+    cluster.start()
+    with cluster.create_client() as client:
+        client.erase(["u0"], wait="purged")
+    cluster.stop()
+    shutil.rmtree(tmp_path / "archive")
+    result = run_restore(cluster, tmp_path / "backup")
+    assert result["erasure_sequence"] == 1 and not result["report"]["has_unread_archive"]
+
+
+def test_backup_shows_a_rollback_that_an_earlier_restore_could_not_see(start_cluster, tmp_path):
+    cluster = start_cluster(create_config(extra=NO_ARCHIVE_CONFIG), node_count=1)
+    with cluster.create_client() as client:
+        client.ingest(RECORDS)
+    take_snapshot(cluster, tmp_path / "snapshot")
+    run_backup(cluster, tmp_path / "backup")
+    cluster.stop()
+    replace_directory(cluster.data_directory, tmp_path / "snapshot")
+    restore_from_disks(cluster)
+    assert "no record of this backup" in run_restore(cluster, tmp_path / "backup", expected_status=1)["error"]

@@ -87,8 +87,13 @@ def test_rollback_is_a_problem_until_it_is_accepted_unless_it_lost_nothing(chang
     execute_plan(driver, collect_evidence(driver, archives=[create_archive(LedgerContents(), 1000, change_number)]))
     assert has_problem(driver) == is_problem
     # A second recovery, which loses nothing itself, keeps the report.
-    execute_plan(driver, collect_evidence(driver, has_unread_archive=True))
+    later_archive = create_archive(LedgerContents(), driver.commit_number + 1000, driver.machine.header.change_number)
+    execute_plan(driver, collect_evidence(driver, archives=[later_archive]))
     assert has_problem(driver) == is_problem
+    driver.run_iteration(AcceptRecovery())
+    # An unread archive may hold any erasure.
+    execute_plan(driver, collect_evidence(driver, has_unread_archive=True))
+    assert has_problem(driver)
     driver.run_iteration(AcceptRecovery())
     driver.replace_leader()
     assert not has_problem(driver)

@@ -46,6 +46,11 @@ def describe_findings(report: RecoveryReport) -> Iterator[str]:
             f"No copy of the ledger has the entry with sequence {report.lost_sequence}, and later ones may be lost too."
             " Send the erasures of that time again."
         )
+    if report.has_unread_archive:
+        yield (
+            "A ledger archive could not be read. If disks were lost or rolled back, send the erasures since their time"
+            " again."
+        )
     if (since := report.changes_lost_since) is not None:
         period = f"since {since:%Y-%m-%d %H:%M:%S} UTC" if since.timestamp() else "of the cluster's whole history"
         yield (

@@ -80,8 +80,8 @@ def _describe_ledger_loss(evidence: Evidence, history: History) -> str | None:
     # At a start, the old state shows which entries the ledger needs.
     if nodes.lost_majority_watermark == nodes.commit_number and evidence.consent.is_restore:
         return "a majority of the members has lost its ledger"
-    # A recovery since the backup has dealt with the rollback that removed its marker.
-    epoch_start = nodes.commit_number >> EPOCH_SHIFT << EPOCH_SHIFT
+    # A recovery since the backup has dealt with the rollback that removed its marker, if an archive showed it.
+    epoch_start = nodes.commit_number >> EPOCH_SHIFT << EPOCH_SHIFT if backup and backup.ledger.has_archive else 0
     if backup and not backup.is_known and backup.ledger.commit_number >= epoch_start:
         return "the ledger has no record of this backup, and was lost or rolled back"
     if history.lost_sequence is not None:

@@ -9,7 +9,7 @@ from expunge.control.recovery_report import RecoveryRecord, describe_findings
 from expunge.formats import EPOCH_SHIFT
 from expunge.recovery.erasures import ErasurePlan
 from expunge.recovery.evidence import Evidence
-from expunge.recovery.history import History
+from expunge.recovery.history import History, get_attempt_id
 from expunge.recovery.shards import ShardPlan, get_complete_epoch
 
 # Control states of an earlier format have no `change_number`, so any later commit may have been a change.
@@ -54,7 +54,10 @@ def plan_report(evidence: Evidence, history: History, shards: ShardPlan, erasure
 def _find_start_of_lost_changes(evidence: Evidence) -> float | None:
     """Return the time of the latest source of records, if an archive knows of later ingests or changes of ensembles."""
     old_state, backup = evidence.metadata, evidence.backup
-    if evidence.inventory.last_attempt_id > old_state.header.reserved_attempt_id:
+    # An interrupted restore has written its objects in an epoch that no leader has put into an archive.
+    last_epoch = max((item.version for item in evidence.archives), default=0) >> EPOCH_SHIFT
+    attempt_ids = map(get_attempt_id, evidence.inventory.readable_keys)
+    if any(old_state.header.reserved_attempt_id < item < (last_epoch + 1) << EPOCH_SHIFT for item in attempt_ids):
         return None  # The disks are newer than the metadata, and nothing shows by how much.
     has_lost_changes = any(
         evidence.is_archive_ahead()
@@ -88,4 +91,5 @@ def _add_previous_findings(
         previous_ensemble=None if previous_name == report.ensemble else previous_name,
         rebuilt_ensembles=sorted({*report.rebuilt_ensembles, *previous.rebuilt_ensembles}),
         undeleted_ensembles=sorted({*report.undeleted_ensembles, *previous.undeleted_ensembles}),
+        has_unread_archive=report.has_unread_archive or previous.has_unread_archive,
     )

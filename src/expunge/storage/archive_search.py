@@ -62,7 +62,9 @@ def is_same_location(record: ArchiveRecord, other: ArchiveRecord) -> bool:
 def is_archive_required(settings: ProcessSettings, record: ArchiveRecord) -> bool:
     """Return whether the absence of the archive of the ledger's `record` means that erasures may be lost."""
     configured = create_archive_record(settings)
-    if not configured.owner.is_successor_of(record.owner) or record.location == NO_LOCATION:
+    # A restore on other hosts or in another directory may be the replacement of a lost cluster.
+    is_relevant = settings.is_restoring or configured.owner.is_successor_of(record.owner)
+    if not is_relevant or record.location == NO_LOCATION:
         return False
     if record.marker:
         return not record.is_default
@@ -105,20 +107,25 @@ def describe_id_rule_conflict(archived_rules: IdRules, record: ArchiveRecord) ->
 
 
 async def find_archives(
-    settings: ProcessSettings, records: Sequence[ArchiveRecord], first_version_limit: int | None = None
+    settings: ProcessSettings,
+    records: Sequence[ArchiveRecord],
+    first_version_limit: int | None = None,
+    superseded_records: Sequence[ArchiveRecord] = (),
 ) -> ArchiveSearch:
     """Return the configured archive, those of `records`, which come from ledgers, and the successors of each.
 
     The archives of other copies are left out, because an erasure in a rehearsal must not reach the original.
     If the archives have no entry, `first_version_limit` selects the original's, which no record names.
+    The archives of `superseded_records`, which are older than one of `records`, are read if they still exist.
     """
     configured, search = create_archive_record(settings), ArchiveSearch()
     # Each element is an archive to read, whether it is this cluster's own, and whether its successor must exist.
     pending, required_records = [], [record for record in records if is_archive_required(settings, record)]
-    for record in records:
-        is_own = configured.owner.is_successor_of(record.owner)
-        location_record = replace(record, owner=configured.owner) if is_own else replace(configured, owner=record.owner)
-        pending.append((location_record, is_own, True))
+    for record in (*records, *superseded_records):
+        if configured.owner.is_successor_of(record.owner):
+            pending.append((replace(record, owner=configured.owner), True, record in records))
+        else:  # The original's archive is where it recorded it, or has been given the configured path.
+            pending += ((item, False, record in records) for item in (record, replace(configured, owner=record.owner)))
     # A cluster that returns to an earlier location has a ledger that is later than the pointer there.
     pending.append((configured, True, not records))
     archives: dict[tuple[str, str], LedgerArchive] = {}

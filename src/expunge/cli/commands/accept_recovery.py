@@ -20,5 +20,4 @@ def run_accept_recovery(*, connection: ConnectionOptions = DEFAULT_CONNECTION, j
     if report is not None:
         lines = [f"Accepted the recovery of {report.recovered_at:%Y-%m-%d %H:%M:%S} UTC, at version {report.version}."]
         lines += list(describe_findings(report)) or ["Nothing is known to be lost."]
-        lines += ["A ledger archive could not be read, so more may be lost."] * report.has_unread_archive
     print_result(RecoveryAcceptance(report), "\n".join(lines), json)

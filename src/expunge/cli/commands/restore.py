@@ -1,6 +1,7 @@
 """`expunge restore`."""
 
 import contextlib
+import dataclasses
 import sys
 from pathlib import Path
 from typing import Literal
@@ -34,6 +35,7 @@ def run_restore(
     base_port: int | None = None,
     allow_two_ledgers: bool = False,
     allow_lost_ledger: bool = False,
+    skip_archive_check: bool = False,
     discard_newer_records: bool = False,
     discard_unread: bool = False,
     replace_metadata: bool = False,
@@ -63,6 +65,8 @@ def run_restore(
         Continue although one of the three ledger nodes is lost. Safe if neither other node was rolled back.
     allow_lost_ledger
         Continue with the erasures that any node, the backup or the ledger archive has. Other erased users return.
+    skip_archive_check
+        Continue although a ledger archive is absent or unreadable. Users whose erasure only it has return.
     discard_newer_records
         Restore only the records of the backup, and delete all others.
     discard_unread
@@ -99,6 +103,7 @@ def run_restore(
                 )
             stack.enter_context(lock_data_directory(data_directory))
             deployment = resolve_local_deployment(data_directory, config, nodes, metadata, base_port)
+        deployment = dataclasses.replace(deployment, skips_archive_check=skip_archive_check)
         progress = stack.enter_context(create_progress())
         task_id = progress.add_task("Restoring shards", total=None)
 
@@ -123,8 +128,6 @@ def _describe_result(result: RestoreResult) -> str:
     if result.renumbered_erasure_count:
         lines.append(f"Merged {result.renumbered_erasure_count:,} erasures from another history of the ledger.")
     lines += (f"Warning: {finding}" for finding in describe_findings(result.report))
-    if result.report.has_unread_archive:
-        lines.append("Warning: a ledger archive could not be read, so its erasures may be lost.")
     if unread_names := [*result.unread_nodes, *result.unread_keys]:
         lines.append(
             f"Warning: could not read {join_names(unread_names)}. That data is kept, and blocks every purge until"

@@ -40,7 +40,7 @@ from expunge.recovery.execution import PlanExecutor
 from expunge.recovery.history import SKIPPED_EPOCH_COUNT
 from expunge.recovery.ledger_copies import LedgerCopies
 from expunge.recovery.nodes import call_available_nodes
-from expunge.recovery.plan import LOST_LEDGER_ADVICE, RecoveryPlan, plan_recovery
+from expunge.recovery.plan import RecoveryPlan, plan_recovery
 from expunge.services.ensemble_models import load_ensemble_model
 from expunge.services.identity import IDENTITY_KEY
 from expunge.storage.archive_search import find_archives
@@ -131,7 +131,7 @@ class Restoration:
         self._check_specifications(stored_specification, nodes, backup)
         if backup is None and inventory.last_attempt_id == 0 and not nodes.commit_number:
             raise InvalidInputError("the disks hold nothing to restore from: pass --backup")
-        archives, has_unread_archive = await self._read_archives(backup)
+        archives, has_unread_archive = await self._read_archives(nodes, backup)
         self._evidence = Evidence(
             config=self._settings.config,
             unix_time=time.time(),
@@ -216,16 +216,26 @@ class Restoration:
         is_known = backup.ledger.marker_key in self._copies.node_keys
         return BackupContents(ledger, backup.catalog, backup.shards, backup.summary.started_at.timestamp(), is_known)
 
-    async def _read_archives(self, backup: BackupContents | None) -> tuple[list[ArchiveContents], bool]:
+    async def _read_archives(
+        self, nodes: LedgerContents, backup: BackupContents | None
+    ) -> tuple[list[ArchiveContents], bool]:
         """Return the archives that the configuration, the nodes and the backup name, and whether one is unreadable."""
         first_version_limit = None
         if backup and not backup.is_known and not backup.ledger.has_archive:
             # The backup predates its cluster's archive. A restored copy starts SKIPPED_EPOCH_COUNT epochs after its
             # backup, so an archive that starts in the first half of that range is the original's.
             first_version_limit = backup.ledger.commit_number + (SKIPPED_EPOCH_COUNT << EPOCH_SHIFT) // 2
-        search = await find_archives(self._settings, self._copies.archive_records, first_version_limit)
-        if search.error and self._options.accepted_loss != "all_nodes":
-            raise UnavailableError(f"cannot read the ledger archive ({search.error}), so {LOST_LEDGER_ADVICE}")
+        records, superseded_records = self._copies.archive_records, []
+        if backup and backup.is_known and backup.ledger.has_archive and nodes.has_archive:
+            # The backup was read last. Its archive may have been moved and deleted, or disabled, since.
+            records, superseded_records = records[:-1], records[-1:]
+        search = await find_archives(self._settings, records, first_version_limit, superseded_records)
+        # --allow-lost-ledger does not skip it, because the archive matters most when the nodes' ledgers are lost.
+        if search.error and not self._settings.skips_archive_check:
+            raise UnavailableError(
+                f"cannot read the ledger archive ({search.error}), so erased users could return. Make it available, or"
+                " pass --skip-archive-check if it is lost"
+            )
         return [await self._copies.read_archive(archive) for archive in search.archives], search.error is not None
 
     async def _scan_disks(self) -> SurvivingDisks:

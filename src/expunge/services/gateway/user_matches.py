@@ -101,6 +101,7 @@ class UserReader:
                 positions = index.find_positions(get_hashes(table["user_hash"]))
                 counts[user_indexes] += np.bincount(positions, minlength=len(user_indexes))
 
+        # `erase --file` starts with a preview, so this must not wait until a restore's records have been copied.
         await self._read_shards(users, count_records, part_index, part_count)
         head = await self._context.leader.call(GetLedgerHead())
         return users.create_matches(counts, await self._context.tombstones.load_index(head), head.sequence)
@@ -112,7 +113,7 @@ class UserReader:
         def collect_records(reader: ShardReader, user_indexes: np.ndarray) -> None:
             tables.extend(iterate_user_records(reader, users.hashes[user_indexes], columns))
 
-        await self._read_shards(users, collect_records)
+        await self._read_shards(users, collect_records, needs_all_records=True)
         return tables
 
     async def _read_shards(
@@ -121,6 +122,8 @@ class UserReader:
         read_shard: Callable[[ShardReader, np.ndarray], None],
         part_index: int = 0,
         part_count: int = 1,
+        *,
+        needs_all_records: bool = False,
     ) -> None:
         """Call `read_shard` in a thread for each shard of `users`, with the indexes of that shard's users."""
         context, batch_indexes = self._context, BatchIndexCache()
@@ -138,7 +141,10 @@ class UserReader:
             while pending_indexes:
                 shard_index = pending_indexes.pop()
                 global_index = users.ensemble.shard_indexes[shard_index]
-                async with self._semaphore, self._shards.pin_shard(global_index, needs_all_records=True) as pin:
+                async with (
+                    self._semaphore,
+                    self._shards.pin_shard(global_index, needs_all_records=needs_all_records) as pin,
+                ):
                     tombstones = await context.tombstones.load_index(pin.snapshot.ledger_head)
                     await asyncio.to_thread(open_shard, shard_index, pin.snapshot, tombstones)
 
