@@ -62,7 +62,11 @@ costs counts which are right, and misses an operator who accepts first. The rest
 complete ensemble is the only source. A copy job still sends its records to all shards of the target, where duplicates collapse.
 
 Only current metadata proves that a shard without objects is empty. Without it the shard counts as lost, which at worst brings a
-deleted ensemble back as a source. That also happens after an interrupted restore, whose watermark makes intact metadata look old.
+deleted ensemble back as a source.
+
+An interrupted restore has raised the watermark, so its repetition took intact metadata for old. The simulation showed that in 1 of
+1,200 seeds, and I first excused it as harmless. The fault harness then showed the cost: needless copies into the promoted ensemble,
+and null counts for the erasures of those seconds. The restore now writes, with its watermark, the commit that it found current.
 
 A deleted ensemble is never promoted, even if it has the only records. The promoted one then has no voter until the copies arrive.
 An operator may have deleted the model for a reason, and can promote it with one command.

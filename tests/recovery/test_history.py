@@ -1,6 +1,7 @@
 """I9: the epoch of a recovery, the losses that it refuses, and the statuses that it revokes."""
 
 import dataclasses
+import math
 
 import pytest
 from msgspec import msgpack
@@ -11,9 +12,12 @@ from expunge.formats import EPOCH_SHIFT, ErasureDetails, ErasureStatus, LedgerEn
 from expunge.protocol import UnreadData
 from expunge.recovery.evidence import Consent, Inventory, LedgerContents, StoredManifest
 from expunge.recovery.history import MAX_EPOCH, SKIPPED_EPOCH_COUNT
+from expunge.recovery.ledger_copies import LedgerCopies
 from expunge.recovery.ledger_merge import compute_head
 from expunge.recovery.plan import plan_recovery
 from tests.recovery.test_ledger_merge import append_entries, join_erasure_ids
+from tests.simulation.recovery.execution import DirectStorage, run_without_waiting
+from tests.simulation.recovery.survivors import Disks
 from tests.support.control import ControlDriver
 from tests.support.recovery import USED_DISKS, collect_evidence, create_archive, create_evidence, plan_restore
 
@@ -189,3 +193,21 @@ def test_disk_stays_unread_until_a_restore_reads_it():
     driver.stored[UNREAD_DATA_KEY], driver.commit_number = msgpack.encode(first), EPOCH + 9
     assert select_unread_data(readable_keys=set()) == second
     assert select_unread_data() == UnreadData(EPOCH, frozenset("abc"), first.damaged_keys)
+
+
+def test_interrupted_restore_leaves_the_old_metadata_current():
+    driver = ControlDriver()
+    disks, evidence = Disks(), dataclasses.replace(collect_evidence(driver), consent=Consent(is_restore=True))
+    storage, copies = DirectStorage(disks, math.inf), LedgerCopies(key_fingerprint=b"")
+
+    def read_evidence():
+        return dataclasses.replace(
+            evidence, nodes=run_without_waiting(copies.read_nodes(storage, reads_all_nodes=True))
+        )
+
+    for _ in range(2):
+        run_without_waiting(copies.start_epoch(storage, evidence, plan_recovery(evidence)))
+        evidence = read_evidence()
+        assert plan_recovery(evidence).shards.is_metadata_current
+    run_without_waiting(storage.write_watermark(evidence.nodes.commit_number + 5, LedgerHead()))
+    assert not plan_recovery(read_evidence()).shards.is_metadata_current

@@ -41,6 +41,8 @@ class LedgerContents:
     has_archive: bool = False
     # The watermark at which a majority last started with empty ledgers. A later one shows that the loss was dealt with.
     lost_majority_watermark: int | None = None
+    # The watermark that the last restore wrote, and the commit that was the cluster's last then, if it knew that.
+    restored_commit: tuple[int, int] | None = None
 
 
 @dataclass(frozen=True)

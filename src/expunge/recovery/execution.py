@@ -33,7 +33,7 @@ class PlanExecutor:
         await self.log.take_over(leader_id)
         await self.log.replace_state(plan.first_number, changes)
         # This follows the commit, because only a restore can continue from a ledger that is ahead of the metadata.
-        await self.copies.start_epoch(self.ledger, plan)
+        await self.copies.start_epoch(self.ledger, evidence, plan)
         stored = {key: value for key, value in changes.state.items() if value is not None}
         return OldState(evidence.config, stored, plan.first_number)
 
@@ -47,7 +47,7 @@ class PlanExecutor:
         """`write_shards` writes the shards that the inventory has no copy of, and returns it with those copies."""
         await self.copies.write_chain(self.ledger, evidence, plan)
         # From here on the old metadata counts as rolled back, so no controller leads.
-        await self.copies.start_epoch(self.ledger, plan)
+        await self.copies.start_epoch(self.ledger, evidence, plan)
         await self.log.stop_serving()
         # Reading a shard can show that it is lost, and the next plan may then need the records of another ensemble.
         while plan.shards.conditions.keys() - evidence.inventory.copies.keys():

@@ -24,6 +24,8 @@ from expunge.storage.ledger_protocol import VERSION_PREFIX, LedgerItem, create_i
 from expunge.storage.objects import compute_digest
 
 _BACKUP_MARKER_PREFIX = "backup/"
+# Its rank and its value are `LedgerContents.restored_commit`.
+_RESTORED_COMMIT_KEY = "restored-commit"
 
 
 class LedgerCopies:
@@ -71,6 +73,8 @@ class LedgerCopies:
                 self._plain_items[item.key] = item
             elif item.key == LOST_MAJORITY_KEY:
                 contents.lost_majority_watermark = item.rank
+            elif item.key == _RESTORED_COMMIT_KEY:
+                contents.restored_commit = item.rank, msgpack.decode(item.value, type=int)
             elif item.key == ARCHIVE_KEY:
                 self.archive_records.append(msgpack.decode(item.value, type=ArchiveRecord))
                 contents.has_archive = True
@@ -97,7 +101,7 @@ class LedgerCopies:
             if evidence.metadata.stored:
                 await ledger.put_versions(evidence.metadata.version_history)
 
-    async def start_epoch(self, ledger: Ledger, plan: RecoveryPlan) -> None:
+    async def start_epoch(self, ledger: Ledger, evidence: Evidence, plan: RecoveryPlan) -> None:
         """Call this after `write_chain`. From its watermark on, the old state counts as rolled back."""
         history, erasures = plan.history, plan.erasures
         # One transaction: the old watermark is the evidence for some revocations, and a cluster that started in the old
@@ -108,6 +112,11 @@ class LedgerCopies:
         # It is also the evidence for the reopened erasures, which a repeated restore must find again.
         reopened_erasures = [item for item in erasures.list_unfinished() if item.status.reopened_epoch == history.epoch]
         items += itertools.chain.from_iterable(paginate_erasures(reopened_erasures))
+        # And it has shown that the old state is the last commit.
+        if evidence.consent.is_restore and plan.shards.is_metadata_current:
+            items.append(
+                create_item(_RESTORED_COMMIT_KEY, history.epoch_start, msgpack.encode(evidence.metadata.commit_number))
+            )
         items.append(create_item(WATERMARK_KEY, history.epoch_start, msgpack.encode(history.ledger.head)))
         await ledger.merge_items(items)
         # A backup's marker states that the ledger has the backup's entries, so it comes after them.

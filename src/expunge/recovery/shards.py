@@ -92,21 +92,29 @@ def get_complete_epoch(evidence: Evidence) -> int:
     return old_state.recovery.complete_epoch if old_state.recovery else old_state.commit_number >> EPOCH_SHIFT
 
 
+def _is_metadata_current(evidence: Evidence) -> bool:
+    old_state, nodes = evidence.metadata, evidence.nodes
+    if not evidence.consent.is_restore:
+        return True  # A start continues only if the disks are as old as the metadata.
+    if not old_state.stored or evidence.consent.accepts_lost_ledger or evidence.is_archive_ahead():
+        return False
+    # Nothing but an interrupted restore has followed the old state.
+    if nodes.restored_commit == (nodes.commit_number, old_state.commit_number):
+        return True
+    return all(
+        old_state.commit_number >= copy.commit_number and old_state.header.ledger_head.sequence >= copy.head.sequence
+        for copy in evidence.list_ledgers()
+    )
+
+
 class _ShardAssessor:
     def __init__(self, evidence: Evidence) -> None:
         self._evidence = evidence
-        old_state, consent, backup = evidence.metadata, evidence.consent, evidence.backup
+        old_state, backup = evidence.metadata, evidence.backup
         self._missing_batches = [
             batch for batch in old_state.batches if batch.object.reference.key not in evidence.inventory.readable_keys
         ]
-        # A start continues only if the disks are as old as the metadata.
-        self.is_metadata_current = not consent.is_restore or (
-            bool(old_state.stored)
-            and not consent.accepts_lost_ledger
-            and not evidence.is_archive_ahead()
-            and old_state.commit_number >= max(copy.commit_number for copy in evidence.list_ledgers())
-            and old_state.header.ledger_head.sequence >= max(copy.head.sequence for copy in evidence.list_ledgers())
-        )
+        self.is_metadata_current = _is_metadata_current(evidence)
         self.is_backup_covered = backup is None or (
             self.is_metadata_current
             and backup.is_known

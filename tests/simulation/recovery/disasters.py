@@ -30,6 +30,10 @@ class Disaster:
         self._current, snapshot = current, random.choice(snapshots)
         self.kind = random.choice(KINDS if backups else START_KINDS)
         self._backup = random.choice(backups) if backups and random.random() < 0.8 else None
+        # Few seeds get as far as deleting the ensemble of a backup.
+        first_id = backups[0].snapshot.ensembles.promoted_id if backups else None
+        if backups and not current.ensembles.find_ensemble(first_id) and random.random() < 0.5:
+            self.kind, self._backup = random.choice(["no damage", "no damage", "lost objects"]), backups[0]
         # The snapshot whose objects and metadata survive, or None.
         self._objects_source = self._metadata_source = current
         self.disks = disks = current.disks.copy()
@@ -56,7 +60,7 @@ class Disaster:
         self._surviving_records = (
             self.disks.list_records(item.id for item in source.ensembles.ensembles) if source else set()
         )
-        self._consent, self._was_interrupted = Consent(), False
+        self._consent = Consent()
 
     def read_state(self):
         return run_without_waiting(read_state(self._config, DirectStorage(self.disks, 0)))[1]
@@ -100,7 +104,6 @@ class Disaster:
             return run_without_waiting(function(recovery, *arguments))
         except CrashError:
             self._counters["interrupted recovery"] += 1
-            self._was_interrupted = True
             return self._try_recovery(function, *arguments)
         except RefusalError as error:
             self._refusal = error
@@ -150,8 +153,7 @@ class Disaster:
                 raise ViolationError("report", f"after {self.kind}, no report says that another ensemble is served")
         self._counters["deleted source"] += bool(report and report.undeleted_ensembles)
         self._counters["restore of several ensembles"] += self._consent.is_restore and len(catalog.ensembles) > 1
-        # After an interruption the ledger is ahead of the metadata, which then no longer proves a shard empty.
-        is_intact = self.kind == "no damage" and self._current.generation == 0 and not self._was_interrupted
+        is_intact = self.kind == "no damage" and self._current.generation == 0
         if is_intact and any(describe_findings(report)):
             raise ViolationError("ensembles", f"a restore of intact disks has changed the cluster: {report}")
 
