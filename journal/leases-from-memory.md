@@ -69,8 +69,8 @@ durable, so they are answered from a snapshot of the last commit at any time.
   predecessor held the port. A starting cluster spends most of that time starting.
 - `lease_seconds` may have been lowered. The leader commits each grantor's setting before it may grant, and returns the old one.
 - A worker outlives its cluster. If the cluster returns with lower versions, that worker's proposal would raise `max_version` for
-  ever, and its confirmed version would get it a lease. A grantor refuses a version above the committed one that it knows, unless that
-  predictor already has one of its grants. Refusing it always is the design in which only the leader raises `max_version`.
+  ever, and its confirmed version would get it a lease. A grantor refuses a predictor that uses a version above the committed one
+  that it knows, unless that predictor already has one of its grants. Refusing it always is the design in which only the leader raises `max_version`.
 
 ### A new port
 
@@ -79,9 +79,47 @@ milliseconds (reducer). Passing connections from one of those to the grantor wou
 grantor has port `base_port` + 9, and the upgrade has a step for it. `cluster.json` lists grantors apart: the SDK of 0.2.0 refuses an
 unknown role, and under `controller` or `store`, a script that stops that role everywhere would now stop predictions.
 
+## Costs
+
+The machine's 32 cores were at a load average of 33 to 190, so these only rule out a large change.
+
+`experiments/tokenless_predictions.py 30000`, old and new alternately, twice. The new code also has this release's other changes to
+the predictor. CPU microseconds for each request:
+
+| | 0.2.0 | Now |
+|---|---|---|
+| One predictor at or near saturation, with a token | 29.0, 34.2 | 23.6, 37.5 |
+| The same without a token | 27.0, 33.3 | 22.9, 30.6 |
+| Three predictors, without a token: the predictors | 62.3, 40.2 | 66.0, 39.3 |
+| The same: controllers, etcd and grantors together | 20.6, 28.6 | 23.2, 14.3 |
+
+A round for a request calls only the majority that last answered first, and all grantors if that has not admitted it in 10 ms.
+
+One erasure at a time on three nodes with etcd, 60 each, in two clusters side by side, at a load average of 190:
+
+| Median | Before this change | With it |
+|---|---|---|
+| Acknowledged | 55 ms | 69 ms |
+| Retrained | 137 ms | 164 ms |
+
+From the commit, an acknowledgment now takes seven messages in a row and took two: offer, loaded, active, proposal, its reply,
+confirmation, report. They run beside the writes of the watermark and the archive, and none waits for a timer. Two could be saved by
+confirming a version with its proposal. The predictor would then have to refuse requests until the grantors answer, so that was not built.
+
+## The simulation
+
+`tests/simulation/serving_checker.py` requires an answer from every predictor to which no exception of `docs/guarantees.md` has applied
+for 2 s. The new faults are stalled disks, slow links, an isolated zone, models that at most one predictor can read, restarts of
+grantors, a deposed leader that still answers, and changes of the quorum. `planted_lease_bugs.py` has 29 bugs that it detects.
+
 ## Mistakes
 
 - A new leader activated the committed version at once, loaded or not. "No erasure is due" was version 0, and "nothing is active"
   was -1. 2,000 seeds missed it, because the checker excused every predictor for a while after a failover. A scripted test found it.
+- Deleting the registrations also deleted the way in which a controller that finds a forked archive stopped the predictors. The
+  erased user was then served for ever, which an existing system test showed. Grantors now stop granting when the controllers refuse to
+  lead, and require the first version of a new epoch.
+- The refusal of unknown predictors first looked at the proposed version. A grantor that restarted and then lost the leader refused
+  every predictor that was switching versions, for good. The availability check found it, in a run with an unrelated planted bug.
 - The first checker saw a trap only when a predictor happened to ask at the right moment, and 300 seeds missed three traps of P6 and
   one of a lowered lease. It now asks, after each update, whether any majority *would* grant too much.

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from expunge.control.grantor import Grantor, LeaseReply, RenewLease
 from expunge.control.lease import Lease
 from expunge.errors import InvariantError, UnavailableError
+from expunge.formats import EPOCH_SHIFT
 from expunge.protocol import GrantorUpdate
 
 NAMES = ("a", "b", "c")
@@ -125,8 +126,16 @@ def test_predictor_from_a_cluster_with_higher_versions_is_refused_and_changes_no
     grantor = create_grantor()
     with pytest.raises(UnavailableError):
         grantor.renew_lease(RenewLease("survivor", 500, 500), 0)
-    grantor.renew_lease(RenewLease("predictor", 1, 1), 0)
     assert grantor.renew_lease(RenewLease("predictor", 1, 2), 0).max_version == 2
+    assert grantor.renew_lease(RenewLease("predictor", 2, 2), 0).granted_seconds == 5
+
+
+def test_grantor_requires_the_first_version_of_a_new_epoch():
+    grantor = create_grantor()
+    send_update(grantor, 1, committed_version=2)
+    assert grantor.min_version == 1
+    send_update(grantor, 2, commit_number=1 << EPOCH_SHIFT, committed_version=1 << EPOCH_SHIFT)
+    assert grantor.min_version == 1 << EPOCH_SHIFT
 
 
 def test_grantor_starts_again_if_the_current_leader_has_lower_numbers():

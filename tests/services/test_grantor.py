@@ -8,7 +8,7 @@ import pytest
 
 from expunge.config import NodeConfig, Quorum
 from expunge.control.grantor import LeaseReply, RenewLease
-from expunge.errors import UnavailableError
+from expunge.errors import ArchiveForkedError, ArchiveUnreadableError, UnavailableError
 from expunge.protocol import GrantorUpdate
 from expunge.services.clock import LEASE_CLOCK
 from expunge.services.grantor.client import GrantorClient
@@ -30,6 +30,11 @@ class FakeLeader:
         self.polls.append(poll)
         self._replies.append(asyncio.get_running_loop().create_future())
         return await self._replies[-1]
+
+    async def send_error(self, error):
+        poll_count = len(self.polls)
+        self._replies[-1].set_exception(error)
+        await wait_until_async(lambda: len(self.polls) > poll_count)
 
     async def send_update(self, version, countdown_seconds=float("inf")):
         await wait_until_async(lambda: self._replies)
@@ -69,6 +74,15 @@ async def test_pause_that_stopped_the_monotonic_clock_counts_against_the_countdo
         await leader.send_update(1, countdown_seconds=600)
         assert (await service.renew_lease(REQUEST)).granted_seconds == 5
         monkeypatch.setattr(LEASE_CLOCK, "_read_wall_clock", lambda: time.time() + 601)
+        assert (await service.renew_lease(REQUEST)).granted_seconds == 0
+
+
+async def test_grants_end_if_the_controllers_have_found_a_fork_and_not_if_they_cannot_read_the_archive():
+    async with run_grantor(lease_seconds=60) as (service, leader):
+        await leader.send_update(1)
+        await leader.send_error(ArchiveUnreadableError("the archive does not answer"))
+        assert (await service.renew_lease(REQUEST)).granted_seconds == 60
+        await leader.send_error(ArchiveForkedError("the archive has an entry that this cluster lacks"))
         assert (await service.renew_lease(REQUEST)).granted_seconds == 0
 
 

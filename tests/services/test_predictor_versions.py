@@ -199,7 +199,7 @@ async def test_round_calls_one_majority_and_replaces_its_failed_member(tmp_path:
 
 @pytest.mark.parametrize(
     ("fault", "expected_reason"),
-    [("cut off", "no majority of the grantors answers"), ("unloadable", "an acknowledgment needs version 2")],
+    [("cut off", "no majority of the grantors answers"), ("unloadable", "the grantors require version 2")],
 )
 async def test_predictor_that_stops_logs_and_reports_why_and_then_returns(
     tmp_path: Path, caplog: pytest.LogCaptureFixture, fault: str, expected_reason: str

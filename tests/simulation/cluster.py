@@ -27,6 +27,8 @@ from tests.simulation.store import Disk, Store
 from tests.simulation.trainer import Trainer, Worker
 
 DEADLINE_SECONDS = 10
+# The seeds from this one to those with ensembles have only restarts of grantors, changes of the quorum and upgrades.
+FIRST_GRANTOR_SEED = 500_000
 PROCESS_TYPES = {
     "ledger": LedgerProcess,
     "controller": Controller,
@@ -40,12 +42,15 @@ PROCESS_TYPES = {
 
 
 class Cluster:
-    def __init__(self, world):
-        self.world = world
+    def __init__(self, world, is_grantor_seed=False):
+        self.world, self.is_grantor_seed = world, is_grantor_seed
         random = world.random
         counts = {"controller": 2, "store": 3, "trainer": random.randint(1, 3), "gateway": 2}
         # With five grantors, two are spares for changes of the quorum.
-        counts |= {"grantor": random.choice([1, 3, 3, 5]), "predictor": random.choice([2, 2, 3])}
+        counts |= {
+            "grantor": random.choice([3, 5] if is_grantor_seed else [1, 3, 3, 5]),
+            "predictor": random.choice([2, 2, 3]),
+        }
         # Three ledger nodes double the cost of a seed.
         counts["ledger"] = 3 if random.random() < 0.25 else 1
         if random.random() < 0.25:
@@ -77,7 +82,7 @@ class Cluster:
         self.metadata = MetadataServer(world, self.checker)
         self.ledger = LedgerState(self, self.names["ledger"])
         self.archive = ArchiveServer(self)
-        if random.random() < 0.05:
+        if random.random() < (0.3 if is_grantor_seed else 0.02):
             self._register_old_predictor()
         for names in self.names.values():
             for name in names:

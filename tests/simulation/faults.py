@@ -55,6 +55,10 @@ class FaultInjector:
             self._faults.append(self._lose_ledger_disk)
         if len(cluster.names["grantor"]) == 5 and self._random.random() < 0.5:
             self._faults.append(self._random.choice([self._isolate_zone, self._grow_quorum_unnoticed]))
+        if cluster.is_grantor_seed and len(cluster.names["grantor"]) == 5:
+            self._faults = [self._random.choice([self._isolate_zone, self._grow_quorum_unnoticed])]
+        elif cluster.is_grantor_seed:
+            self._faults = [self._restart_grantors, self._depose_leader_unnoticed]
         self._roles = self._random.sample([*cluster.names, "controller", "predictor", "grantor", "metadata"], 3)
 
     def inject_fault(self):
@@ -187,12 +191,13 @@ class FaultInjector:
             )
 
     def _depose_leader_unnoticed(self, seconds):
-        """The leader loses the metadata store, and still answers. A grantor restarts after the takeover."""
+        """The leader is frozen, and resumes without the metadata store just as most grantors restart."""
+        names, seconds = self._cluster.names["grantor"], seconds + 2
         for leader in self._cluster.list_leaders():
+            self._pause_process(seconds, leader)
             self._set_links([(leader.name, "metadata")], PARTITION, seconds + 2)
-            self._force_takeover(seconds)
-            name = self._random.choice(self._cluster.names["grantor"])
-            self._world.schedule_event(self._random.uniform(1.5, 2.8), self._process, self._crash_grantor, name)
+            for name in self._random.sample(names, len(names) // 2 + 1):
+                self._world.schedule_event(seconds, self._process, self._crash_grantor, name)
 
     def _reorder_updates(self, seconds):
         names = self._cluster.names

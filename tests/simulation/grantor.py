@@ -69,9 +69,9 @@ class GrantorProcess(Process):
         self._report_changes()
 
     def _apply_update(self, poll, sent_time, update):
-        previous = self.grantor.update
+        is_forced = self.grantor.requires_committed_version(update)
         self.grantor.apply_update(poll, sent_time, update, self.read_clock())
-        if self.grantor.update is update and (previous is None or previous.generation != update.generation):
+        if self.grantor.update is update and is_forced:
             self.forced_version = update.committed_version
             serving = self.cluster.checker.serving
             serving.forced_version = max(serving.forced_version, self.forced_version)

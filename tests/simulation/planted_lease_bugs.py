@@ -16,6 +16,7 @@ from expunge.control.lease import Lease
 from expunge.formats import VERSION_KEY, VersionHeader
 from expunge.protocol import GrantorUpdate
 from expunge.storage.commit_log import OLD_REGISTRATION_KEY_RANGE, CommitLog
+from tests.simulation.cluster import FIRST_GRANTOR_SEED
 
 apply_update = Grantor.apply_update
 compute_enforced_version = Grantor.compute_enforced_version
@@ -69,7 +70,9 @@ def initialize_from_metadata_store(self, now):
 def answer_first_poll_at_once(leader, poll):
     """The leader also answers before its commit, so it may have been deposed."""
     handle_serving_poll(leader, poll)
-    if getattr(poll.request, "is_linearizable", False):
+    if getattr(poll.request, "is_linearizable", False) and not poll.request.report.generation:
+        # The longest setting, so that only the versions of the reply can be outdated.
+        leader.machine.grantors._committed_record.lease_seconds[poll.request.node_name] = 2
         leader._serving_polls.append(poll)
 
 
@@ -117,7 +120,7 @@ async def delete_old_registrations_only(log):
     await log._write({}, [OLD_REGISTRATION_KEY_RANGE], log.position)
 
 
-LEASE_BUGS = {
+_BUGS = {
     "grantor_initializes_by_waiting": PlantedBug("P2 I6", Grantor, "apply_update", initialize_by_waiting),
     "grantor_initializes_from_peers": PlantedBug("P2 P3 I6 I7", Grantor, "apply_update", initialize_from_peers),
     "grantor_initializes_from_deposed_leader": PlantedBug(
@@ -169,3 +172,13 @@ LEASE_BUGS = {
     "earlier_round_reused": PlantedBug("P3", Lease, "has_checked_since", join_running_round),
     "token_ignored": PlantedBug("P3", Lease, "has_reached", lambda self, min_version: True),
 }
+# The ordinary seeds show these too rarely.
+_RARE_BUG_NAMES = (
+    "grantor_initializes_by_waiting",
+    "grantor_initializes_from_deposed_leader",
+    "grantor_forgets_longer_lease",
+    "new_generation_keeps_versions",
+    "quorum_change_without_handover",
+    "upgrade_without_wait",
+)
+LEASE_BUGS = _BUGS | {name: _BUGS[name]._replace(first_seed=FIRST_GRANTOR_SEED) for name in _RARE_BUG_NAMES}

@@ -10,7 +10,7 @@ from expunge.services.ledger import node
 from expunge.services.store import sweeper
 from expunge.storage import commit_log
 from tests.simulation.checker import ViolationError
-from tests.simulation.cluster import Cluster
+from tests.simulation.cluster import FIRST_GRANTOR_SEED, Cluster
 from tests.simulation.ensembles import FIRST_ENSEMBLE_SEED
 from tests.simulation.faults import FaultInjector
 from tests.simulation.kernel import World
@@ -63,7 +63,7 @@ def run_seed(seed):
         try:
             if seed >= FIRST_RECOVERY_SEED:
                 return run_recovery_scenario(world)
-            return _run_scenario(world, has_ensembles=seed >= FIRST_ENSEMBLE_SEED)
+            return _run_scenario(world, seed)
         except Exception as error:
             error.add_note(
                 f"{seed=}, time={world.time:.3f}; replay: python -m tests.simulation.run --first-seed {seed}"
@@ -73,8 +73,9 @@ def run_seed(seed):
             world.close_tasks()
 
 
-def _run_scenario(world, has_ensembles):
-    cluster, random = Cluster(world), world.random
+def _run_scenario(world, seed):
+    has_ensembles = seed >= FIRST_ENSEMBLE_SEED
+    cluster, random = Cluster(world, is_grantor_seed=FIRST_GRANTOR_SEED <= seed < FIRST_ENSEMBLE_SEED), world.random
     check_invariants = cluster.checker.check_invariants
     workload = Workload(cluster)
     injector = FaultInjector(cluster, workload)

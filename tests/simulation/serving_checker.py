@@ -53,6 +53,17 @@ class ServingChecker:
             if _is_majority(late_grantors):
                 raise self._error_type("P6", f"a majority grants leases below {version=} after {deadline=}")
 
+    def list_leasable_users(self):
+        """Return the users of every version for which a majority would grant a lease now."""
+        grantors = [item for item in self._cluster.list_processes("grantor") if item.is_alive and item.grantor.update]
+        return frozenset().union(
+            *(
+                version.users
+                for number, version in self._cluster.checker.versions.items()
+                if _is_majority([item for item in grantors if item.grantor.min_version <= number])
+            )
+        )
+
     def record_grant(self, grantor, granted_seconds):
         self._grant_end_times[grantor] = max(
             self._grant_end_times[grantor], self._world.time + granted_seconds / min(CLOCK_RATES)

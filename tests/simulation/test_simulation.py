@@ -11,6 +11,7 @@ from pathlib import Path
 import pytest
 
 from tests.simulation.checker import ViolationError
+from tests.simulation.cluster import FIRST_GRANTOR_SEED
 from tests.simulation.ensembles import FIRST_ENSEMBLE_SEED
 from tests.simulation.planted_bugs import PLANTED_BUGS
 from tests.simulation.scenario import run_seed
@@ -18,6 +19,7 @@ from tests.simulation.scenario import run_seed
 SEED_COUNT = 2000
 SEEDS_PER_TEST = 200
 ENSEMBLE_SEED_COUNT = 30
+GRANTOR_SEED_COUNT = 100
 MAX_DETECTION_SEEDS = 2000
 EXPECTED_PATHS = {
     "acknowledged",
@@ -30,7 +32,6 @@ EXPECTED_PATHS = {
     "lease limited by a countdown",
     "lost ledger disk",
     "purged",
-    "quorum change",
     "required answer",
     "required answer beside an unreadable model",
     "required answer in a long stall",
@@ -44,7 +45,6 @@ EXPECTED_PATHS = {
     "takeover",
     "tick without heartbeats",
     "unloadable version",
-    "upgrade",
     "vanished worker",
     "version read from the metadata store",
     "worker job",
@@ -57,6 +57,13 @@ def test_promises_hold_under_faults(first_seed):
     for seed in range(first_seed, first_seed + SEEDS_PER_TEST):
         counters += run_seed(seed).checker.counters
     assert counters.keys() >= EXPECTED_PATHS
+
+
+def test_promises_hold_while_grantors_restart_and_the_quorum_changes():
+    counters = Counter()
+    for seed in range(FIRST_GRANTOR_SEED, FIRST_GRANTOR_SEED + GRANTOR_SEED_COUNT):
+        counters += run_seed(seed).checker.counters
+    assert counters.keys() >= {"quorum change", "takeover", "upgrade"}
 
 
 def test_promises_hold_while_ensembles_are_created_promoted_and_deleted():

@@ -64,7 +64,7 @@ class Predictors:
         try:
             async with asyncio.timeout(timeout_seconds), self._discovery_lock:
                 while not self._pool.endpoints and not await self._refresh_urls():
-                    detail = "no predictor registered"
+                    detail = "no predictor is known"
                     await asyncio.sleep(EMPTY_LIST_RETRY_SECONDS)
         except TimeoutError:
             raise UnavailableError(f"{detail} within {timeout_seconds:.3g} s") from None

@@ -19,7 +19,7 @@ RequestPrediction = Callable[[int | None], Awaitable[Prediction]]
 class VersionOrder:
     def __init__(self, min_version: int | None) -> None:
         self.min_version = min_version
-        # Without an initial token, none is sent until a prediction has returned, so the predictor syncs first. The
+        # Without an initial token, none is sent until a prediction has returned, so the grantors are asked. The
         # version of an erasure cannot replace that: it may be far older than replies to other clients.
         self._sends_token = min_version is not None
         self._returned_version = 0

@@ -65,5 +65,5 @@ def list_version_flags(version: EtcdVersion) -> dict[str, object]:
     # Peers are authenticated by their certificates alone, not by their source addresses too.
     if version >= EtcdVersion(3, 6):
         return {"peer-skip-client-san-verification": "true"}
-    # Every sync adds a Raft entry, and etcd keeps the entries since its last snapshot in memory. 3.6 has this default.
+    # Every read adds a Raft entry, and etcd keeps the entries since its last snapshot in memory. 3.6 has this default.
     return {"experimental-peer-skip-client-san-verification": "true", "snapshot-count": 10_000, "max-snapshots": 2}

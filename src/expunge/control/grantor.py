@@ -16,7 +16,7 @@ import math
 from dataclasses import dataclass
 
 from expunge.errors import UnavailableError
-from expunge.formats import Message
+from expunge.formats import EPOCH_SHIFT, Message
 from expunge.protocol import GrantorReport, GrantorUpdate, PollGrantor, Request
 
 # One process's clock may run this much faster than another's.
@@ -117,13 +117,19 @@ class Grantor:
                 return
             max_lease_seconds = max(update.max_lease_seconds, self._lease_seconds)
             self._recovery_time = self._start_time + compute_retention_seconds(max_lease_seconds)
-        if self.update is None or self.update.generation != update.generation:
+        if self.requires_committed_version(update):
             self.raise_versions(update.committed_version)
         self.raise_versions(update.min_version)
         self.update = update
         self._needs_current_leader &= not poll.is_linearizable
         self._countdown_end_time = self.compute_countdown_end(update, sent_time, now)
         self._grants = {key: grant for key, grant in self._grants.items() if now < grant.expiry_time}
+
+    def requires_committed_version(self, update: GrantorUpdate) -> bool:
+        """In a new epoch too: a recovery may have found erasures that were acknowledged in a history that was lost."""
+        if self.update is None or self.update.generation != update.generation:
+            return True
+        return self.update.committed_version >> EPOCH_SHIFT != update.committed_version >> EPOCH_SHIFT
 
     def is_update_outdated(self, update: GrantorUpdate) -> bool:
         return self.update is not None and update.commit_number < self.update.commit_number
@@ -150,12 +156,12 @@ class Grantor:
         if (update := self.update) is None:
             raise UnavailableError(f"the grantor of {self._node_name} has not reached a leader since its start")
         grant = self._grants.get(request.predictor_id)
-        # A known predictor may have heard from the leader sooner than this grantor. An unknown one may have outlived
-        # a cluster with higher versions, and its proposal would then stop every other predictor.
-        if grant is None and request.proposed_version > update.committed_version:
+        # A known predictor may have heard from the leader sooner than this grantor. An unknown one that already uses
+        # a higher version may have outlived another cluster, and its proposal would then stop every other predictor.
+        if grant is None and request.confirmed_version > update.committed_version:
             raise UnavailableError(
                 f"the grantor of {self._node_name} knows no version above {update.committed_version}:"
-                f" {request.proposed_version=}"
+                f" {request.confirmed_version=}"
             )
         self.max_version = max(self.max_version, request.proposed_version)
         granted_seconds = self.compute_granted_seconds(request, now)

@@ -115,6 +115,8 @@ class Lease:
         max_versions = sorted([item.max_version for item in replies])
         if granted_seconds:
             self.expires_at = max(self.expires_at, self.compute_expiry(round_, granted_seconds, now))
+        if not self.is_held(now):
+            self._pending_checks.clear()  # No request waits without a lease.
         self._permitted_version = max(self._permitted_version, max_versions[-size])
         self._record_check(round_.number, max_versions[size - 1])
         if round_.number >= self.answered_round_number:
@@ -174,5 +176,5 @@ class Lease:
         if not self._is_refused or self.answered_round_number < self.started_round_number - 1:
             return "no majority of the grantors answers"
         if confirmed_version < self.min_version:
-            return f"an acknowledgment needs version {self.min_version}, and version {confirmed_version} is in use"
-        return "an erasure is at its deadline, and no leader has enforced it"
+            return f"the grantors require version {self.min_version}, which is not loaded or not yet in use"
+        return "no leader has enforced an erasure that is at its deadline, or that a rollback may have undone"

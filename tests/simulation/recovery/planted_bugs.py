@@ -10,6 +10,7 @@ from tests.simulation.recovery.scenario import FIRST_RECOVERY_SEED
 
 select_runs = TombstoneFollower._select_runs
 is_lost = shards._ShardAssessor._is_lost
+reset_status = erasures._reset_status
 add_deleted_sources = shards._add_deleted_sources
 
 
@@ -31,6 +32,11 @@ def fence_only_for_erasures(record, sequence, cutoff_day=0):
         fence_stored_shard(record, sequence)
 
 
+def acknowledge_in_recovery(status):
+    """Release 0.2.0 did this after one lease, which is not enough once grantors can outlive a restore."""
+    return replace(reset_status(status), first_clean_version=1, acknowledged_at=status.received_at)
+
+
 # Each value is the expected properties, the target, its attribute and the replacement.
 _BUGS = {
     "follower_compares_only_sequences": ("P2 P5 P7 P8", TombstoneFollower, "_select_runs", select_runs_by_sequence),
@@ -40,6 +46,7 @@ _BUGS = {
     "repeated_restore_forgets_report": ("report", report, "_add_previous_findings", lambda new, *arguments: new),
     "rollback_reports_no_lost_records": ("report", report, "_find_start_of_lost_changes", lambda evidence: None),
     "rollback_keeps_expired_records": ("P2", commit, "fence_stored_shard", fence_only_for_erasures),
+    "restore_acknowledges": ("P2", erasures, "_reset_status", acknowledge_in_recovery),
     "rollback_keeps_purges": ("P2 P8", erasures, "_find_rolled_back_ids", lambda *arguments: set()),
 }
 RECOVERY_BUGS = {name: PlantedBug(*fields, FIRST_RECOVERY_SEED) for name, fields in _BUGS.items()}

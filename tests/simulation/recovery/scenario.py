@@ -146,6 +146,8 @@ class RecoveryScenario:
         disaster = self._disaster = Disaster(
             self._random, config, *snapshots, self._backups, archive, old_checker.counters
         )
+        # The grantors could outlive the recovery, and so could a predictor that reaches no leader.
+        leasable_users = old_checker.serving.list_leasable_users()
         self._stop_processes()
         plan = disaster.recover_cluster(UNIX_START_SECONDS + world.time)
 
@@ -154,6 +156,13 @@ class RecoveryScenario:
             old_cluster, disaster.disks, archive, old_cluster.tombstones, old_cluster.generation + 1
         )
         checker, state = cluster.checker, disaster.read_state()
+        for erasure_id, status in old_checker.statuses.items():
+            new_status = checker.statuses.get(erasure_id, status)
+            # A lost erasure that was repeated may return with the status of its first admission.
+            is_same_admission = new_status.received_at == status.received_at
+            is_newly_acknowledged = is_same_admission and new_status.acknowledged_at and not status.acknowledged_at
+            if is_newly_acknowledged and leasable_users & old_checker._erasure_users[erasure_id]:
+                raise ViolationError("P2", f"the recovery acknowledges erasure {erasure_id} without the grantors")
         report = state.recovery.report if state.recovery else None
         cluster.reported_ids = disaster.check_erasures(plan, report)
         disaster.check_ensembles(state.shards.catalog, report)

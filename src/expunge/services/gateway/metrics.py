@@ -152,7 +152,7 @@ def _collect_nodes(status: ClusterStatus) -> Iterator[Metric]:
     gauges = {
         "store_up": ("Whether the node's store has reported recently.", "is_store_up"),
         "trainers": ("The node's live trainers.", "trainer_count"),
-        "predictors": ("The node's registered predictors.", "predictor_count"),
+        "predictors": ("The node's predictors with a lease.", "predictor_count"),
         "missing_copies": ("Object copies that the node's store has yet to fetch.", "missing_copy_count"),
         "free_bytes": ("Free space on the node's disk, as its store last reported it.", "free_bytes"),
     }

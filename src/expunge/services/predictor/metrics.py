@@ -32,7 +32,7 @@ GAUGES = {
     "version": "The applied ensemble version.",
     "voting_shards": "Voters in the applied version.",
     "connections": "Open client connections.",
-    "waiting_requests": "Requests that wait for a sync or a version.",
+    "waiting_requests": "Requests that wait for the grantors or a version.",
 }
 STATUSES = (200, 400, 401, 403, 404, 405, 408, 409, 413, 429, 431, 500, 503)
 DURATION_BOUNDS = (0.00025, 0.0005, 0.001, 0.0025, 0.005, 0.01, 0.02, 0.05, 0.1, 0.25, 0.5, 1.0, 2.5)

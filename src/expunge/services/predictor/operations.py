@@ -10,7 +10,7 @@ from expunge.services.predictor.open_inference import InferenceRequest
 from expunge.services.predictor.predict_route import FeatureBody, TextBody
 
 METRICS_CONTRACT = Contract("text/plain")
-_VERSION_HEADER = {"Expunge-Min-Version": "The highest version seen, or 0. A request without it waits for a sync."}
+_VERSION_HEADER = {"Expunge-Min-Version": "The highest version seen, or 0. Without it, a request waits longer."}
 _BINARY_HEADER = {"Inference-Header-Content-Length": "The size of the JSON part of a body with binary tensors."}
 
 
