@@ -70,7 +70,9 @@ def test_restore_never_promotes_a_deleted_ensemble(start_cluster, tmp_path):
         check_ensembles(client, records, ["second"])
     cluster.stop()
 
-    report = run_restore(cluster, tmp_path / "backup", "--discard-newer-records")["report"]
+    result = run_restore(cluster, tmp_path / "backup", "--discard-newer-records")
+    report = result["report"]
+    assert result["record_count"] == len(old_records)
     assert (report["ensemble"], report["undeleted_ensembles"]) == ("second", ["default"])
     cluster.start()
     # An erasure list is checked against the stored records, which have not yet been copied to `second`.
@@ -250,3 +252,27 @@ def test_backup_shows_a_rollback_that_an_earlier_restore_could_not_see(start_clu
     replace_directory(cluster.data_directory, tmp_path / "snapshot")
     restore_from_disks(cluster)
     assert "no record of this backup" in run_restore(cluster, tmp_path / "backup", expected_status=1)["error"]
+
+
+def test_backup_is_restored_into_a_cluster_that_started_on_empty_disks_with_other_defaults(start_cluster, tmp_path):
+    # Like a cluster of an earlier release, this one was founded with a value that is not today's default.
+    config_text = create_config(extra=create_archive_config(tmp_path))
+    cluster = start_cluster(config_text.replace("[ensemble]\n", '[ensemble]\naggregation = "majority_vote"\n'), 1)
+    with cluster.create_client() as client:
+        client.ingest(RECORDS)
+        run_backup(cluster, tmp_path / "backup")
+        client.erase(["u0"], wait="purged")
+    cluster.stop()
+    for path in cluster.data_directory.iterdir():
+        if path.name != "secrets.json":
+            shutil.rmtree(path) if path.is_dir() else path.unlink()
+    cluster.config_text = config_text
+    cluster.start()
+    with cluster.create_client() as client:
+        client.erase(["u1"], wait="purged")
+    cluster.stop()
+    run_restore(cluster, tmp_path / "backup")
+    cluster.start()
+    with cluster.create_client() as client:
+        check_cluster(client, RECORDS, ["u0", "u1"])
+        assert client.list_ensembles()[0].specification.ensemble.aggregation == "majority_vote"

@@ -14,6 +14,7 @@ from dataclasses import dataclass
 from typing import Literal, NamedTuple
 
 import msgspec
+from msgspec.structs import replace
 
 from expunge.api import RecoveryReport
 from expunge.cluster.backup.directory import Backup
@@ -24,6 +25,7 @@ from expunge.control.membership import load_members
 from expunge.control.quorum import compute_majority_size
 from expunge.control.replicas import compute_quorum_size
 from expunge.control.start_rule import count_tolerated_absences
+from expunge.data.object_kinds import ObjectKind, get_object_kind
 from expunge.errors import DiskFullError, InvalidInputError, InvariantError, UnavailableError
 from expunge.formats import EPOCH_SHIFT, ClusterIdentity
 from expunge.protocol import GetLedgerHead
@@ -128,7 +130,7 @@ class Restoration:
         """
         nodes, self._disks = await asyncio.gather(self._read_node_ledger(), self._scan_disks())
         backup, inventory, options = self._read_backup(), self._disks.create_inventory(), self._options
-        self._check_specifications(stored_specification, nodes, backup)
+        self._check_specifications(stored_specification, nodes, backup, inventory)
         if backup is None and inventory.last_attempt_id == 0 and not nodes.commit_number:
             raise InvalidInputError("the disks hold nothing to restore from: pass --backup")
         archives, has_unread_archive = await self._read_archives(nodes, backup)
@@ -173,7 +175,11 @@ class Restoration:
         )
 
     def _create_result(self, evidence: Evidence, plan: RecoveryPlan) -> RestoreResult:
-        copies = [evidence.inventory.copies[index] for index in plan.shards.catalog.get_ensemble(None).shard_indexes]
+        catalog, all_copies = plan.shards.catalog, evidence.inventory.copies
+        promoted_copies = [all_copies[index] for index in catalog.get_ensemble(None).shard_indexes]
+        # After the start, the promoted ensemble gets the records that only another has.
+        other_copies = ([all_copies[index] for index in ensemble.shard_indexes] for ensemble in catalog.ensembles)
+        copies = max(promoted_copies, *other_copies, key=lambda items: sum(copy.record_count for copy in items))
         members = (*(record.node for record in load_members(evidence.metadata.stored)), *self._cluster.nodes)
         unread_names = {node.name for node in members} - {node.name for node in self._disks.descriptions}
         ledger, report = plan.history.ledger, plan.record.report
@@ -183,8 +189,8 @@ class Restoration:
             record_count=sum(copy.record_count for copy in copies),
             removed_record_count=sum(result.matched_records for copy in copies for result in copy.results),
             erasure_sequence=ledger.head.sequence,
-            voting_shards=sum(copy.model is not None for copy in copies),
-            dropped_shards=sum(copy.model is None and copy.record_count > 0 for copy in copies),
+            voting_shards=sum(copy.model is not None for copy in promoted_copies),
+            dropped_shards=sum(copy.model is None and copy.record_count > 0 for copy in promoted_copies),
             renumbered_erasure_count=sum(len(entry.erasures) for entry in ledger.new_entries),
             lost_erasure_ids=report.lost_erasure_ids,
             missing_keys=report.missing_keys,
@@ -249,17 +255,26 @@ class Restoration:
         return disks
 
     def _check_specifications(
-        self, stored_specification: TrainingSpecification | None, nodes: LedgerContents, backup: BackupContents | None
+        self,
+        stored_specification: TrainingSpecification | None,
+        nodes: LedgerContents,
+        backup: BackupContents | None,
+        inventory: Inventory,
     ) -> None:
         """Ids are normalized, hashed and placed by the specification, so data from another one cannot be merged."""
         specification = self._identity.specification
         has_own_entries = bool(nodes.entries.keys() - (backup.ledger.entries if backup else ()))
+        # An erasure in a cluster without records leaves an empty manifest.
+        has_data = any(get_object_kind(key) is not ObjectKind.MANIFEST for key in inventory.readable_keys)
         for node, disk in self._disks.descriptions.items():
             disk_specification = stored_specification or disk.specification
-            has_own_objects = bool(disk.groups) and not self._options.discards_newer_records
+            has_own_objects = bool(disk.groups) and has_data and not self._options.discards_newer_records
             # A node with an empty disk has the defaults of a new cluster, and has copied its entries from its peers.
-            has_own_data = has_own_objects or (has_own_entries and bool(disk.groups or stored_specification))
-            if disk_specification != specification and has_own_data:
+            has_own_erasures = has_own_entries and bool(disk.groups or stored_specification)
+            # Erasures do not depend on the model or the aggregation, whose defaults differ between releases.
+            aggregation = specification.ensemble.aggregation
+            has_same_ids = replace(disk_specification.ensemble, aggregation=aggregation) == specification.ensemble
+            if (has_own_objects and disk_specification != specification) or (has_own_erasures and not has_same_ids):
                 raise InvalidInputError(
                     f"{node.name} holds records or erasures of another specification: {disk_specification}, not"
                     f" {specification}. Restore a backup into an empty cluster, and run --from-disks on {node.name}"
