@@ -55,3 +55,8 @@ The first import with TLS never finished. Two causes reinforced each other:
   and 64% of a store's samples. Connections timed out, so jobs failed, and repair read more batches. TLS also encrypted a whole batch
   in one write; frames now go out in parts of 1 MiB.
 - The leader took any gap of 2.6 s between two batches for the end of the import, and started 1,024 jobs. An open bulk attempt now counts too.
+
+Then its 1,024 jobs, which each read 700 ranges of batches, failed in a second lasting overload. Each read was hedged on all 15 other nodes,
+and a ping that timed out after 0.5 s discarded its connection. About 130 processes pinged each store, which then spent its one
+thread on TLS handshakes. Hedging by the recent reads' duration, and only among the owners first, was not enough: 220 shards had trained
+when I stopped it. Once a connection was kept through 3 s of silence, 400 shards trained in 28 s. Six machines had shown neither overload.

@@ -178,6 +178,21 @@ async def test_reads_from_a_silent_peer_end_long_before_their_timeout_until_it_a
     await server.close()
 
 
+async def test_timeouts_replace_a_connection_only_after_a_long_silence(service: Service, monkeypatch) -> None:
+    async def time_out_and_get_connection():
+        with pytest.raises(UnavailableError, match="did not answer"):
+            await service.call(RequestAudit(0), timeout_seconds=0.01)
+        return service.pool._connections[HOST, service.port, False]
+
+    monkeypatch.setattr(rpc, "_MAX_SILENCE_SECONDS", 600)
+    await service.call(PollJobs("trainer", "a", []))
+    connection = await time_out_and_get_connection()
+    assert await time_out_and_get_connection() is connection and connection.is_reusable
+    monkeypatch.setattr(rpc, "_MAX_SILENCE_SECONDS", 0)
+    await time_out_and_get_connection()
+    assert connection.is_closed()
+
+
 async def test_pool_reconnects_after_a_restart(service: Service) -> None:
     pending_call = asyncio.create_task(service.call(RequestAudit(0)))
     await service.call(PollJobs("trainer", "a", []))

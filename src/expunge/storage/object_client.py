@@ -17,6 +17,7 @@ from expunge.formats import ObjectReference, is_model_key
 from expunge.protocol import Request
 from expunge.storage.io_classes import IoClass
 from expunge.storage.object_files import (
+    INLINE_READ_BYTES,
     CorruptCopyError,
     get_object_path,
     get_objects_directory,
@@ -41,12 +42,15 @@ Result = TypeVar("Result")
 _THREAD_COUNT = 8
 # Hashing less than this takes less time than a transfer to a thread.
 _INLINE_HASH_BYTES = 1536 * 1024
-# Reading and verifying this much from the page cache takes less time than a transfer to a thread.
-_INLINE_READ_BYTES = 128 * 1024
 _TIMEOUT_SECONDS = 15
 # An object with one copy is recomputable, so its reader does not wait long.
 _SINGLE_COPY_TIMEOUT_SECONDS = 1
 _READ_HEDGE_SECONDS = 0.05
+# A read is not hedged before this multiple of the recent reads' duration. A hedge cannot help if all are slow.
+_HEDGE_TO_READ_TIME_RATIO = 4
+_READ_TIME_SMOOTHING = 0.1
+# A store takes as long for the call itself as for sending this much.
+_READ_OVERHEAD_BYTES = 128 * 1024
 # How long `map` waits for this node's store. While that is avoided, it waits _READ_HEDGE_SECONDS.
 _CACHE_HEDGE_SECONDS = 1
 # Hedge delays and timeouts grow with the size of the transfer at these rates.
@@ -67,6 +71,7 @@ class ObjectClient(ABC):
         self._directory = get_objects_directory(node_directory)
         self._nodes, self._layout = {node.name: node}, get_layout([node])
         self._reading_bytes = 0
+        self._mean_read_seconds = 0.0
         self._executor = ThreadPoolExecutor(_THREAD_COUNT, thread_name_prefix="object-client")
         self.set_nodes(nodes)
 
@@ -146,7 +151,7 @@ class ObjectClient(ABC):
         """Return verified bytes of a durable object of which this node has no valid copy."""
 
     async def _read(self, object_range: ObjectRange, only_node_name: str) -> memoryview | bytes:
-        is_small = object_range.size <= _INLINE_READ_BYTES
+        is_small = object_range.size <= INLINE_READ_BYTES
         if is_small and (cached_data := read_cached_range(self._directory, object_range)) is not None:
             return cached_data
         try:
@@ -167,19 +172,16 @@ class ObjectClient(ABC):
 
     async def _read_from_peers(self, object_range: ObjectRange, only_node_name: str) -> memoryview:
         key, size = object_range.key, object_range.size
-        nodes = self._rank_nodes(key)
-        timeout_seconds = _TIMEOUT_SECONDS
+        nodes, timeout_seconds = self._order_sources(key), _TIMEOUT_SECONDS
         if only_node_name:
             nodes = [node for node in nodes if node.name == only_node_name and not self._has_failed(node)]
             timeout_seconds = _SINGLE_COPY_TIMEOUT_SECONDS
-        elif is_model_key(key):  # This node's store may have it in memory.
-            nodes = self._prefer_own_node(nodes)
-        else:
+        elif not is_model_key(key):  # This node's store may have a model in memory.
             nodes = [node for node in nodes if node.name != self._node.name]
-        nodes = self._pool.peers.sort_nodes(nodes, "store")
         # Concurrent reads share a link and a store. Hedging each as if it were alone would multiply an overload.
-        self._reading_bytes += size
+        self._reading_bytes += size + _READ_OVERHEAD_BYTES
         hedge_seconds = _READ_HEDGE_SECONDS + self._reading_bytes / EXPECTED_BYTES_PER_SECOND
+        hedge_seconds = max(hedge_seconds, _HEDGE_TO_READ_TIME_RATIO * self._mean_read_seconds)
 
         async def read_node(node: NodeConfig) -> memoryview:
             call_time = time.monotonic()
@@ -188,6 +190,7 @@ class ObjectClient(ABC):
             finally:
                 if time.monotonic() - call_time >= hedge_seconds:
                     self._pool.peers.report_degraded(node, "store")
+            self._mean_read_seconds += _READ_TIME_SMOOTHING * (time.monotonic() - call_time - self._mean_read_seconds)
             if not await self._hash_bytes(matches_digest, data, object_range.digest):
                 raise UnavailableError(f"the bytes from {node.name} changed in transit")
             return data
@@ -201,7 +204,7 @@ class ObjectClient(ABC):
                 raise ObjectLostError(f"{key}: no node has a valid copy") from None
             raise ObjectUnavailableError(f"{key}: no reachable node has a valid copy; {quorum_error}") from None
         finally:
-            self._reading_bytes -= size
+            self._reading_bytes -= size + _READ_OVERHEAD_BYTES
         return copies[0]
 
     async def _call(
@@ -219,6 +222,12 @@ class ObjectClient(ABC):
 
     def _rank_nodes(self, key: str) -> list[NodeConfig]:
         return [self._nodes[name] for name in self._layout.rank_nodes(get_placement_group(key))]
+
+    def _order_sources(self, key: str) -> list[NodeConfig]:
+        """Return the owners, healthy ones first, and then the other nodes. Failed nodes come last."""
+        nodes = self._prefer_own_node(self._rank_nodes(key))
+        owners = self._pool.peers.sort_nodes(nodes[:REPLICA_COUNT], "store")
+        return sorted(owners + nodes[REPLICA_COUNT:], key=self._has_failed)
 
     def _prefer_own_node(self, ranked_nodes: list[NodeConfig]) -> list[NodeConfig]:
         """Return `ranked_nodes` with this node first, if it is one of the owners."""

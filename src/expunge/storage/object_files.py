@@ -13,6 +13,8 @@ from expunge.storage.object_protocol import ObjectRange
 from expunge.storage.objects import compute_digest
 
 KEY_PATTERN = re.compile(r"[a-z][a-z0-9-]{0,62}/[0-9]{1,20}-[\w.=+-]{0,180}", re.ASCII)
+# Reading and verifying this much from the page cache takes less time than a transfer to a thread.
+INLINE_READ_BYTES = 128 * 1024
 
 
 class CorruptCopyError(Exception):

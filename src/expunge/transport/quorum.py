@@ -40,7 +40,9 @@ async def gather_quorum(
     try:
         while len(results) < required_count:
             if len(peers) - len(errors) < required_count:
-                details = "; ".join(str(error) for error in errors[:3])
+                # A peer that could not answer explains more than those that lack what was asked for.
+                first_errors = sorted(errors, key=lambda error: not isinstance(error, UnavailableError))[:3]
+                details = "; ".join(map(str, first_errors))
                 raise QuorumError(f"{required_count} of {len(peers)} nodes must succeed: {details}", errors)
             timeout_seconds = hedge_seconds if next_index < len(peers) else None
             finished, running = await asyncio.wait(

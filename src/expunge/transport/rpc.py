@@ -10,6 +10,7 @@ import hmac
 import logging
 import ssl
 import sys
+import time
 import typing
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from http import HTTPStatus
@@ -53,12 +54,16 @@ _CANCEL_LABEL = "cancel"
 _HANDSHAKE_TIMEOUT_SECONDS = 30
 _MAX_TOKEN_BYTES = 4096
 _CONNECT_TIMEOUT_SECONDS = 3
+# A connection is replaced once it has had no answer for this long. With a shorter time, the pings of 130 processes kept
+# an overloaded store busy with TLS handshakes for ever (journal/production-wave.md).
+_MAX_SILENCE_SECONDS = 3
 # A server stops reading from a connection whose unanswered requests and unsent replies exceed this size.
 _MAX_PENDING_BYTES = 128 * 1024**2
 _CALL_OVERHEAD_BYTES = 4096
 PING_TIMEOUT_SECONDS = 0.5
-# A BulkRead that is unanswered for this long starts pings. After that many have timed out, its peer counts as silent.
-_READ_CHECK_SECONDS = 1
+# A BulkRead that is unanswered for this long starts pings once its connection has received nothing for as long again.
+# After that many pings have timed out, its peer counts as silent.
+_READ_CHECK_SECONDS = 0.5
 _SILENT_PING_COUNT = 4
 _MAX_PING_COUNT = 120
 
@@ -271,6 +276,8 @@ class _ClientConnection(FrameProtocol):
         self._may_send = asyncio.Event()
         self._replies: dict[int, asyncio.Future[tuple[str, memoryview] | None]] = {}
         self._last_call_id = _HANDSHAKE_CALL_ID
+        # The `read_count` at the last call, and the time of the first call since which it has not changed.
+        self._call_read_count, self._silence_start_time = -1, 0.0
         self._connect_task = asyncio.create_task(self._open_transport(host, port, context))
 
     async def _open_transport(self, host: str, port: int, context: ssl.SSLContext | None) -> None:
@@ -303,7 +310,9 @@ class _ClientConnection(FrameProtocol):
 
     async def call(self, label: str, body: Body, timeout_seconds: float, is_read: bool) -> memoryview:
         self._last_call_id += 1
-        call_id, read_count = self._last_call_id, self.read_count
+        call_id = self._last_call_id
+        if self._call_read_count != self.read_count:
+            self._call_read_count, self._silence_start_time = self.read_count, time.monotonic()
         self._replies[call_id] = asyncio.get_running_loop().create_future()
         try:
             async with asyncio.timeout(timeout_seconds):
@@ -313,9 +322,7 @@ class _ClientConnection(FrameProtocol):
                     self.send_frame(call_id, label, body)
                 result = await self._replies[call_id]
         except TimeoutError:
-            # After a partition or a power loss, TCP can take minutes to recover or fail. Later calls reconnect.
-            if self.read_count == read_count:
-                self.is_reusable = False
+            self.retire_if_silent()
             raise UnavailableError(f"{self._address} did not answer {label}: {timeout_seconds=:.3g}") from None
         finally:
             # Only a call that has been sent awaits its reply, which a timeout then cancels too.
@@ -329,6 +336,12 @@ class _ClientConnection(FrameProtocol):
         if error_code:
             raise create_error(error_code, str(reply_body, "utf-8", "replace"))
         return reply_body
+
+    def retire_if_silent(self) -> None:
+        """After a partition or a power loss, TCP can take minutes to recover or fail. Later calls then reconnect."""
+        is_silent = self._call_read_count == self.read_count
+        if is_silent and time.monotonic() >= self._silence_start_time + _MAX_SILENCE_SECONDS:
+            self.retire()
 
     def retire(self) -> None:
         """Take no further call, and close after the last one."""
@@ -384,9 +397,9 @@ class RpcPool:
             await self._send_request(*address, Ping(), PING_TIMEOUT_SECONDS)
         except ExpungeError:
             self.peers.report_state(address, PeerState.FAILED)
-            # Its calls may all be abandoned before their timeout, and TCP can take minutes to recover from a partition.
+            # Its calls may all be abandoned before their timeout.
             if connection := self._connections.get((*address, True)):
-                connection.retire()
+                connection.retire_if_silent()
             return False
         return True
 
@@ -417,7 +430,11 @@ class RpcPool:
 
     async def _watch_peer(self, address: Address, connection: _ClientConnection) -> None:
         """Return when the peer answers, refuses a connection, or sends data over a link that is too full for pings."""
-        loop, read_count = asyncio.get_running_loop(), connection.read_count
+        loop, read_count = asyncio.get_running_loop(), -1
+        # A peer that is only overloaded would miss pings too, and each miss makes it repeat two TLS handshakes.
+        while connection.read_count != read_count:
+            read_count = connection.read_count
+            await asyncio.sleep(_READ_CHECK_SECONDS)
         for ping_count in range(1, _MAX_PING_COUNT):
             start_time = loop.time()
             has_answered = await self.send_ping(address) or loop.time() < start_time + PING_TIMEOUT_SECONDS / 2

@@ -25,7 +25,13 @@ from expunge.storage.durability import (
 )
 from expunge.storage.file_groups import FileGroups
 from expunge.storage.io_classes import IoClass
-from expunge.storage.object_files import KEY_PATTERN, get_object_path, read_cached_range, read_file_range
+from expunge.storage.object_files import (
+    INLINE_READ_BYTES,
+    KEY_PATTERN,
+    get_object_path,
+    read_cached_range,
+    read_file_range,
+)
 from expunge.storage.object_patches import apply_patch
 from expunge.storage.object_protocol import ObjectGroup, ObjectPatch, ObjectRange
 from expunge.storage.objects import check_digest
@@ -78,8 +84,11 @@ class ObjectDisk:
 
     async def read_range(self, object_range: ObjectRange, io_class: IoClass) -> bytes | memoryview | None:
         """Return the verified bytes, or None if the file does not exist. Raises CorruptCopyError."""
-        loop = asyncio.get_running_loop()
-        data = await loop.run_in_executor(self._cache_executor, read_cached_range, self.path, object_range)
+        if object_range.size <= INLINE_READ_BYTES:
+            data = read_cached_range(self.path, object_range)
+        else:
+            loop = asyncio.get_running_loop()
+            data = await loop.run_in_executor(self._cache_executor, read_cached_range, self.path, object_range)
         if data is not None:
             return data
 
