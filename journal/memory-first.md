@@ -59,3 +59,20 @@ would need bases, a rule for tainted ones, and a rewrite before each purge. The 
 What remains on the disk is the delta segment, which each job writes whole. With a base of B rows and a new rows in each job, merging
 after n jobs costs B/n + an/2 rows for each, which is least when the delta has sqrt(2aB) rows. That is about 850 rows for a slice of 9,000,
 where the old rule waited for 2,250.
+
+## Testing that a purge covers the buffers
+
+A search of the disks no longer sees most checkpoints and models, so it would pass with a sweep that forgot the buffers. The tests read
+a store's pool through `/proc/PID/mem`, and a trainer's memory files through `/proc/PID/fd` (`faults/memory_search.py`). The kernel merges an
+anonymous mapping with its neighbors, so the pool has `MADV_DONTDUMP`, which keeps it apart. The rest of a process's memory is not
+searched: nothing clears the copies that a read or a message leaves in the heap.
+
+| Clearing removed | Found by |
+|---|---|
+| In the store | The model's bytes. The checkpoint's bytes were gone in that run, presumably because a later job had reused the block. The fault harness also finds it, as the planted bug `uncleared_buffers`. |
+| In the trainer | The check that an idle trainer's buffers hold only zeros. The user's own bytes were gone here too. |
+
+So a search for one signature is not enough where memory is reused.
+
+The write delay also exposed a false alarm. Repair reported a model's third copy as missing in the pass before it pulled it, so a quiet
+cluster had missing copies 20 s after a job. A model now counts as missing only after twice the delay.
