@@ -72,6 +72,20 @@ def test_linear_weights_that_a_sum_cannot_hold_are_refused():
     assert "'weights'" in find_weights_error(model, weights, 0)
 
 
+def test_initial_layout_is_computed_once_for_each_model():
+    class UnhashableLinearModel(ByteModel):
+        is_linear, __hash__, state_count = True, None, 0
+
+        def create_state(self):
+            self.state_count += 1
+            return super().create_state()
+
+    model = UnhashableLinearModel(TrainingSpecification())
+    weights = model.export_weights(ByteModel.create_state(model))
+    assert [find_weights_error(model, weights, 0) for _ in range(3)] == [None] * 3
+    assert model.state_count == 1
+
+
 @pytest.mark.parametrize(("name", "feature_count"), [("network", 0), ("network", 5), (BYTE_MODEL, 0)])
 def test_each_input_is_scored_by_its_own_voters(name, feature_count):
     specification = create_specification(name, voters_per_prediction=3, feature_count=feature_count)

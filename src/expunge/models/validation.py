@@ -1,8 +1,11 @@
 """The check that a model's weights must pass before they may vote."""
 
+import functools
+from collections.abc import Callable
+
 import numpy as np
 
-from expunge.models.base import MAX_LINEAR_WEIGHT, Inputs, Model, Weights, is_linear, pack_texts
+from expunge.models.base import MAX_LINEAR_WEIGHT, Inputs, Model, State, Weights, is_linear, pack_texts
 
 # Sums of the voters' products of such values stay finite in float64.
 MAX_WEIGHT = float(np.finfo(np.float32).max)
@@ -19,10 +22,16 @@ def _describe_layout(weights: Weights) -> str:
     return ", ".join(f"{name}: {array.dtype}{list(array.shape)}" for name, array in sorted(weights.items()))
 
 
+@functools.lru_cache(maxsize=16)
+def _describe_initial_layout(create_state: Callable[[], State], export_weights: Callable[[State], Weights]) -> str:
+    """The arguments are a model's bound methods, which are hashable even if the model is not."""
+    return _describe_layout(export_weights(create_state()))
+
+
 def find_weights_error(model: Model, weights: Weights, feature_count: int) -> str | None:
     """Return why `weights` must not vote, or None if they are valid."""
     if is_linear(model) or hasattr(model, "compute_stacked_logits"):
-        layout, expected = _describe_layout(weights), _describe_layout(model.export_weights(model.create_state()))
+        layout, expected = _describe_layout(weights), _describe_initial_layout(model.create_state, model.export_weights)
         if layout != expected:
             return f"summed or stacked weights must keep their initial layout ({expected}), not ({layout})"
     limit = MAX_LINEAR_WEIGHT if is_linear(model) else MAX_WEIGHT
