@@ -1,5 +1,7 @@
 # The subword model and `count_weighted`
 
+This is version 1. [Version 2](subword-version-2.md) replaced it as the default.
+
 ## Problem
 
 `logistic` lost to unsharded TF-IDF on real text, and sharding widened the gap: on Jigsaw, average precision (AP) was 0.813

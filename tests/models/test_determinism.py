@@ -50,7 +50,7 @@ print(*(compute_weights_digest(arrays).hex() for arrays in (results, *subword_re
 """
 # If a change to a built-in model alters these, raise that model's `version`: stored checkpoints no longer apply.
 EXPECTED_DIGEST = "aeb531626a764a19c6da12594278de623e572d63ccbf8ab186f49115a4be16fc"
-EXPECTED_SUBWORD_DIGEST = "a35ff7843f1f0afb556b9e73fceafea7f24b8c2fd87ad9b5a326a9daff64e91d"
+EXPECTED_SUBWORD_DIGEST = "237d7f9d39f9d83b12fe125ed5174254aa6ce434c6f0186e19cafde60e74cfbf"
 EXPECTED_SUBWORD_V1_DIGEST = "d3528d53eb427f8538c85b4b792638d03762189dab59badc8cd4cf54607a87af"
 
 

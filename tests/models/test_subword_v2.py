@@ -14,15 +14,18 @@ from expunge.data.records import validate_records
 from expunge.data.synthetic import SyntheticData
 from expunge.models.arrow_inputs import get_inputs
 from expunge.models.base import pack_texts
+from expunge.models.character_table import SKELETON_TABLE
 from expunge.models.ensemble import create_ensemble
 from expunge.models.fused_ensemble import SummedEnsemble
 from expunge.models.incremental import create_row_bitmap
 from expunge.models.kernels.feature_codes import CODE_COUNTS, CODE_WEIGHTS
+from expunge.models.kernels.subword_text import create_subword_workspaces, list_block_features
+from expunge.models.kernels.text import MAX_BLOCK_TEXTS
 from expunge.models.metrics import compute_metrics
 from expunge.models.registry import load_model
 from expunge.models.weights import encode_weights
 from expunge.training.audit import train_records
-from tests.support.reference_subword import ReferenceSubwordTrainer, list_distinct_features
+from tests.support.reference_subword import ReferenceSubwordTrainer, list_distinct_features, list_features
 from tests.support.subword import create_specification, create_texts, train_state, train_voters
 
 SPECIFICATION = create_specification(2)
@@ -209,6 +212,7 @@ def test_scores_follow_formula():
     bias = 0.3 * np.log((positive_count + 1) / (negative_count + 1))
     margin = 0.13 + 0.7 * max(np.average(merged, weights=counts), -0.15)
     bias -= margin * np.sqrt(counts.sum() / (32 * negative_count + positive_count))
+    merged = merged.clip(-12, 12)
     texts = create_texts(9, 50)[0]
     expected_logits = [
         bias + sum(value * merged[index] for index, value in features.items()) / np.sqrt(len(features) + 12)
@@ -229,3 +233,22 @@ def test_largest_terms_do_not_overflow_at_4096_shards(count, sign):
     # "word" has 3 features, whose values sum to 4 / sqrt(3 + 12). Normalization makes every weight 0.5.
     expected_score = 1 / (1 + np.exp(-sign * 0.5 * 4 / np.sqrt(15)))
     assert ensemble.compute_scores(pack_texts(["word"]))[0] == pytest.approx(expected_score, abs=0.01)
+
+
+@pytest.mark.parametrize(
+    "texts", [[""] * 300, ["a"] * 300, ["ab"] * 300, ["が" * 5000], ["ab " * 1365, "각" * 9000], ["½" * 2000] * 3]
+)
+def test_features_stay_within_their_buffers(texts):
+    inputs = pack_texts(texts)
+    guarded_buffers = [
+        [np.full(len(array) + 512, 77, array.dtype) for array in workspace]
+        for workspace in create_subword_workspaces(inputs.offsets)
+    ]
+    workspaces = [tuple(array[:-512] for array in arrays) for arrays in guarded_buffers]
+    spans, first_row = np.empty((MAX_BLOCK_TEXTS, 3), np.int64), 0
+    while first_row < len(texts):
+        text_count = list_block_features(*inputs, SKELETON_TABLE, first_row, *workspaces, spans)
+        for text, (start, _, end) in zip(texts[first_row:], spans[:text_count], strict=False):
+            assert workspaces[1][0][start:end].tolist() == [index for index, _ in list_features(text)]
+        first_row += text_count
+    assert all((array[-512:] == 77).all() for arrays in guarded_buffers for array in arrays)

@@ -12,7 +12,7 @@ from expunge.models.kernels.text import INDEX_BITS
 def hash_words(texts: Texts, index_bits: int, *, subwords: bool = False) -> tuple[Array, Array]:
     """Return int64 `(indexes, bounds)`, where text `i` has the features `indexes[bounds[i]:bounds[i + 1]]`.
 
-    They are the words and word pairs of `logistic`, or with `subwords` the features of `subword`.
+    They are the words and word pairs of `logistic`, or with `subwords` the features of `subword` version 1.
     """
     if not 1 <= index_bits <= INDEX_BITS:
         raise InvalidInputError(f"{index_bits=} must be from 1 to {INDEX_BITS}")

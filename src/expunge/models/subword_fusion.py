@@ -31,8 +31,8 @@ DIVISOR_OFFSET = 8 * NEGATIVE_COUNT_UNITS
 _MERGED_UNITS = 64
 # The root mean square of the served weights, weighted by the counts.
 WEIGHT_RMS = 0.5
-# The unit of a served weight, which limits it to ±128.
-_SERVED_WEIGHT_SCALE = 2.0**-8
+# The unit of a served weight limits it to ±12, which bounds the effect of one hash collision.
+_SERVED_WEIGHT_SCALE = 12 / 2**15
 # The bias is this share of the labels' log-odds. If both labels occur, a text must also stand out from typical ones:
 # `(MARGIN + MEAN_WEIGHT_SHARE * mean_weight) * sqrt(mean_feature_count)` is subtracted.
 LOG_ODDS_SHARE = 0.3
