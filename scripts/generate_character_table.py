@@ -1,9 +1,9 @@
-"""Write src/expunge/models/character_table_N.xz. A new table changes the weights, so it needs new model versions.
+"""Write src/expunge/models/character_table_N.gz. A new table changes the weights, so it needs new model versions.
 
 Run it with Unicode 14: uv run --python 3.11 --with confusable-homoglyphs==3.3.1 scripts/generate_character_table.py
 """
 
-import lzma
+import gzip
 import re
 import sys
 import unicodedata
@@ -112,7 +112,7 @@ def write_table(number: int, compute_entry: Callable[[str], str]) -> None:
     ]:
         sys.exit(f"the entries of these code points are too long: {long_entries}")
     data = b"\n".join(map(encode_entry, entries.values()))
-    (OUTPUT_DIRECTORY / f"character_table_{number}.xz").write_bytes(lzma.compress(data))
+    (OUTPUT_DIRECTORY / f"character_table_{number}.gz").write_bytes(gzip.compress(data, mtime=0))
 
 
 if __name__ == "__main__":

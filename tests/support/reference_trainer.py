@@ -1,6 +1,6 @@
 """The logistic model in plain Python, one character and one float at a time. It shares no code with the kernels."""
 
-import lzma
+import gzip
 import math
 import re
 import struct
@@ -15,7 +15,7 @@ def round_float32(value: float) -> float:
 
 
 def read_replacements(table_number: int) -> dict[int, str]:
-    data = lzma.decompress(files("expunge.models").joinpath(f"character_table_{table_number}.xz").read_bytes())
+    data = gzip.decompress(files("expunge.models").joinpath(f"character_table_{table_number}.gz").read_bytes())
     entries = zip([*range(0x20000), *range(0xE0000, 0xE0200)], data.split(b"\n"), strict=True)
     return {code: entry.decode("utf-8", "surrogatepass") for code, entry in entries if code >= 0x80}
 

@@ -5,7 +5,7 @@ An entry holds the UTF-8 that replaces the character, up to eight bytes, little-
 for punctuation, nothing for an invisible character, and spaces around a character that is a token by itself.
 """
 
-import lzma
+import gzip
 from importlib.resources import files
 
 import numpy as np
@@ -18,7 +18,7 @@ FIRST_TAG_CODE = 0xE0000
 
 
 def _read_character_table(number: int) -> NDArray[np.uint64]:
-    data = lzma.decompress(files(__package__).joinpath(f"character_table_{number}.xz").read_bytes())
+    data = gzip.decompress(files(__package__).joinpath(f"character_table_{number}.gz").read_bytes())
     return np.array(data.split(b"\n"), "S8").view("<u8")
 
 
