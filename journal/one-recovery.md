@@ -84,18 +84,22 @@ It found two faults in the new plan, which the tests on real processes had passe
 | 1 of 400 seeds | A second restore promoted the deleted ensemble that the first had brought back. The catalog now marks it. |
 | 2 of 1,200 seeds | A snapshot between the first batch's write and its commit references no object, so a purge was not reopened, and the batch held the user. 0.2.0 had the same rule. |
 
-2,000 seeds then passed, with 2,644 recoveries and 864 crashes. Each planted bug was detected within 150 seeds:
+2,000 seeds then passed, with 2,644 recoveries and 864 crashes. The general mix detected every planted bug, but one needed 148
+seeds, and 862 after an unrelated edit had reshuffled them. Five further ranges of seeds therefore concentrate on the rare paths.
 
-| Planted bug | First detected at seed |
-|---|---|
-| The follower compares only sequences | 3 |
-| A rollback keeps purges | 5 |
-| A rollback reports no lost records | 8 |
-| A rollback keeps expired records | 16 |
-| A lost shard gets no copy | 18 |
-| A repeated restore forgets the report | 35 |
-| A restore promotes a deleted ensemble | 48 |
-| An empty shard counts as lost | 147 |
+| Planted bug | Seeds until detection: general mix | Its own range |
+|---|---|---|
+| The follower compares only sequences | 4 | 4 |
+| A rollback keeps purges | 6 | 15 |
+| A rollback reports no lost records | 9 | 2 |
+| A rollback keeps expired records | 17 | 19 |
+| A lost shard gets no copy | 19 | 7 |
+| A repeated restore forgets the report | 36 | 1 |
+| A restore promotes a deleted ensemble | 49 | 4 |
+| An empty shard counts as lost | 148 | 5 |
+
+One seed failed the vote floor wrongly. An overdue erasure had no route for an ensemble that was created while it waited for the
+ledger, so the deadline fenced all of that ensemble. The checker now reads the routes.
 
 My first 16 failing seeds were faults of the simulation: each new cluster drew another quorum than its state named, and the
 checker did not know that the loaded erasures were enforced. A seed took 0.28 s of CPU, against 0.23 s for a leader's, on a busy machine.

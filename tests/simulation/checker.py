@@ -7,10 +7,11 @@ from typing import NamedTuple
 from msgspec.msgpack import Decoder
 
 from expunge import formats
-from expunge.catalog import Catalog, get_ensemble_id, resolve_catalog
+from expunge.catalog import FOUNDING_ENSEMBLE_ID, Catalog, get_ensemble_id, resolve_catalog
 from expunge.control import invariants, purge
 from expunge.control.shard_table import CATALOG_KEY
 from expunge.control.state import HEADER_KEY, BatchRecord, ErasureRecord, HeaderRecord, ShardRecord
+from expunge.data.sealing import RouteCipher
 from expunge.errors import InvariantError
 from tests.simulation.ensembles import get_shard_index
 from tests.simulation.kernel import CLOCK_RATES, MAX_UNIX_OFFSET_SECONDS, UNIX_START_SECONDS
@@ -303,8 +304,7 @@ class Checker:
             if shard.model or not shard.record_count or not (old_shard and old_shard.model):
                 continue
             is_due = any(
-                erasure.received_at <= due_at
-                and index in self._list_shard_indexes(decode_tombstones(erasure.tombstones), math.inf)
+                erasure.received_at <= due_at and self._covers_shard(erasure, index)
                 for entry in entries
                 if old_shard.required_sequence < entry.sequence <= shard.required_sequence
                 for erasure in entry.erasures
@@ -316,6 +316,15 @@ class Checker:
             )
             if not is_due and voter_count < max(1, config.min_voting_share * nonempty_count):
                 raise ViolationError("floor", f"fencing shard {index} left {voter_count=} of {nonempty_count=}")
+
+    def _covers_shard(self, erasure, shard_index):
+        """An erasure that was submitted before an ensemble's creation has no route for it, and covers all of it."""
+        if shard_index in self._list_shard_indexes(decode_tombstones(erasure.tombstones), math.inf):
+            return True
+        data, ensemble_id = self.state.get(f"erasure/{erasure.id}"), get_ensemble_id(shard_index)
+        if data is None or ensemble_id == FOUNDING_ENSEMBLE_ID:
+            return False
+        return ensemble_id not in RouteCipher(b"").open_routes(decode_erasure(data).sealed_routes, erasure.id)
 
     def _list_shard_indexes(self, users, sequence):
         """Return the users' shards in the ensembles that were ready before the erasures of `sequence`."""

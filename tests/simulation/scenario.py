@@ -15,7 +15,8 @@ from tests.simulation.ensembles import FIRST_ENSEMBLE_SEED
 from tests.simulation.faults import FaultInjector
 from tests.simulation.kernel import World
 from tests.simulation.ledger import InMemoryDatabase
-from tests.simulation.recovery.scenario import FIRST_RECOVERY_SEED, run_recovery_scenario
+from tests.simulation.recovery.profiles import FIRST_RECOVERY_SEED, get_profile
+from tests.simulation.recovery.scenario import run_recovery_scenario
 from tests.simulation.workload import Workload
 
 WARM_UP_SECONDS = 2
@@ -62,7 +63,7 @@ def run_seed(seed):
             patches.enter_context(mock.patch.object(*replacement))
         try:
             if seed >= FIRST_RECOVERY_SEED:
-                return run_recovery_scenario(world)
+                return run_recovery_scenario(world, get_profile(seed))
             return _run_scenario(world, seed)
         except Exception as error:
             error.add_note(

@@ -13,27 +13,22 @@ from tests.simulation.recovery.execution import (
     read_state,
     run_without_waiting,
 )
+from tests.simulation.recovery.profiles import START_KINDS
 from tests.simulation.recovery.survivors import Disks, get_key_shard_index
 
-# After these the operator just starts the cluster, if it has an archive, and restores it only if it refuses.
-START_KINDS = ("rollback", "empty disks", "lost ledger", "old ledger")
-KINDS = (*START_KINDS, "rollback", "no damage", "discarded records", "lost metadata", "old metadata", "lost objects")
 CRASH_PROBABILITY = 0.3
-REPETITION_PROBABILITY = 0.3
 
 
 class Disaster:
     """`current` is the Snapshot of the stopped cluster, and `archive` is its ArchiveContents or None."""
 
-    def __init__(self, random, config, current, snapshots, backups, archive, counters):
+    def __init__(self, random, profile, config, current, snapshots, backups, archive, counters):
         self._random, self._config, self._archive, self._counters = random, config, archive, counters
-        self._current, snapshot = current, random.choice(snapshots)
-        self.kind = random.choice(KINDS if backups else START_KINDS)
+        self._profile, self._current, snapshot = profile, current, random.choice(snapshots)
+        self.kind = random.choice([kind for kind in profile.kinds if backups or kind != "discarded records"])
         self._backup = random.choice(backups) if backups and random.random() < 0.8 else None
-        # Few seeds get as far as deleting the ensemble of a backup.
-        first_id = backups[0].snapshot.ensembles.promoted_id if backups else None
-        if backups and not current.ensembles.find_ensemble(first_id) and random.random() < 0.5:
-            self.kind, self._backup = random.choice(["no damage", "no damage", "lost objects"]), backups[0]
+        if backups and random.random() < profile.first_backup_probability:
+            self._backup = backups[0]
         # The snapshot whose objects and metadata survive, or None.
         self._objects_source = self._metadata_source = current
         self.disks = disks = current.disks.copy()
@@ -53,7 +48,7 @@ class Disaster:
             lost_groups = random.sample(groups, min(len(groups), random.choice([1, 1, 2, 99])))
             disks.object_keys = {key for key in disks.object_keys if get_key_shard_index(key) not in lost_groups}
         elif self.kind == "discarded records":
-            self._backup = random.choice(backups)
+            self._backup = self._backup or random.choice(backups)
         self._has_whole_ledger = self.kind not in START_KINDS
         self._old_state = self.read_state()
         source = self._objects_source
@@ -74,7 +69,7 @@ class Disaster:
                 raise ViolationError("I9", f"a start refuses a rollback of every disk: {self._refusal}")
         if plan is None:
             plan = self._restore_cluster()
-            if self._random.random() < REPETITION_PROBABILITY:
+            if self._random.random() < self._profile.repetition_probability:
                 plan = self._restore_cluster()
                 self._counters["repeated restore"] += 1
         else:

@@ -6,7 +6,7 @@ from expunge.control.shards import fence_stored_shard
 from expunge.recovery import commit, erasures, report, shards
 from expunge.services.tombstone_follower import TombstoneFollower
 from tests.simulation.planted_lease_bugs import PlantedBug
-from tests.simulation.recovery.scenario import FIRST_RECOVERY_SEED
+from tests.simulation.recovery.profiles import get_first_seed
 
 select_runs = TombstoneFollower._select_runs
 is_lost = shards._ShardAssessor._is_lost
@@ -47,6 +47,18 @@ _BUGS = {
     "rollback_reports_no_lost_records": ("report", report, "_find_start_of_lost_changes", lambda evidence: None),
     "rollback_keeps_expired_records": ("P2", commit, "fence_stored_shard", fence_only_for_erasures),
     "restore_acknowledges": ("P2", erasures, "_reset_status", acknowledge_in_recovery),
-    "rollback_keeps_purges": ("P2 P8", erasures, "_find_rolled_back_ids", lambda *arguments: set()),
+    "rollback_keeps_purges": ("P1 P2 P8", erasures, "_find_rolled_back_ids", lambda *arguments: set()),
 }
-RECOVERY_BUGS = {name: PlantedBug(*fields, FIRST_RECOVERY_SEED) for name, fields in _BUGS.items()}
+# The first profile detects these too, but may need hundreds of seeds.
+_PROFILE_NAMES = {
+    "empty_shard_counts_as_lost": "intact replacement",
+    "restore_promotes_deleted_ensemble": "lost replacement",
+    "lost_shard_gets_no_copy": "lost replacement",
+    "repeated_restore_forgets_report": "lost ledger",
+    "follower_compares_only_sequences": "lost ledger",
+    "rollback_keeps_expired_records": "retention",
+    "rollback_keeps_purges": "retention",
+    "rollback_reports_no_lost_records": "retention",
+    "restore_acknowledges": "old metadata",
+}
+RECOVERY_BUGS = {name: PlantedBug(*fields, get_first_seed(_PROFILE_NAMES[name])) for name, fields in _BUGS.items()}

@@ -25,8 +25,6 @@ from tests.simulation.recovery.disasters import Disaster
 from tests.simulation.recovery.survivors import FIRST_DAY, SLICE_DAYS, Disks, create_backup, take_snapshot
 from tests.simulation.workload import Workload
 
-# The seeds from this one on recover.
-FIRST_RECOVERY_SEED = 2_000_000
 RUN_SECONDS = 4
 # The archive has every ingest of this age, unless a fault delays it.
 ARCHIVE_LAG_SECONDS = 1.5
@@ -39,24 +37,26 @@ async def _call_directly(function, *arguments):
     return function(*arguments)
 
 
-def run_recovery_scenario(world):
+def run_recovery_scenario(world, profile):
     event_loop = SimpleNamespace(Lock=contextlib.nullcontext, to_thread=_call_directly)
     # The simulated entries have no key fingerprint.
     with mock.patch.multiple(tombstone_follower, asyncio=event_loop, check_entries=lambda *arguments: None):
-        return RecoveryScenario(world).run_generations()
+        return RecoveryScenario(world, profile).run_generations()
 
 
 class RecoveryScenario:
-    def __init__(self, world):
-        self._world, self._random = world, world.random
-        self._has_ensembles, self._has_retention = self._random.random() < 0.5, self._random.random() < 0.4
+    def __init__(self, world, profile):
+        self._world, self._random, self._profile = world, world.random, profile
+        self._has_ensembles = self._random.random() < profile.ensembles_probability
+        self._has_retention = self._random.random() < profile.retention_probability
+        has_archive = self._random.random() < profile.archive_probability
         self._snapshots, self._backups, self._serials = [], [], itertools.count()
         # A lost erasure may have removed the records of these users.
         self._erased_users = frozenset()
         template = Cluster(world)
         if self._has_retention:
             template.config = replace(template.config, retention=RetentionConfig(MAX_AGE_DAYS))
-        archive = ArchiveContents(LedgerContents(head=LedgerHead()), 0, 0) if self._random.random() < 0.7 else None
+        archive = ArchiveContents(LedgerContents(head=LedgerHead()), 0, 0) if has_archive else None
         self._stop_processes()
         self._cluster = RecoveredCluster(template, Disks(), archive, TombstoneCache(), generation=0)
 
@@ -98,7 +98,7 @@ class RecoveryScenario:
             (lambda: workload.start_operation(self._create_backup), 2),
         ]:
             workload.start_task(workload.repeat_function, function, mean_interval_seconds)
-        if self._has_ensembles and random.random() < 0.5:
+        if self._has_ensembles and random.random() < self._profile.replacement_probability:
             workload.start_operation(self._replace_ensemble, delay_seconds=random.random())
         elif self._has_ensembles:
             workload.start_task(workload.repeat_function, lambda: workload.change_ensembles(lambda: None), 1.5)
@@ -120,7 +120,7 @@ class RecoveryScenario:
         """The new ensemble usually has an empty shard, and the backup lacks it."""
         await self._create_backup(gateway)
         old_id, name = gateway.checker.ensembles.promoted_id, f"generation-{self._cluster.generation}"
-        specification = TrainingSpecification(EnsembleConfig(shard_count=self._random.randint(2, 6), seed=7))
+        specification = TrainingSpecification(EnsembleConfig(shard_count=self._random.randint(3, 6), seed=15))
         requests = protocol.CreateEnsemble(name, specification, "1"), protocol.PromoteEnsemble(name)
         for request in (*requests, protocol.DeleteEnsemble(old_id)):
             for _ in range(20):
@@ -144,7 +144,7 @@ class RecoveryScenario:
         self._erased_users |= old_cluster.list_removed_users()
         snapshots = take_snapshot(old_cluster), self._snapshots
         disaster = self._disaster = Disaster(
-            self._random, config, *snapshots, self._backups, archive, old_checker.counters
+            self._random, self._profile, config, *snapshots, self._backups, archive, old_checker.counters
         )
         # The grantors could outlive the recovery, and so could a predictor that reaches no leader.
         leasable_users = old_checker.serving.list_leasable_users()

@@ -4,11 +4,11 @@ from collections import Counter
 
 import pytest
 
-from tests.simulation.recovery.disasters import KINDS, START_KINDS
-from tests.simulation.recovery.scenario import FIRST_RECOVERY_SEED
+from tests.simulation.recovery.profiles import FIRST_RECOVERY_SEED, KINDS, PROFILES, START_KINDS, get_first_seed
 from tests.simulation.scenario import run_seed
 from tests.simulation.test_simulation import SEED_COUNT, SEEDS_PER_TEST
 
+SEEDS_PER_PROFILE = 20
 EXPECTED_PATHS = {
     *(f"restore after {kind}" for kind in KINDS),
     *(f"start after {kind}" for kind in START_KINDS),
@@ -28,3 +28,11 @@ def test_promises_hold_across_recoveries(first_seed):
     for seed in range(first_seed, first_seed + SEEDS_PER_TEST):
         counters += run_seed(seed).checker.counters
     assert counters.keys() >= EXPECTED_PATHS
+
+
+@pytest.mark.parametrize("profile_name", list(PROFILES)[1:])
+def test_promises_hold_on_rare_paths(profile_name):
+    first_seed, counters = get_first_seed(profile_name), Counter()
+    for seed in range(first_seed, first_seed + SEEDS_PER_PROFILE):
+        counters += run_seed(seed).checker.counters
+    assert any(name.endswith(f" after {PROFILES[profile_name].kinds[0]}") for name in counters)
