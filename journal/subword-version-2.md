@@ -38,6 +38,8 @@ Triples are average precision in 1 / 16 / 128 shards, times 1,000. Four more cas
 | No word pairs (chosen; 5-grams span two Chinese characters, but there was no data to test that) | +2 / +1 / 0 | +3 |
 | 8 for 32 as the offset of the feature count (12 was chosen) | +1 / +1 / +1 | +13 |
 
+The tables are stored with gzip, at 300 KB each. xz needs 38 KB, but Python can be built without it.
+
 ## What the 16 bits beside the weight hold
 
 `W` is the sum of the voters' weights, and `S` the shard count. From 8 shards on, the last three rows had the learning rate 1, and the
@@ -141,6 +143,7 @@ take 0.5 ms, and adding a voter 0.12 ms, as in version 1, though from a sixth of
 - **Sampling.** Every record is scored. One of label 0 with an error below 0.25 is updated with a probability of four times its error, at least
   1/16, and with the inverse weight. With the pairs' removal it changed no validation figure by more than 5. Omitting records by label alone would
   save the features too, but an omitted record could then not affect the model however wrong its score, so that was not tried.
+- **That score** takes 13 ms with scalar loads into a vector, 20 with scalar sums, and 23 with AVX-512 gathers.
 - **No gain:** huge pages; prefetching the next text's rows; fusing the update with the write-back; a branch for joined letters; loading edges
   ahead (the guess was that speculative store bypass was disabled). One flat loop for the canonical form gained 3.5 ms, and 1 ms on real text.
   A byte compress would need AVX-512 or a newer LLVM than the oldest supported Numba has.
