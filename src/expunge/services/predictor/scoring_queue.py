@@ -33,6 +33,8 @@ MIN_THREAD_BATCH_SECONDS = 0.03
 ITERATIONS_BETWEEN_BATCHES = 4
 # This bounds the responses that one iteration writes, and so the requests that their clients send next.
 MAX_BATCH_REQUEST_COUNT = 128
+# The same while nothing is queued. Small batches cost a built-in model a tenth of its capacity.
+MAX_UNQUEUED_REQUEST_COUNT = 1024
 # A request is long if its inputs cost more than this many calls, and this time. It then gains little from a batch.
 LONG_CALL_COUNT = 8
 MIN_LONG_SECONDS = 0.0005
@@ -118,16 +120,20 @@ class ScoringQueue:
             self._uncalibrated_groups += groups
             return
         inputs, body_bytes = _concatenate_inputs(groups)
-        if (
-            not self._short_requests
-            and scorer.can_run_inline(len(inputs), body_bytes, min(MAX_INLINE_SECONDS, self._get_long_seconds()))
-            and (len(inputs) <= MAX_BATCH_REQUEST_COUNT or _count_requests(groups) <= MAX_BATCH_REQUEST_COUNT)
-        ):
+        if not self._short_requests and self._can_answer_at_once(groups, len(inputs), body_bytes):
             self._last_short_time = now
             self._send_scores(groups, served, scorer.compute_scores(ensemble, inputs, body_bytes))
             return
         for part in (part for group in groups for part in group.split_requests(MAX_BATCH_REQUEST_COUNT)):
             self._queue_requests(part, now)
+
+    def _can_answer_at_once(self, groups: list[RequestGroup], input_count: int, body_bytes: int) -> bool:
+        if input_count == 1 or (input_count <= MAX_UNQUEUED_REQUEST_COUNT and input_count == _count_requests(groups)):
+            return self._scorer.can_run_inline(input_count, body_bytes)
+        # One of these requests may be long.
+        max_seconds = min(MAX_INLINE_SECONDS, self._get_long_seconds())
+        is_quick = self._scorer.can_run_inline(input_count, body_bytes, max_seconds)
+        return is_quick and _count_requests(groups) <= MAX_UNQUEUED_REQUEST_COUNT
 
     def _queue_requests(self, group: RequestGroup, now: float) -> None:
         """A group that is short as a whole stays whole, because splitting it costs more than a built-in model."""
