@@ -1,5 +1,7 @@
 # Reduce first, then broadcast
 
+[Stripes](striped-sums.md) have since replaced the tree.
+
 ## Problem
 
 At 1,024 shards a wave took 9 to 11 s on 16, 24 or 100 machines, with 300 million records or with 900,000
