@@ -60,7 +60,8 @@ def test_three_grow_to_five_while_serving_and_then_resume_without_two_founders(t
             wait_until(lambda: len(client.get_status().unreachable_services) == 4)
             cluster.kill_nodes("b")
             assert client.get_erasure(erasure.id).state in ("retrained", "purged")
-            assert [shard.model_digest for shard in client.get_status().shards] == expected_digests
+            # A model that was only in memory when every node was killed is trained again.
+            assert get_settled_digests(client) == expected_digests
             assert client.erase(["u238"]).state != "queued"
 
 
