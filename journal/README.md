@@ -134,6 +134,7 @@ iteration, individual erasure and ingest job.
 - [The independent check of the promises](promise-check.md)
 - [Review against etcd, S3, HTTP and the Open Inference Protocol](protocol-review.md)
 - [Reading the whole tree before the release](release-read.md)
+- [Reading the one recovery against the paths that it replaced](recovery-review.md)
 - [The duration of CI](ci-duration.md)
 - [The benchmark harness and the peers](benchmark-harness.md)
 - [Synthetic data](synthetic-data.md)

@@ -118,6 +118,23 @@ def test_list_of_ids_that_hold_a_separator_is_erased_and_can_be_repeated(cluster
     assert [get_json_output(*arguments)["matched_records"] for _ in range(2)] == [2, 2]
 
 
+def test_list_is_erased_although_no_record_can_be_read(start_cluster, tmp_path):
+    # The shard cannot be retrained, so the acknowledgment needs it dropped.
+    cluster = start_cluster(create_config(extra="[erasure]\nmin_voting_share = 0.1\n"), node_count=1)
+    (tmp_path / "list.txt").write_text("auth0|61\n")
+    arguments = ("erase", "--file", tmp_path / "list.txt", "--data-directory", cluster.data_directory)
+    with cluster.create_client() as client:
+        client.ingest(create_user_records("auth0|61", *(f"u{index}" for index in range(40))))
+        client.wait_until_settled(WAIT_SECONDS)
+        for path in cluster.data_directory.glob("node-0/objects/shard-*/*-manifest"):
+            path.unlink()
+        error = get_json_output(*arguments, "--wait", "acknowledged", "--timeout-seconds", 5, expected_status=1)[
+            "error"
+        ]
+        assert client.ingest(create_user_records("auth0|61")).suppressed == 1
+        assert "each line was erased as one id" in error
+
+
 def test_edited_export_corrects_a_record_and_leaves_no_copy(cluster, tmp_path):
     user_id, path = "@dee:chat.example", tmp_path / "user.csv"
     connection = ("--data-directory", cluster.data_directory)

@@ -33,7 +33,7 @@ from expunge.cli.user_results import (
     write_results,
 )
 from expunge.client.sync_client import Client, Erasure
-from expunge.errors import InvalidInputError
+from expunge.errors import InvalidInputError, UnavailableError
 from expunge.formats import ERASURE_STATES, ErasureState
 from expunge.privacy.bodies import DamagedId
 
@@ -173,7 +173,13 @@ def run_erase(
     results_context = create_private_file(results) if results else contextlib.nullcontext()
     with results_context as results_path, open_client(connection) as client:
         target = describe_target(connection)
-        check_no_extra_fields(client, chunks)
+        check_error = None
+        try:
+            check_no_extra_fields(client, chunks)
+        except UnavailableError as error:
+            if dry_run:
+                raise
+            check_error = error  # An erasure needs no readable record, so the failure is reported after it.
         user_results: list[UserResult] = []
         if dry_run:
             user_results, record_count = preview_chunks(client, chunks)
@@ -198,6 +204,11 @@ def run_erase(
         if results_path:
             write_results(results_path, user_results)
             text += f"\nWrote the result of each id to {results}."
+        if check_error:
+            raise UnavailableError(
+                f"each line was erased as one id, but the records could not be read ({check_error}) to confirm that no"
+                " line has a second field. Check the list"
+            )
         searched_chunks = () if record_id or file_options.verbatim_ids else chunks
         damaged_ids = [item for chunk in searched_chunks for item in client.find_damaged_ids(chunk.user_ids)]
     lines = [text, f"Cluster: {target}", *([format_damaged_ids(damaged_ids)] if damaged_ids else [])]
