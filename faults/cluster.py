@@ -38,8 +38,8 @@ logger = logging.getLogger(__name__)
 
 _PACKAGE_DIRECTORY = Path(__file__).resolve().parent
 _NAMESPACE_BASE_PORT = 8700
-# A lease that confirms every version delays no acknowledgment.
-_PROBE_REQUESTS = {"ledger": ReadItems([]), "grantor": RenewLease("fault-harness", 2**63 - 1, proposed_version=0)}
+# Version 0 gets no lease, so the probe delays no acknowledgment.
+_PROBE_REQUESTS = {"ledger": ReadItems([]), "grantor": RenewLease("fault-harness", 0, proposed_version=0)}
 
 
 class Backup(NamedTuple):
