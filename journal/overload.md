@@ -107,3 +107,75 @@ These are worse than the 3 s runs above. With seed 3, half of the measured capac
 core slowed down by half after that measurement, or the scoring queue has a slow mode. The runs do not separate the two. The next
 step is to record the model's CPU time for each input in every phase. Reaching 90% probably needs the refusals on another core
 than the model, which the built-in model would need as well.
+
+## 0.3.0: refusals are paced
+
+**Problem.** A refusal costs the event loop about as much as an answer, and nothing limited refusals. On 4,096 connections each refused
+client sends again at once, so the loop read and refused thousands of requests between two batches of 2 ms. One run with the PyTorch
+example answered 0.8% of its capacity and refused 27,700 requests a second. With 64 messages a request, hundreds of long requests took
+turns, each holding its version, and acknowledgments took 5.3 s.
+
+| Change | By itself, in the tests of `tests/services/test_predictor_overload.py` |
+|---|---|
+| Refusals wait in a queue that gets a fifth of the time. A client's next request waits for its reply, so this paces the reads too. | The model's share of the CPU time was 13%. The test requires 40%. |
+| Only two long requests have started and hold a version. The others take the newest when they start. | Of six queued requests, two hold the old version, not six. |
+| Behind a standing queue, a batch has at most 128 requests. | 1,024 replies in one iteration became at most 256. |
+| A request is long from 8 calls or 0.5 ms on, not 2 ms. A chunk that delayed a short request is followed by three times its duration. | A request of `evaluate` to a built-in model ran whole, and now runs in chunks of under 300 messages. |
+
+The cost of a request is measured, as the loop's CPU time outside the model for each reply, because TLS and the processor change it.
+Timing the refusals themselves was rejected on paper: most of their cost is the read of the next request, in a later iteration.
+
+`benchmarks/overload.py --nodes 1 --metadata sqlite --seconds 5 --scenarios built-in pytorch`, with the new benchmark on both versions.
+**The machine's 32 cores had load averages of 30 to 180**, and the capacity is measured 5 s before the overload, so a share above 1 only
+means that the machine became faster. The first run of each column ran side by side at a raised priority, and the others alternately.
+The last run of 0.3.0 has no partner, and is the only one with the fix of the next section.
+
+| | 0.2.0 | 0.3.0 |
+|---|---|---|
+| `subword` at three times its capacity: share answered | 0.62, 0.66, 0.52, 1.82 | 0.95, 0.75, 1.10, 1.16, 1.20 |
+| Its acknowledgment p50, over that at half capacity | 3.7, 2.4, 3.7, 3.9 | 1.1, 1.2, 1.6, 2.9, 1.7 |
+| The same with 64 messages a request: share answered | 0.02, 0.35, 0.45, 0.11 | 0.29, 0.45, 0.57, 0.47, 0.59 |
+| Its p99 beside `evaluate`, over that without | 32, 10.5, 5.0, 4.0 | 1.8, 1.1, 3.9, 3.7, 2.9 |
+| Its p50 beside `evaluate`, ms | 83, 79, 7.9, 6.0 | 4.6, 1.2, 0.9, 1.4, 0.7 |
+| PyTorch at three times its capacity: share answered | 0.87, 0.008, 2.47 | 1.43, 0.79, 1.87, 2.33 |
+| Its acknowledgment p50, over that at half capacity | 2.1, 4.0, 1.3 | 1.4, 3.8, 1.9, 2.7 |
+| The same with 64 messages a request: acknowledgment p50, ms | 543, 5,261, 144 | 43, 37, 69, 49 |
+| Its p99 beside `evaluate`, over that without | 1.0, 0.5, 1.1 | 0.9, 1.2, 1.5, 1.9 |
+| Records a second of that `evaluate` | 14,400, 7,300, 11,300 | 3,000, 3,200, 2,700, 3,800 |
+
+No run had a 503, and none refused a request beside `evaluate`. The last row is the price of the pauses, paid only while others send.
+
+**Missed: "the rest 429".** At three times the capacity, with 70% of it answered, a refusal may cost 13% of an answer. For a built-in
+model it costs nearly 100%, since both are two system calls and a parse, and for the PyTorch example about a quarter. The excess therefore
+waits in the client, for a free connection. `subword` sent no 429 at all, because 4,096 requests are less than its 0.15 s of queue.
+Only a front end on other cores, or in native code, could refuse that many.
+
+**Missed: 70% for `subword` with 64 messages a request.** A profile showed no single cause. The head cache misses after each new version,
+because its key has the version token and the body's length, and the capacity is measured without erasures.
+
+**Not shown:** acknowledgments within twice their usual time in every run, and the p99 beside `evaluate` for `subword`. Both need an idle machine.
+
+### A wrong guess: that small batches are free
+
+The first version limited every iteration to 128 replies. CPU time for each request of a saturated `logistic` predictor on 512
+connections, with the variants side by side at a load average of 70 to 100, as the median of 7 runs:
+
+| | µs | 0.2.0 beside it |
+|---|---|---|
+| At most 128 | 26.8 | 24.3 |
+| At most 256, in batches of 5 ms | 26.5 | 24.3 |
+| At most 1,024 | 24.5 | 24.3 |
+| 1,024 while nothing is queued, and otherwise 128 (chosen) | 22.3 | 22.8 |
+
+### Shadow traffic behind nginx
+
+nginx counts a 503 as a failure of the predictor, and retries it on the others, so one request for a building ensemble disabled all three
+for a second. `max_fails=0` would also keep a dead machine in rotation, and would not help other proxies or the alert. The reply is now 409.
+It keeps the code `no_clean_model`, so the SDK raises the same exception.
+
+### The gateway's memory
+
+The limit was 1 GiB of bodies, and an ingest takes about four times its body. Eight of 124 MiB added 3.9 GB to the gateway. A body above
+1 MiB now reserves its size before the rest is read, from 256 MiB or 1/32 of the node's memory, and the same eight added 1.07 GB. Their
+user was erased, so neither figure includes the encoding of a batch. A request waits up to 5 s before its 429, because a refusal costs
+the client the whole upload. Not bounded: an Arrow stream whose dictionaries expand reserves only its encoded size.
