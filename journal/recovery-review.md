@@ -18,7 +18,6 @@ reproduced first, and has a test.
 | `restore --discard-newer-records`, from a deleted ensemble's backup | "Restored 0 records" | It counted the promoted ensemble before the copies. | It counts the largest. |
 
 The first four are one kind: a consent or a report that was right for the case in its test, and was not tried in the disaster that it is for.
-The simulation shows none of them, because it neither searches for archives nor parses flags.
 
 Requiring the original's archive breaks one documented use: a rehearsal without `--config` has no keys for an archive in a bucket, and now needs
 the flag. A warning was the alternative, but the same command replaces a lost cluster, and nothing can tell the two apart.
