@@ -33,6 +33,9 @@ reader needs no lock against the reuse of a block.
   shard's model and last checkpoint within 10 s, so those are never written on an ordinary day.
 - A sweep cancels a flush at its next step, and clears the blocks. A trainer clears its buffer once the store has answered, and
   discards it if the store has not, because a late copy could put the next job's bytes under the old key.
+- The trainer first left an unanswered or refused buffer to the garbage collector. The traceback of the refusal was in a reference cycle,
+  so a dropped pack stayed in the trainer's memory, also past a purge, exactly when memory was short. A job now closes its buffers when
+  it ends or is cancelled, even if its thread is still in a slice.
 - With a full pool, a job drops its packs. Once no wave or purge is running, the leader retrains such shards from nothing, one at a
   time, and only that job waits for the disk. I first let every job without an erasure wait. That was withdrawn unmeasured: after a wave,
   each job on new records would have held its shard while it queued behind the purge.

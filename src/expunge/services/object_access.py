@@ -5,7 +5,7 @@ import contextlib
 import sys
 import threading
 from collections.abc import Callable, Coroutine, Iterator
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import CancelledError, Future, ThreadPoolExecutor
 from typing import Any, TypeVar, cast
 
 from expunge.errors import ExpungeError, OverloadedError
@@ -137,7 +137,7 @@ class _DeferredCall(Future[Result]):
 
 
 class _SharedPackWriter:
-    def __init__(self, buffer: SharedBuffer, start_put: Callable[[SharedBuffer], Future[ObjectReference]]) -> None:
+    def __init__(self, buffer: SharedBuffer, start_put: Callable[[], Future[ObjectReference]]) -> None:
         self._buffer = buffer
         self._start_put = start_put
 
@@ -145,7 +145,7 @@ class _SharedPackWriter:
         self._buffer.append(data)
 
     def finish(self) -> Future[ObjectReference]:
-        return self._start_put(self._buffer)
+        return self._start_put()
 
 
 class LocalObjectAccess(BlockingObjectAccess):
@@ -170,6 +170,14 @@ class LocalObjectAccess(BlockingObjectAccess):
         self._executor = executor
         self._is_inline = is_inline
         self._patcher = patcher
+        # The buffers for which the store has not answered.
+        self._buffers: set[SharedBuffer] = set()
+
+    def cancel_operations(self) -> None:
+        """Call this on the event loop. P8: it closes the buffers, which a traceback or a running thread would keep."""
+        super().cancel_operations()
+        while self._buffers:
+            self._buffers.pop().close()
 
     def start_get(self, reference: ObjectReference) -> Future[Data]:
         if not self._local_objects.prefetch_file(reference.key):
@@ -202,19 +210,30 @@ class LocalObjectAccess(BlockingObjectAccess):
         if sys.platform != "linux":
             return super().open_pack(key)
 
-        async def put_pack(buffer: SharedBuffer) -> ObjectReference:
-            reference = None
-            if buffer.mapping.tell() >= _MIN_SHARED_BYTES:
-                with contextlib.nullcontext() if is_droppable else contextlib.suppress(OverloadedError):
-                    reference = await self._local_objects.put_buffer(key, buffer)
-            # Without free memory, this waits for the disk.
-            reference = reference or await self._object_store.put(key, buffer.get_bytes(), is_durable=False)
-            self._local_objects.release_buffer(buffer)
-            return reference
+        with self._lock:
+            if self._is_cancelled:
+                raise CancelledError
+            self._buffers.add(buffer := self._local_objects.take_buffer())
+        return _SharedPackWriter(buffer, lambda: self.start_operation(self._put_pack(key, buffer, is_droppable)))
 
-        return _SharedPackWriter(
-            self._local_objects.take_buffer(), lambda buffer: self.start_operation(put_pack(buffer))
-        )
+    async def _put_pack(self, key: str, buffer: SharedBuffer, is_droppable: bool) -> ObjectReference:
+        reference = None
+        if buffer.mapping.tell() >= _MIN_SHARED_BYTES:
+            try:
+                reference = await self._local_objects.put_buffer(key, buffer)
+            except OverloadedError:
+                if is_droppable:
+                    self._release_buffer(buffer)
+                    raise
+        # Without free memory, this waits for the disk.
+        reference = reference or await self._object_store.put(key, buffer.get_bytes(), is_durable=False)
+        self._release_buffer(buffer)
+        return reference
+
+    def _release_buffer(self, buffer: SharedBuffer) -> None:
+        if buffer in self._buffers:  # Otherwise `cancel_operations` has closed it.
+            self._buffers.remove(buffer)
+            self._local_objects.release_buffer(buffer)
 
     def _read_object(self, reference: ObjectReference) -> Data:
         data: Data | None = self._local_objects.read_range(get_whole_range(reference))

@@ -48,6 +48,11 @@ class SharedBuffer:
         np.frombuffer(self.mapping, np.uint8, self.mapping.tell()).fill(0)
         self.mapping.seek(0)
 
+    def close(self) -> None:
+        """Free the memory. A later `append` raises ValueError."""
+        self.mapping.close()
+        self.file.close()
+
 
 class LocalObjects:
     """The methods that are not coroutines block, and any thread may call them."""
@@ -79,7 +84,7 @@ class LocalObjects:
             return None
 
     def take_buffer(self) -> SharedBuffer:
-        """Return an empty buffer. One that is never passed to `release_buffer` is freed as garbage."""
+        """Return an empty buffer. The caller must pass it to `release_buffer`, or close it."""
         try:
             return self._free_buffers.pop()
         except IndexError:
@@ -90,6 +95,8 @@ class LocalObjects:
         if len(buffer.mapping) == _INITIAL_BUFFER_BYTES:
             buffer.clear()
             self._free_buffers.append(buffer)
+        else:
+            buffer.close()
 
     async def put_buffer(self, key: str, buffer: SharedBuffer) -> ObjectReference:
         """Store a recomputable object in the store's memory, or raise OverloadedError if that is full.

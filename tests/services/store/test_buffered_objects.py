@@ -2,11 +2,13 @@
 
 import asyncio
 import dataclasses
+import gc
 import os
 import random
 import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import CancelledError, ThreadPoolExecutor
+from types import SimpleNamespace
 
 import pytest
 
@@ -24,6 +26,8 @@ from expunge.storage.io_classes import IoClass
 from expunge.storage.local_objects import LocalObjects, SharedBuffer
 from expunge.storage.object_protocol import CopySharedBuffer
 from expunge.storage.objects import compute_digest
+from expunge.training.checkpoint_packs import CheckpointWriter
+from faults.memory_search import read_shared_buffers
 from tests.support.store_cluster import FAST_OPTIONS, StoreCluster, put_shard, run_store_cluster
 from tests.support.waiting import wait_until_async
 
@@ -141,6 +145,41 @@ async def test_pack_without_free_memory_is_dropped_or_waits_for_the_disk(tmp_pat
         assert cluster.list_holders(KEY) == set()
         await put_pack(cluster, data=data)
         assert cluster.get_path(0, KEY).read_bytes() == data
+
+
+def count_shared_buffers(signature: bytes) -> int:
+    return sum(signature in data for data in read_shared_buffers(os.getpid()))
+
+
+async def test_dropped_pack_leaves_the_trainer_without_a_garbage_collection(tmp_path) -> None:
+    signature = random.Random(1).randbytes(64)
+
+    def write_checkpoint(access: LocalObjectAccess) -> bool:
+        writer = CheckpointWriter(SimpleNamespace(objects=access, create_key=lambda _: KEY), is_droppable=True)
+        writer.append(b"chain", [signature, DATA], is_full=True, is_durable=False)
+        return not writer.wait_for_entries() and writer.has_dropped_pack
+
+    async with run_store_cluster(tmp_path, 3, dataclasses.replace(FAST_OPTIONS, buffer_bytes=0)) as cluster:
+        loop, local_objects = asyncio.get_running_loop(), open_local_objects(cluster)
+        access = LocalObjectAccess(cluster.open_objects(), loop, local_objects, None, True)
+        gc.disable()
+        try:
+            assert await asyncio.to_thread(write_checkpoint, access)
+            assert count_shared_buffers(signature) == 0
+        finally:
+            gc.enable()
+
+
+async def test_cancellation_frees_the_pack_of_a_job_whose_thread_still_runs(cluster: StoreCluster) -> None:
+    signature, loop = random.Random(2).randbytes(64), asyncio.get_running_loop()
+    access = LocalObjectAccess(cluster.open_objects(), loop, open_local_objects(cluster), None, True)
+    pack = access.open_pack(KEY)
+    pack.append(signature)
+    assert count_shared_buffers(signature) == 1
+    access.cancel_operations()
+    assert count_shared_buffers(signature) == 0
+    with pytest.raises(CancelledError):
+        access.open_pack(KEY)
 
 
 async def test_nearly_full_pool_is_flushed_without_the_delay(tmp_path) -> None:
