@@ -43,6 +43,13 @@ process times a 4 KiB `fdatasync` every 20 ms. One run each. "Unpaced" already s
 Pacing costs 7% of the standard volume's throughput, and nothing without a limit. The longest delay is in the first window, before any
 rate is known. At 100 IOPS the two probes use most of the operations themselves.
 
+### After a stall
+
+A window that contains a stall of the disk has almost no throughput, and the first controller took that for the disk's limit. Given
+one step in a stall of 30 s, it set 10 KB/s, so the next step waited 37 s on a disk that had recovered. After 600 s it set 524 B/s,
+whatever the earlier peak. The curve now starts from at least 1 MiB/s, and a simulated disk is back above half of 125 MB/s within 45 s
+(`tests/services/store/test_io_scheduler.py`). This was found by reading, and not measured on a real disk.
+
 ## What else changed
 
 - Checkpoints reach the disk only through the store ([checkpoints in memory](memory-first.md)), so no process leaves them as dirty pages.

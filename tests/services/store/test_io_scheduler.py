@@ -3,6 +3,8 @@
 import asyncio
 import math
 
+import pytest
+
 from expunge.services.store.io_scheduler import CLASS_WEIGHTS, IoScheduler, RateController
 from expunge.storage.io_classes import IoClass
 from tests.support.waiting import wait_until_async
@@ -38,6 +40,18 @@ def test_congestion_by_another_program_does_not_stop_bulk_writes():
     for _ in range(20):
         controller.record_window(min(controller.bytes_per_second, 100e6), WINDOW_SECONDS, is_congested=True)
     assert controller.bytes_per_second > 35e6
+
+
+@pytest.mark.parametrize("busy_window_count", [0, 20])
+@pytest.mark.parametrize("stall_seconds", [30, 600])
+def test_bulk_writes_resume_when_a_stall_of_the_disk_ends(busy_window_count, stall_seconds):
+    controller, step_bytes = RateController(), 384 * 1024
+    for _ in range(busy_window_count):
+        controller.record_window(125e6, WINDOW_SECONDS, is_congested=False)
+    controller.record_window(step_bytes / stall_seconds, stall_seconds, is_congested=True)
+    assert step_bytes / controller.bytes_per_second < 0.5
+    simulate_disk(controller, 125e6, round(45 / WINDOW_SECONDS))
+    assert controller.bytes_per_second > 60e6
 
 
 async def test_waiting_classes_get_turns_in_proportion_to_their_weights(tmp_path):

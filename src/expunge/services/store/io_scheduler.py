@@ -49,6 +49,8 @@ class RateController:
     # Another program may be the cause of the congestion, so the rate keeps this share of the best recent throughput.
     MIN_PEAK_SHARE = 0.5
     PEAK_HALF_LIFE_SECONDS = 30
+    # A window that contains a stall has almost no throughput. At that rate, the next step would last as long again.
+    MIN_CONGESTION_THROUGHPUT = 1024**2
     SPEED_WINDOW_COUNT = 5
 
     def __init__(self) -> None:
@@ -67,7 +69,7 @@ class RateController:
         self._recent_throughputs.append(throughput)
         self._peak_throughput = max(throughput, self._peak_throughput * 0.5 ** (seconds / self.PEAK_HALF_LIFE_SECONDS))
         if is_congested:
-            self._congestion_throughput, self._uncongested_seconds = throughput, 0
+            self._congestion_throughput, self._uncongested_seconds = max(throughput, self.MIN_CONGESTION_THROUGHPUT), 0
         elif self.bytes_per_second < 2 * throughput:  # A rate that limits nothing has not been tested.
             self._uncongested_seconds += seconds
         growth = 1 + self.BACKOFF_SHARE * (self._uncongested_seconds / self.RECOVERY_SECONDS - 1) ** 3
