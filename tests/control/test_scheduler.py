@@ -228,6 +228,18 @@ def test_dropped_checkpoints_are_restored_one_shard_at_a_time():
     assert sorted(restored_indexes) == [2, 3]
 
 
+def test_shard_keeps_its_vote_when_the_job_that_restores_its_checkpoints_fails():
+    driver = ControlDriver()
+    driver.erase(3)
+    driver.run_iteration(replace(driver.create_result(get_job(driver, 3)), has_dropped_checkpoints=True))
+    shard = driver.machine.shards[3]
+    while not (shard.attempt and shard.attempt.job.snapshot.ignores_checkpoints):
+        driver.finish_jobs()
+        driver.advance_time(0.1)
+    driver.run_iteration(protocol.FailJob(shard.attempt.job.attempt_id, "the store has restarted"))
+    assert shard.is_voting
+
+
 def test_erasure_replaces_a_job_for_new_records():
     driver = ControlDriver()
     driver.ingest_batch([3])

@@ -90,7 +90,7 @@ class BackgroundDispatcher:
             if shard not in self._table:
                 continue
             if not shard.is_promoted:
-                if shard.unenforced or (shard.record.needs_full_retrain and shard.is_voting):
+                if shard.unenforced or (shard.awaits_audit_repair and shard.is_voting):
                     sequence = shard.unenforced[-1].sequence if shard.unenforced else 0
                     self._transitions.fence_shard(shard, sequence, unix_time)
                 if scheduler.should_cancel_job(shard, now):

@@ -71,7 +71,7 @@ class FencePolicy:
 
     def review_shard(self, shard: Shard) -> None:
         """Drop `shard` if it has failed an audit. If it is out of the vote, enforce its erasures at no cost."""
-        if shard.record.needs_full_retrain and shard.is_voting:
+        if shard.awaits_audit_repair and shard.is_voting:
             # The floor holds here too, because every audit of a nondeterministic model fails.
             self.drop_shards([shard], ignores_floor=False)
         if fence := scheduler.select_free_fence(shard):

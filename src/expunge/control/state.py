@@ -73,7 +73,7 @@ class ShardRecord(Struct, array_like=True):
     audited_at: float = 0
     has_failed_audit: bool = False
     last_audit_at: float | None = None
-    # The two steps of the repair after a failed audit.
+    # The two steps of the repair after a failed audit. The first is also set to restore dropped checkpoints.
     needs_full_retrain: bool = False
     needs_repair_audit: bool = False
     # The ensembles to which a copy job has yet to copy this shard's records.
@@ -223,6 +223,11 @@ class Shard:
     @property
     def is_in_wave(self) -> bool:
         return self.last_wave_sequence > self.record.trained_sequence
+
+    @property
+    def awaits_audit_repair(self) -> bool:
+        """A retrain from nothing also restores dropped checkpoints, and the model is then correct."""
+        return self.record.has_failed_audit and self.record.needs_full_retrain
 
     @property
     def needs_model(self) -> bool:
