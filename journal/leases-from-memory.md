@@ -121,5 +121,7 @@ grantors, a deposed leader that still answers, and changes of the quorum. `plant
   lead, and require the first version of a new epoch.
 - The refusal of unknown predictors first looked at the proposed version. A grantor that restarted and then lost the leader refused
   every predictor that was switching versions, for good. The availability check found it, in a run with an unrelated planted bug.
+- An offer was replaced at once while most predictors reported any unreadable model, also one of an unpromoted ensemble, which no
+  activation needs. Every version was then offered, and in `measure_longest_wait` none became active in 30 s.
 - The first checker saw a trap only when a predictor happened to ask at the right moment, and 300 seeds missed three traps of P6 and
   one of a lowered lease. It now asks, after each update, whether any majority *would* grant too much.

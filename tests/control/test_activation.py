@@ -4,10 +4,11 @@ import random
 
 import pytest
 
+from expunge.catalog import MAX_SHARD_COUNT
 from expunge.control import activation
 from expunge.control.activation import PredictorRegistry, VersionActivator, VersionSnapshot
 from expunge.control.lease import NO_VERSION, Lease
-from expunge.formats import VersionHeader
+from expunge.formats import VersionHeader, create_object_key, get_shard_group
 from tests.support.control import create_version_poll
 
 STEP_SECONDS = 0.01
@@ -15,7 +16,8 @@ STREAM_SECONDS = 30
 
 
 class SkippingPredictor:
-    def __init__(self, name, generator, load_seconds):
+    def __init__(self, name, generator, load_seconds, unreadable_keys):
+        self._unreadable_keys = unreadable_keys
         self.lease, self.known_version = Lease(name, 5), 0
         self._generator, self._load_seconds = generator, load_seconds
         self._loading_version, self._load_end_time = 0, 0.0
@@ -31,14 +33,18 @@ class SkippingPredictor:
     def create_poll(self):
         lease = self.lease
         fields = {"known_version": self.known_version, "loaded_versions": lease.loaded_versions}
-        return create_version_poll(lease.applied_version, lease.predictor_id, **fields)
+        return create_version_poll(
+            lease.applied_version, lease.predictor_id, unreadable_keys=self._unreadable_keys, **fields
+        )
 
 
-def measure_longest_wait(predictor_count, load_seconds, commit_interval_seconds, seed=0):
+def measure_longest_wait(predictor_count, load_seconds, commit_interval_seconds, seed=0, unreadable_keys=()):
     """Return the longest time for which a committed version was ahead of the active one, without an activation."""
     generator, registry = random.Random(seed), PredictorRegistry()
     activator = VersionActivator(registry, predictor_count, 0)
-    predictors = [SkippingPredictor(str(index), generator, load_seconds) for index in range(predictor_count)]
+    predictors = [
+        SkippingPredictor(str(index), generator, load_seconds, unreadable_keys) for index in range(predictor_count)
+    ]
     longest_seconds = 0
     for step in range(round(STREAM_SECONDS / STEP_SECONDS)):
         now = step * STEP_SECONDS
@@ -58,6 +64,11 @@ def measure_longest_wait(predictor_count, load_seconds, commit_interval_seconds,
 @pytest.mark.parametrize("load_seconds", [0.1, 2])
 def test_versions_become_active_although_they_arrive_faster_than_they_load(load_seconds):
     assert measure_longest_wait(16, load_seconds, 0.02) < 4 * load_seconds
+
+
+def test_unreadable_model_of_an_unpromoted_ensemble_delays_no_activation():
+    key = create_object_key(get_shard_group(MAX_SHARD_COUNT), 1, "model")
+    assert measure_longest_wait(16, 0.2, 0.02, unreadable_keys=(key,)) < 4 * 0.2
 
 
 def test_no_version_becomes_active_if_every_one_is_offered(monkeypatch):

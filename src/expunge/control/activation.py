@@ -14,10 +14,11 @@ from collections import Counter
 from dataclasses import dataclass
 from typing import NamedTuple
 
+from expunge.catalog import FOUNDING_ENSEMBLE_ID, get_ensemble_id
 from expunge.config import NodeConfig
 from expunge.control.deltas import DeltaLog, Pages, create_page_deltas
 from expunge.control.lease import NO_VERSION
-from expunge.formats import ObjectReference, VersionHeader, Voter
+from expunge.formats import ObjectReference, VersionHeader, Voter, parse_shard_group
 from expunge.protocol import PollVersion, VersionUpdate
 
 # A predictor that has not polled for this long is forgotten. A new leader has heard from all the others by then.
@@ -154,7 +155,7 @@ class VersionActivator:
         predictors = self._predictors.list_serving()
         predictor_count = max(len(predictors), self._expected_predictor_count * (now < self._discovery_end_time))
         if self._committed.version > self._offer.version and (
-            now >= self._offer_end_time or self._predictors.list_unreadable_keys(now)
+            now >= self._offer_end_time or self._is_offer_unreadable(now)
         ):
             self._offer_committed_version(now)
         if self._committed.version > self.active_version and (due_version > self.active_version or not predictor_count):
@@ -171,6 +172,12 @@ class VersionActivator:
 
     def is_version_loaded(self, version: int, predictors: list[Predictor], predictor_count: int) -> bool:
         return 2 * sum(predictor.holds_version(version) for predictor in predictors) >= predictor_count
+
+    def _is_offer_unreadable(self, now: float) -> bool:
+        """A predictor holds a version without its unpromoted ensembles, so their models do not count."""
+        catalog, keys = self._offer.header.catalog, self._predictors.list_unreadable_keys(now)
+        ensemble_ids = {get_ensemble_id(parse_shard_group(key.partition("/")[0]) or 0) for key in keys}
+        return (catalog.promoted_id if catalog else FOUNDING_ENSEMBLE_ID) in ensemble_ids
 
     def _offer_committed_version(self, now: float) -> None:
         if self._committed.version > self._offer.version:
