@@ -123,5 +123,8 @@ grantors, a deposed leader that still answers, and changes of the quorum. `plant
   every predictor that was switching versions, for good. The availability check found it, in a run with an unrelated planted bug.
 - An offer was replaced at once while most predictors reported any unreadable model, also one of an unpromoted ensemble, which no
   activation needs. Every version was then offered, and in `measure_longest_wait` none became active in 30 s.
+- Loading a version and applying it became two steps, but between them the predictor still closed the ensembles that the *applied*
+  catalog had deleted. If a restore promoted such an ensemble, a worker that had outlived the restore discarded the load, confirmed the
+  version, and answered from its old model for ever. The simulation has its own predictor around `Lease`, so only reading found it.
 - The first checker saw a trap only when a predictor happened to ask at the right moment, and 300 seeds missed three traps of P6 and
   one of a lowered lease. It now asks, after each update, whether any majority *would* grant too much.

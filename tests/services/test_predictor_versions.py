@@ -11,8 +11,10 @@ from typing import Any
 import numpy as np
 import pytest
 
+from expunge.catalog import Catalog, EnsembleDefinition
 from expunge.config import EnsembleConfig, ModelConfig
 from expunge.control.lease import RELEASED_VERSION
+from expunge.formats import VoterPage
 from expunge.models.base import unpack_texts
 from expunge.models.voter_ensemble import VoterEnsemble
 from expunge.protocol import PollVersion, ReleasePredictor
@@ -401,3 +403,18 @@ async def test_swept_model_of_a_superseded_version_is_not_retried_while_the_newe
         await wait_until_async(lambda: swept_model.key in loads)
         plane.commit_version({0: slow_model})
         await wait_until_async(loads[swept_model.key].done)
+
+
+async def test_deleted_ensemble_that_a_restore_has_promoted_replaces_the_served_one(tmp_path: Path) -> None:
+    async with start_predictor(tmp_path, create_config(lease_seconds=60)) as running:
+        plane = running.plane
+        first, second = (EnsembleDefinition(index, f"name-{index}", plane.specification) for index in (0, 1))
+        # A fake leader's first page has the first shard of each ensemble.
+        get_page, second_voters = plane._get_page, {second.shard_indexes[0]: plane.create_model(7)}
+        plane._get_page = lambda index: VoterPage(get_page(index).voters | (second_voters if index == 0 else {}))
+        for ensemble in (second, first):
+            plane.catalog = Catalog(plane.header.version + 1, second.id, ensemble.id, (ensemble,))
+            version = plane.commit_version({0: plane.create_model(8 + ensemble.id)})
+            await wait_until_async(lambda: plane.confirmed_version == version)  # noqa: B023
+            reply = (await running.predict_texts(min_version=0)).parse_json()
+            assert (reply["version"], reply["ensemble"]) == (version, ensemble.name)

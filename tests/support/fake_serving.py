@@ -13,6 +13,7 @@ import msgspec
 import numpy as np
 
 from expunge import formats, protocol
+from expunge.catalog import Catalog
 from expunge.config import ClusterConfig, Config, EnsembleConfig, NodeConfig, ProcessSettings, Secrets, ServingConfig
 from expunge.control.grantor import Grantor, RenewLease
 from expunge.errors import ObjectUnavailableError, UnavailableError
@@ -85,6 +86,7 @@ class FakeControlPlane:
         self.objects: dict[str, bytes] = {}
         self.header = VersionHeader(0, [0] * -(-config.ensemble.shard_count // PAGE_SIZE))
         self.voters: dict[int, ObjectReference] = {}
+        self.catalog: Catalog | None = None
         self.requests: list[Any] = []
         self.confirmed_version = -1
         self.loaded_prefetch_number = 0
@@ -128,7 +130,7 @@ class FakeControlPlane:
             self.values[key] = msgspec.msgpack.encode(page)
             if not page.voters:
                 del self.values[key]
-        self.header = VersionHeader(version, page_versions)
+        self.header = VersionHeader(version, page_versions, catalog=self.catalog)
         self.values[formats.VERSION_KEY] = msgspec.msgpack.encode(self.header)
         self.activate_version(version if is_active else self.active_version)
         return version

@@ -167,9 +167,10 @@ class VersionLoader:
         _call_listeners(self.load_listeners)
 
     def _close_deleted_ensembles(self) -> None:
+        """A later version may have created an ensemble that the applied one lacks, or restored a deleted one."""
+        catalogs = (self.catalog, self._latest.catalog or self._founding_catalog)
         for ensemble_id in list(self._loaders):
-            # A higher id belongs to an ensemble that a later version has created.
-            if ensemble_id <= self.catalog.last_id and self.catalog.find_ensemble(ensemble_id) is None:
+            if not self._unapplied.get(ensemble_id) and not any(item.find_ensemble(ensemble_id) for item in catalogs):
                 self._loaders.pop(ensemble_id).close()
                 self._loaded.pop(ensemble_id, None)
                 self._unapplied.pop(ensemble_id, None)
