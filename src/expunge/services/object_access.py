@@ -217,23 +217,25 @@ class LocalObjectAccess(BlockingObjectAccess):
         return _SharedPackWriter(buffer, lambda: self.start_operation(self._put_pack(key, buffer, is_droppable)))
 
     async def _put_pack(self, key: str, buffer: SharedBuffer, is_droppable: bool) -> ObjectReference:
-        reference = None
-        if buffer.mapping.tell() >= _MIN_SHARED_BYTES:
-            try:
-                reference = await self._local_objects.put_buffer(key, buffer)
-            except OverloadedError:
-                if is_droppable:
-                    self._release_buffer(buffer)
-                    raise
-        # Without free memory, this waits for the disk.
-        reference = reference or await self._object_store.put(key, buffer.get_bytes(), is_durable=False)
-        self._release_buffer(buffer)
-        return reference
-
-    def _release_buffer(self, buffer: SharedBuffer) -> None:
-        if buffer in self._buffers:  # Otherwise `cancel_operations` has closed it.
-            self._buffers.remove(buffer)
-            self._local_objects.release_buffer(buffer)
+        reference, is_reusable = None, False
+        try:
+            if buffer.mapping.tell() >= _MIN_SHARED_BYTES:
+                with contextlib.nullcontext() if is_droppable else contextlib.suppress(OverloadedError):
+                    reference = await self._local_objects.put_buffer(key, buffer)
+            # Without free memory, this waits for the disk.
+            reference = reference or await self._object_store.put(key, buffer.get_bytes(), is_durable=False)
+            is_reusable = True
+            return reference
+        except OverloadedError:
+            is_reusable = True
+            raise
+        finally:
+            # `cancel_operations` may have closed it.
+            if is_reusable and buffer in self._buffers:
+                self._local_objects.release_buffer(buffer)
+            else:
+                buffer.close()
+            self._buffers.discard(buffer)
 
     def _read_object(self, reference: ObjectReference) -> Data:
         data: Data | None = self._local_objects.read_range(get_whole_range(reference))

@@ -13,7 +13,13 @@ from types import SimpleNamespace
 import pytest
 
 from expunge.config import NodeConfig
-from expunge.errors import AttemptClosedError, InvalidInputError, ObjectUnavailableError, OverloadedError
+from expunge.errors import (
+    AttemptClosedError,
+    InvalidInputError,
+    ObjectUnavailableError,
+    OverloadedError,
+    UnavailableError,
+)
 from expunge.formats import ByteRange, ObjectReference
 from expunge.protocol import ShardReferences
 from expunge.services.object_access import LocalObjectAccess
@@ -168,6 +174,17 @@ async def test_dropped_pack_leaves_the_trainer_without_a_garbage_collection(tmp_
             assert count_shared_buffers(signature) == 0
         finally:
             gc.enable()
+
+
+async def test_pack_that_the_store_did_not_answer_is_freed_at_once(cluster: StoreCluster) -> None:
+    signature, loop = random.Random(3).randbytes(64), asyncio.get_running_loop()
+    access = LocalObjectAccess(cluster.open_objects(), loop, open_local_objects(cluster), None, True)
+    pack = access.open_pack(KEY)
+    pack.append(signature + DATA)
+    await cluster.stop_nodes(0)
+    with pytest.raises(UnavailableError):
+        await asyncio.wrap_future(pack.finish())
+    assert count_shared_buffers(signature) == 0
 
 
 async def test_cancellation_frees_the_pack_of_a_job_whose_thread_still_runs(cluster: StoreCluster) -> None:
