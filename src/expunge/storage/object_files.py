@@ -57,12 +57,13 @@ def read_cached_range(objects_directory: str, object_range: ObjectRange) -> memo
     try:
         descriptor = os.open(get_object_path(objects_directory, object_range.key), os.O_RDONLY)
         try:
-            os.preadv(descriptor, [data], object_range.offset, os.RWF_NOWAIT)
+            read_size = os.preadv(descriptor, [data], object_range.offset, os.RWF_NOWAIT)
         finally:
             os.close(descriptor)
     except OSError:
         return None
-    return data if matches_digest(data, object_range.digest) else None
+    # After a short read, the rest of `data` may still hold the right bytes from an earlier one.
+    return data if read_size == len(data) and matches_digest(data, object_range.digest) else None
 
 
 def map_file(objects_directory: str, reference: ObjectReference) -> memoryview | None:
