@@ -130,7 +130,7 @@ class EnsembleLoader:
             self._is_prefetching = True
             tasks.create_task(self._load_announcements())
 
-    async def release_unused_models(self) -> None:
+    def release_unused_models(self) -> None:
         """Drop the ensembles that no version will need, since they may hold erased users' terms (P8)."""
         for voters in self._ensembles.list_idle_keys(PREFETCH_RETENTION_SECONDS):
             if voters != self._latest_voters:

@@ -186,7 +186,7 @@ class Predictor:
             self._rounds.update_stop_reason()
             self._poller.predictions_per_second = self._metrics.sample_prediction_rate()
             self._publish_metrics()
-            await self._loader.release_unused_models()
+            self._loader.release_unused_models()
 
     async def _drain_connections(self, listener: Listener) -> None:
         self._http.begin_drain()

@@ -124,9 +124,9 @@ class VersionLoader:
             for loader in self._loaders.values():
                 loader.prefetch_models(update)
 
-    async def release_unused_models(self) -> None:
-        for loader in list(self._loaders.values()):
-            await loader.release_unused_models()
+    def release_unused_models(self) -> None:
+        for loader in self._loaders.values():
+            loader.release_unused_models()
 
     def _record_load(self, ensemble_id: int, version: CommittedVersion, ensemble: ServedEnsemble) -> None:
         catalog, previous = version.catalog or self._founding_catalog, self._loaded.get(ensemble_id)
