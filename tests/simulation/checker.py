@@ -8,7 +8,7 @@ from msgspec.msgpack import Decoder
 
 from expunge import formats
 from expunge.catalog import FOUNDING_ENSEMBLE_ID, Catalog, get_ensemble_id, resolve_catalog
-from expunge.control import invariants, purge
+from expunge.control import purge
 from expunge.control.shard_table import CATALOG_KEY
 from expunge.control.state import HEADER_KEY, BatchRecord, ErasureRecord, HeaderRecord, ShardRecord
 from expunge.data.sealing import RouteCipher
@@ -17,6 +17,7 @@ from tests.simulation.ensembles import get_shard_index
 from tests.simulation.kernel import CLOCK_RATES, MAX_UNIX_OFFSET_SECONDS, UNIX_START_SECONDS
 from tests.simulation.serving_checker import ServingChecker
 from tests.simulation.storage import LiveObjects, decode_tombstones
+from tests.support import invariants
 
 DEADLINE_MARGIN_SHARE = 0.25
 STATUS_FIELDS = ("sequence", "received_at", "first_clean_version", "acknowledged_at", "retrained_at", "purged_at")

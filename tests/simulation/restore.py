@@ -2,7 +2,6 @@
 
 import dataclasses
 
-from expunge.control.invariants import check_invariants
 from expunge.control.machine import ControlMachine
 from expunge.control.shards import load_shards
 from expunge.control.state import ShardRecord, decode_shard_indexes
@@ -13,6 +12,7 @@ from expunge.recovery.ledger_copies import LedgerCopies
 from expunge.recovery.plan import plan_recovery
 from tests.simulation.checker import ViolationError
 from tests.simulation.storage import decode_tombstones
+from tests.support.invariants import check_invariants
 
 
 def check_restore(cluster, backup_state):

@@ -4,10 +4,10 @@ from array import array
 
 from expunge import formats, protocol
 from expunge.config import ClusterConfig, Config, EnsembleConfig, ErasureConfig, NodeConfig
-from expunge.control.invariants import check_invariants
 from expunge.control.machine import ControlMachine
 from expunge.control.polls import answer_poll
 from expunge.recovery.ledger_merge import compute_head
+from tests.support.invariants import check_invariants
 
 NODES = tuple(NodeConfig(f"node-{index}") for index in range(3))
 TICK_SECONDS = 0.11

@@ -1,6 +1,6 @@
 """Every change of a shard's state. Other modules read shards, and the trackers keep their own queues in them.
 
-Invariants, which `invariants.py` checks:
+Invariants, which `tests/support/invariants.py` checks:
 - `clean_sequence` <= `trained_sequence` <= `required_sequence`, and none of them ever falls.
 - I3: a shard votes only with a model whose `erasure_sequence` is at least `required_sequence`.
 - Only a shard's `attempt` can change its manifest or its model. A `speculative_attempt` has the same records and
