@@ -23,6 +23,7 @@ RETRAIN_SECONDS = WORKLOAD.training_seconds / LAYOUT.shard_count
 WORK_SECONDS = WORKLOAD.training_seconds / LAYOUT.slot_count
 FLOOR_COUNT = 96
 FENCE_SECONDS = 840
+FAILOVER_SECONDS = 3
 
 
 class CheckedSimulation(Simulation):
@@ -40,6 +41,12 @@ class CheckedSimulation(Simulation):
             assert not any(
                 scheduler.can_start_job(shard, self.now) for shard in machine.erasures.untrained_shards.values()
             )
+
+    def replace_leader(self):
+        for attempt_id in list(self.trainers.running_jobs):
+            self.trainers._cancel_job(attempt_id, self.now)
+        self.now += FAILOVER_SECONDS
+        self._start_leader()
 
     def run_until_recovered(self, timeout_seconds):
         super().run_until_recovered(timeout_seconds)

@@ -7,7 +7,7 @@ from expunge.formats import LedgerEntry, LedgerHead
 from expunge.services import node_ledger
 from expunge.storage.quorum_view import QuorumView
 from expunge.transport.rpc import RpcServer
-from tests.support.store_cluster import run_store_cluster
+from tests.support.store_cluster import read_entries, run_store_cluster
 
 
 @pytest.mark.parametrize("has_cache", [True, False])
@@ -34,6 +34,6 @@ async def test_processes_of_a_node_fetch_each_entry_once_and_do_not_depend_on_th
             await server.start(node.host, node.get_port("reducer"))
         reader = node_ledger.NodeLedger(cluster.pool, QuorumView(settings.get_initial_quorum()), node)
         for after, last in [(2, 4), (0, 5), (1, 3)]:
-            results = await asyncio.gather(*(reader.read_entries(heads[after], heads[last]) for _ in range(4)))
+            results = await asyncio.gather(*(read_entries(reader, after, heads[last]) for _ in range(4)))
             assert results == [entries[after:last]] * 4
         assert len(fetched_items) == (5 if has_cache else 0)

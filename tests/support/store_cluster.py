@@ -16,12 +16,12 @@ from expunge.control.replicas import get_placement_group, rank_nodes
 from expunge.data.shard_manifest import CheckpointEntry, Partition, Segment, ShardManifest
 from expunge.errors import ForbiddenError, UnavailableError
 from expunge.format_versions import MANIFEST_FORMAT
-from expunge.formats import ByteRange, ObjectReference
+from expunge.formats import ByteRange, LedgerEntry, LedgerHead, ObjectReference
 from expunge.protocol import PollSweep, ShardReferences, SweepView
 from expunge.services.ledger.server import run_ledger
 from expunge.services.store.options import StoreOptions
 from expunge.services.store.server import Store
-from expunge.storage.ledger import Ledger
+from expunge.storage.ledger import Ledger, decode_ancestors
 from expunge.storage.object_backends import open_object_store
 from expunge.storage.objects import ObjectStore
 from expunge.transport.rpc import RpcPool
@@ -212,3 +212,12 @@ async def put_shard(
     return ShardReferences(
         0, await objects.put(f"shard-0/{attempt_id}-manifest", msgspec.msgpack.encode(manifest)), model
     )
+
+
+async def read_entries(ledger: Ledger, after_sequence: int, head: LedgerHead) -> list[LedgerEntry]:
+    """Return the entries that follow `after_sequence`, through `head`, in ascending order."""
+    entries: list[LedgerEntry] = []
+    while head.sequence > after_sequence:
+        entries += decode_ancestors(await ledger.read_ancestors(after_sequence, head), head)
+        head = LedgerHead(entries[-1].sequence - 1, entries[-1].parent_digest)
+    return entries[::-1]

@@ -111,10 +111,6 @@ class TombstoneIndex:
         return self.head.sequence
 
     @property
-    def tombstone_count(self) -> int:
-        return sum(run.header.tombstone_count for run in self._runs)
-
-    @property
     def has_record_tombstones(self) -> bool:
         """Whether matching records requires their record ids."""
         return any(run.header.has_record_tombstones for run in self._runs)

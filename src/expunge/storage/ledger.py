@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from expunge.config import NodeConfig, Quorum
 from expunge.control.quorum import compute_majority_size
 from expunge.data.sealing import HistoryCipher
-from expunge.errors import InvariantError, QuorumChangedError, UnavailableError
+from expunge.errors import QuorumChangedError, UnavailableError
 from expunge.formats import (
     ERASURE_STATES,
     ErasureDetails,
@@ -184,16 +184,6 @@ class Ledger:
     async def has_entry(self, head: LedgerHead) -> bool:
         """Ask a majority for the entry. For a committed one, False proves that the ledger has lost writes."""
         return bool(await self.read_items([_get_entry_key(head)]))
-
-    async def read_entries(self, after: LedgerHead, head: LedgerHead) -> list[LedgerEntry]:
-        """Return the entries that follow `after`, through `head`, in ascending order."""
-        entries: list[LedgerEntry] = []
-        while head.sequence > after.sequence:
-            entries += decode_ancestors(await self.read_ancestors(after.sequence, head), head)
-            head = LedgerHead(entries[-1].sequence - 1, entries[-1].parent_digest)
-        if head.sequence == after.sequence and head.digest != after.digest:
-            raise InvariantError(f"the ledger has diverged at sequence={after.sequence}")
-        return entries[::-1]
 
     async def write_watermark(self, commit_number: int, head: LedgerHead) -> None:
         """Record on a majority that `commit_number` enforced the entries through `head`. Nodes keep the highest."""

@@ -191,8 +191,10 @@ class LedgerArchive:
     async def iterate_intact_entries(self) -> AsyncIterator[list[LedgerItem]]:
         """Yield pages of all entries in descending order. They skip those of missing or damaged files."""
         for block_index in range(get_block_index(self.head.sequence), -1, -1):
-            items = (await self._read_entries(block_index, 0)).values()
-            if page := [item for item in items if get_entry_head(item).sequence <= self.head.sequence]:
+            names = [file.name for file in await self._list_entry_files(block_index)]
+            items, _ = await self._read_values(self._get_directory("entries", block_index), names, LedgerItem)
+            items_by_head = {get_entry_head(item): item for item in items}
+            if page := [item for head, item in items_by_head.items() if head.sequence <= self.head.sequence]:
                 yield sorted(page, key=lambda item: item.key, reverse=True)
 
     async def iterate_erasures(self, first_sequence: int, last_sequence: int) -> AsyncIterator[list[ErasureDetails]]:
@@ -337,11 +339,6 @@ class LedgerArchive:
             return 0
         await self._files.write_file(key, data)
         return 1
-
-    async def _read_entries(self, block_index: int, after_sequence: int) -> dict[LedgerHead, LedgerItem]:
-        names = [file.name for file in await self._list_entry_files(block_index) if file.head.sequence > after_sequence]
-        items, _ = await self._read_values(self._get_directory("entries", block_index), names, LedgerItem)
-        return {get_entry_head(item): item for item in items}
 
     async def _list_entry_files(self, block_index: int) -> list[_EntryFile]:
         files = []

@@ -18,7 +18,7 @@ from expunge.storage.ledger_archive import SEQUENCES_PER_BLOCK, ArchiveLocation
 from expunge.storage.ledger_check import find_missing_entry
 from tests.storage.test_ledger_archive import OWNER, create_chain, read_chain, write_archive
 from tests.support.recovery import create_evidence
-from tests.support.store_cluster import run_store_cluster
+from tests.support.store_cluster import read_entries, run_store_cluster
 
 
 async def test_long_ledger_is_back_filled_and_a_gap_below_its_head_is_repaired(tmp_path):
@@ -48,7 +48,7 @@ async def test_long_ledger_is_back_filled_and_a_gap_below_its_head_is_repaired(t
         assert plan_recovery(evidence).refusal
         evidence = dataclasses.replace(evidence, archives=[await copies.read_archive(archive)])
         await copies.write_chain(ledger, evidence, plan_recovery(evidence))
-        assert len(await ledger.read_entries(LedgerHead(), head)) == len(items)
+        assert len(await read_entries(ledger, 0, head)) == len(items)
         assert await ledger.get_erasures([details.status.id]) == {details.status.id: details}
 
 

@@ -23,7 +23,7 @@ from expunge.services.ledger import node
 from expunge.services.ledger.database import LedgerDatabase
 from expunge.storage.ledger import Ledger
 from expunge.storage.ledger_protocol import MAX_PAGE_ITEMS, create_item
-from tests.support.store_cluster import StoreCluster, run_store_cluster
+from tests.support.store_cluster import StoreCluster, read_entries, run_store_cluster
 
 EMPTY_HEAD = LedgerHead()
 
@@ -40,14 +40,14 @@ async def append_entries(ledger: Ledger, head: LedgerHead, count: int, tombstone
 
 
 async def read_sequences(ledger: Ledger, head: LedgerHead) -> list[int]:
-    return [entry.sequence for entry in await ledger.read_entries(EMPTY_HEAD, head)]
+    return [entry.sequence for entry in await read_entries(ledger, 0, head)]
 
 
 async def wait_for_entries(ledger: Ledger, head: LedgerHead) -> list[LedgerEntry]:
     async with asyncio.timeout(30):
         while True:
             with contextlib.suppress(UnavailableError):
-                return await ledger.read_entries(EMPTY_HEAD, head)
+                return await read_entries(ledger, 0, head)
             await asyncio.sleep(0.05)
 
 
@@ -64,10 +64,7 @@ async def test_scan_yields_every_item_once_across_pages(cluster: StoreCluster) -
 async def test_entries_and_watermark_survive_a_restart(tmp_path: Path, node_count: int) -> None:
     async with run_store_cluster(tmp_path, node_count) as cluster:
         ledger = cluster.open_ledger()
-        assert (await ledger.read_watermark(), await ledger.read_entries(EMPTY_HEAD, EMPTY_HEAD)) == (
-            (0, EMPTY_HEAD),
-            [],
-        )
+        assert await ledger.read_watermark() == (0, EMPTY_HEAD)
         head = await append_entries(ledger, EMPTY_HEAD, 3)
         await ledger.write_watermark(7, head)
         await ledger.write_watermark(6, EMPTY_HEAD)
@@ -79,16 +76,13 @@ async def test_entries_and_watermark_survive_a_restart(tmp_path: Path, node_coun
 async def test_read_follows_the_hash_chain_across_pages_and_past_orphans(cluster: StoreCluster) -> None:
     ledger, heads, expected = cluster.open_ledger(), [EMPTY_HEAD], []
     for _ in range(6):
-        orphan = await ledger.append_entry(create_entry(heads[-1], bytes(2_000_000), commit_number=1))
+        await ledger.append_entry(create_entry(heads[-1], bytes(2_000_000), commit_number=1))
         expected.append(create_entry(heads[-1], bytes(2_000_000), commit_number=2))
         heads.append(await ledger.append_entry(expected[-1]))
-    assert await ledger.read_entries(EMPTY_HEAD, heads[6]) == expected
-    assert await ledger.read_entries(heads[2], heads[4]) == expected[2:4]
-    assert await ledger.read_entries(heads[4], heads[2]) == []
-    with pytest.raises(InvariantError, match="diverged"):
-        await ledger.read_entries(orphan, await append_entries(ledger, heads[6], 1))
+    assert await read_entries(ledger, 0, heads[6]) == expected
+    assert await read_entries(ledger, 2, heads[4]) == expected[2:4]
     with pytest.raises(UnavailableError):
-        await ledger.read_entries(EMPTY_HEAD, LedgerHead(3, bytes(32)))
+        await read_entries(ledger, 0, LedgerHead(3, bytes(32)))
 
 
 async def test_one_frozen_node_is_tolerated_and_a_minority_confirms_nothing(cluster: StoreCluster) -> None:

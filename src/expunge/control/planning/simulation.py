@@ -26,7 +26,6 @@ from expunge.control.state import encode_shard_indexes
 from expunge.errors import InvariantError, OverloadedError
 
 NODE = NodeConfig("node")
-FAILOVER_SECONDS = 3
 # Events that are closer than this share of a slice's training time share an iteration.
 ITERATION_SLICE_SHARE = 1 / 32
 MIN_ITERATION_SECONDS = 0.005
@@ -113,11 +112,6 @@ class Simulation:
     def run_until(self, end_time: float) -> None:
         while self.now < end_time:
             self.run_iteration()
-
-    def replace_leader(self) -> None:
-        self.trainers.cancel_jobs(self.now)
-        self.now += FAILOVER_SECONDS
-        self._start_leader()
 
     def run_iteration(self) -> None:
         """Advance to the next event, and run one iteration of the leader."""

@@ -111,10 +111,6 @@ class SimulatedTrainers:
         for attempt_id in [key for key, running in self.running_jobs.items() if running.trainer_id == trainer_id]:
             self._cancel_job(attempt_id, now)
 
-    def cancel_jobs(self, now: float) -> None:
-        for attempt_id in list(self.running_jobs):
-            self._cancel_job(attempt_id, now)
-
     def _start_job(self, job: protocol.Job) -> float:
         """Return the duration of `job`."""
         shard_index = job.snapshot.shard_index
