@@ -89,16 +89,12 @@ def load_founding_config(config_path: Path | None, model_name: str | None = None
 
 async def fetch_leader_specification(settings: ProcessSettings) -> TrainingSpecification | None:
     """Return the specification of the cluster's leader, or None if no leader answers."""
-    cluster = settings.config.cluster
-    pool = RpcPool(settings.secrets.internal_token, cluster.tls)
-    try:
+    async with RpcPool(settings.secrets.internal_token, settings.config.cluster.tls) as pool:
         for node in open_quorum_view(settings).get_quorum().members:
             with suppress(ExpungeError):
                 identity = await pool.call(node.host, node.get_port("controller"), ProbeLeader(), PROBE_TIMEOUT_SECONDS)
                 return identity.specification
         return None
-    finally:
-        await pool.close()
 
 
 async def wait_for_cluster_specification(settings: ProcessSettings) -> TrainingSpecification:

@@ -114,10 +114,8 @@ async def fetch_quorum_records(
 
 async def fetch_current_quorum(deployment: Deployment) -> Quorum:
     """Return the newest record of any running node, for a command that runs beside them."""
-    quorum, pool = deployment.read_quorum(), RpcPool(deployment.secrets.internal_token, deployment.config.cluster.tls)
-    try:
+    quorum = deployment.read_quorum()
+    async with RpcPool(deployment.secrets.internal_token, deployment.config.cluster.tls) as pool:
         nodes = {*deployment.config.cluster.nodes, *quorum.members}
         records = await fetch_quorum_records(deployment, pool, quorum, nodes)
-    finally:
-        await pool.close()
     return max([quorum, *records.values()], key=lambda record: record.generation)

@@ -20,8 +20,7 @@ async def declare_running_disks_current(data_directory: Path) -> list[str]:
         raise InvalidInputError(f"{data_directory} holds no cluster: pass the --data-directory of `expunge node`")
     secrets = read_secrets(Path(stored.config.cluster.secrets_file or data_directory / SECRETS_FILE_NAME))
     quorum = await fetch_current_quorum(Deployment(data_directory, stored.config, secrets, stored.node_name))
-    pool = RpcPool(secrets.internal_token, stored.config.cluster.tls)
-    try:
+    async with RpcPool(secrets.internal_token, stored.config.cluster.tls) as pool:
         request = ExchangeQuorum(quorum)
         nodes = await gather_replies(
             lambda node: pool.call(node.host, node.get_port("supervisor"), request, CALL_TIMEOUT_SECONDS),
@@ -33,5 +32,3 @@ async def declare_running_disks_current(data_directory: Path) -> list[str]:
         for node in nodes:
             await pool.call(node.host, node.get_port("supervisor"), DeclareDiskCurrent(), CALL_TIMEOUT_SECONDS)
         return [node.name for node in nodes]
-    finally:
-        await pool.close()

@@ -14,7 +14,7 @@ import time
 import typing
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from http import HTTPStatus
-from typing import Any, TypeVar
+from typing import Any, Self, TypeVar
 
 import msgspec
 
@@ -379,6 +379,12 @@ class RpcPool:
         self._watches: dict[Address, asyncio.Task[None]] = {}
         # A BulkRead from one of these fails at once. A read of a lost object would otherwise wait for each in turn.
         self._silent_addresses: set[Address] = set()
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *exception_info: object) -> None:
+        await self.close()
 
     async def call(self, host: str, port: int, request: Request[Reply], timeout_seconds: float) -> Reply:
         """Return the reply, or raise the handler's ExpungeError. A timeout or a lost connection is UnavailableError."""

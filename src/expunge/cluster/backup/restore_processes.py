@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import dataclasses
-from collections.abc import AsyncIterator
 
 from expunge.cluster.backup.directory import Backup
 from expunge.cluster.backup.metadata_recovery import connect_to_metadata, start_local_metadata
@@ -113,9 +112,8 @@ async def _restore_with_running_processes(
     settings = deployment.list_processes(await fetch_current_quorum(deployment))[0]
     await _check_cluster_is_stopped(settings)
     async with contextlib.AsyncExitStack() as stack:
-        restoration = Restoration(
-            settings, identity, await stack.enter_async_context(_open_pool(settings)), backup, options
-        )
+        pool = await stack.enter_async_context(_open_pool(settings))
+        restoration = Restoration(settings, identity, pool, backup, options)
         await restoration.read_sources()
         try:
             store = await stack.enter_async_context(connect_to_metadata(settings))
@@ -145,9 +143,8 @@ async def _restore_with_own_processes(
         await _check_etcd_prefix_is_unused(settings)
     async with contextlib.AsyncExitStack() as stack:
         await stack.enter_async_context(Supervisor(dataclasses.replace(deployment, roles=("store",))).run_processes())
-        restoration = Restoration(
-            settings, identity, await stack.enter_async_context(_open_pool(settings)), backup, options
-        )
+        pool = await stack.enter_async_context(_open_pool(settings))
+        restoration = Restoration(settings, identity, pool, backup, options)
         # The checks precede the start of the metadata store, which may replace it.
         await restoration.read_sources(stored.config.get_specification() if stored else None)
         store_deployment(deployment, identity.model_version)
@@ -157,10 +154,5 @@ async def _restore_with_own_processes(
         await restoration.restore_cluster(store, observer)
 
 
-@contextlib.asynccontextmanager
-async def _open_pool(settings: ProcessSettings) -> AsyncIterator[RpcPool]:
-    pool = RpcPool(settings.secrets.internal_token, settings.config.cluster.tls)
-    try:
-        yield pool
-    finally:
-        await pool.close()
+def _open_pool(settings: ProcessSettings) -> RpcPool:
+    return RpcPool(settings.secrets.internal_token, settings.config.cluster.tls)

@@ -211,9 +211,7 @@ class ArchiveMonitor:
 
     async def _verify_members(self) -> None:
         view = open_quorum_view(self._settings)
-        pool = RpcPool(self._settings.secrets.internal_token, self._settings.config.cluster.tls)
-        async with contextlib.AsyncExitStack() as resources:
-            resources.push_async_callback(pool.close)
+        async with RpcPool(self._settings.secrets.internal_token, self._settings.config.cluster.tls) as pool:
             while True:
                 members = view.get_quorum().members
                 peers = [node for node in members if node.name != self._settings.node.name]

@@ -153,10 +153,7 @@ def _load_fusion(ensemble: EnsembleDefinition) -> Fusion:
 
 
 async def run_reducer(settings: ProcessSettings, stop: asyncio.Event) -> None:
-    pool = RpcPool(settings.secrets.internal_token, settings.config.cluster.tls)
     # A full collection would otherwise visit every object of Numba and NumPy, and stall all calls.
     gc.freeze()
-    try:
+    async with RpcPool(settings.secrets.internal_token, settings.config.cluster.tls) as pool:
         await Reducer(settings, pool).run(stop)
-    finally:
-        await pool.close()

@@ -40,8 +40,7 @@ class WorkerServices:
 
     async def load_tombstones(self, settings: ProcessSettings, timeout_seconds: float) -> None:
         relay = self._create_relay_client(settings)
-        async with contextlib.AsyncExitStack() as stack:
-            stack.push_async_callback(relay.pool.close)
+        async with relay.pool:
             tombstones = TombstoneFollower(RelayedLedger(relay), self._key, None)
             await tombstones.load_index(await RelayedLeader(relay).call(GetLedgerHead(), timeout_seconds))
             self._tombstone_runs = tombstones.runs
