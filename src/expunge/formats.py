@@ -132,6 +132,10 @@ class LedgerEntry(Message, frozen=True, omit_defaults=True):
     # Above 0, the records that are dated before this day since 1970 have expired.
     cutoff_day: int = 0
 
+    @property
+    def parent_head(self) -> LedgerHead:
+        return LedgerHead(self.sequence - 1, self.parent_digest)
+
 
 def find_cutoff_day(entries: Iterable[LedgerEntry]) -> int:
     return max((entry.cutoff_day for entry in entries), default=0)

@@ -219,5 +219,5 @@ async def read_entries(ledger: Ledger, after_sequence: int, head: LedgerHead) ->
     entries: list[LedgerEntry] = []
     while head.sequence > after_sequence:
         entries += decode_ancestors(await ledger.read_ancestors(after_sequence, head), head)
-        head = LedgerHead(entries[-1].sequence - 1, entries[-1].parent_digest)
+        head = entries[-1].parent_head
     return entries[::-1]

@@ -148,7 +148,7 @@ class ControlMachine:
         `requested_times` maps the id of an erasure to the `requested_at` of its caller, and `erasure_routes` to its
         shards outside the founding ensemble.
         """
-        if LedgerHead(entry.sequence - 1, entry.parent_digest) != self.header.ledger_head:
+        if entry.parent_head != self.header.ledger_head:
             raise InvariantError(f"the entry does not extend the ledger: {entry.sequence=}, {self.header.ledger_head=}")
         self.header.ledger_head = head
         self.header.cutoff_day = max(self.header.cutoff_day, entry.cutoff_day)

@@ -155,10 +155,7 @@ def create_run(entries: Sequence[LedgerEntry], head_digest: bytes) -> TombstoneR
     digests = [*(entry.parent_digest for entry in entries[1:]), head_digest]
     entry_rows["digest_prefix"] = list(map(_get_digest_prefix, digests))
     entry_rows["erasure_count"] = np.cumsum([len(entry.erasures) for entry in entries])
-    parent, head = (
-        LedgerHead(entries[0].sequence - 1, entries[0].parent_digest),
-        LedgerHead(entries[-1].sequence, head_digest),
-    )
+    parent, head = entries[0].parent_head, LedgerHead(entries[-1].sequence, head_digest)
     return _index_rows(parent, head, words, origins, erasure_rows, entry_rows)
 
 

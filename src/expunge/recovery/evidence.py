@@ -166,7 +166,7 @@ class Evidence:
         state, head = self.metadata, self.metadata.header.ledger_head
         entries = (entry for archive in self.archives for entry in archive.ledger.entries.values())
         return any(state.is_behind(archive.version, archive.change_number) for archive in self.archives) or any(
-            LedgerHead(entry.sequence - 1, entry.parent_digest) == head for entry in entries
+            entry.parent_head == head for entry in entries
         )
 
     def requires_new_epoch(self) -> bool:

@@ -87,7 +87,7 @@ def find_missing_sequence(
         if not _collect_erasure_ids([entries[head]]) <= connected_ids or entries[head].cutoff_day > cutoff_day:
             while head in entries and head not in named_heads:
                 named_heads.add(head)
-                head = _get_parent(entries[head])
+                head = entries[head].parent_head
             named_heads.add(head)
     named_heads.update(required_heads)
     return min((head.sequence for head in named_heads - entries.keys() - {LedgerHead()}), default=None)
@@ -103,14 +103,10 @@ def compute_head(entry: LedgerEntry) -> LedgerHead:
     return LedgerHead(entry.sequence, blake3(msgspec.msgpack.encode(entry)).digest())
 
 
-def _get_parent(entry: LedgerEntry) -> LedgerHead:
-    return LedgerHead(entry.sequence - 1, entry.parent_digest)
-
-
 def _find_descendants(entries: Mapping[LedgerHead, LedgerEntry], root: LedgerHead) -> set[LedgerHead]:
     heads = {root}
     for head in sorted(entries, key=lambda head: head.sequence):
-        if _get_parent(entries[head]) in heads:
+        if entries[head].parent_head in heads:
             heads.add(head)
     return heads - {root}
 
@@ -120,7 +116,7 @@ def _list_ancestors(entries: Mapping[LedgerHead, LedgerEntry], head: LedgerHead)
     heads = []
     while head.sequence > 0:
         heads.append(head)
-        head = _get_parent(entries[head])
+        head = entries[head].parent_head
     return heads[::-1]
 
 

@@ -182,7 +182,7 @@ class TombstoneFollower:
             items = await self._ledger.read_ancestors(after_sequence, parent)
             entries += decode_ancestors(items, parent)
             byte_count += sum(len(item.value) for item in items)
-            parent = LedgerHead(entries[-1].sequence - 1, entries[-1].parent_digest)
+            parent = entries[-1].parent_head
         entries.reverse()
         check_entries(entries, parent.sequence, self._key)
         return await asyncio.to_thread(create_run, entries, head.digest)

@@ -94,8 +94,7 @@ def get_entry_head(item: LedgerItem) -> LedgerHead:
 
 
 def get_parent_head(item: LedgerItem) -> LedgerHead:
-    entry = decode_entry(item)
-    return LedgerHead(entry.sequence - 1, entry.parent_digest)
+    return decode_entry(item).parent_head
 
 
 def _get_erasure_key(erasure_id: str) -> str:

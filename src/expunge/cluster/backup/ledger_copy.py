@@ -13,7 +13,7 @@ from msgspec import msgpack
 from expunge.errors import InvalidInputError
 from expunge.formats import LedgerEntry, LedgerHead
 from expunge.recovery.ledger_merge import find_missing_sequence
-from expunge.storage.ledger import ENTRY_PREFIX, WATERMARK_KEY
+from expunge.storage.ledger import ENTRY_PREFIX, WATERMARK_KEY, get_entry_head
 from expunge.storage.ledger_protocol import LedgerItem, create_item
 from expunge.storage.objects import compute_digest
 
@@ -58,8 +58,7 @@ class LedgerCut:
 
     def _includes_item(self, item: LedgerItem) -> bool:
         if item.key.startswith(ENTRY_PREFIX):
-            _, sequence, digest = item.key.split("/")
-            return LedgerHead(int(sequence), bytes.fromhex(digest)) in self._heads
+            return get_entry_head(item) in self._heads
         # An empty value revokes the state of an erasure, and needs no entry.
         if item.key.startswith(_ERASURE_PREFIXES) and item.value:
             *_, erasure_id = item.key.split("/")

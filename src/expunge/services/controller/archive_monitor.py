@@ -110,7 +110,7 @@ async def scrub_block(ledger: Ledger, archive: LedgerArchive, head: LedgerHead) 
         chain.append(known_items[head])
         entry = decode_entry(chain[-1])
         erasure_ids.update(erasure.id for erasure in entry.erasures)
-        head = LedgerHead(entry.sequence - 1, entry.parent_digest)
+        head = entry.parent_head
     missing_entry_count = sum(get_entry_head(item) not in block.entries for item in chain)
     erasures, purge_times, sorted_ids = [], _collect_purge_times(block), sorted(erasure_ids)
     for start in range(0, len(sorted_ids), ERASURES_PER_READ):

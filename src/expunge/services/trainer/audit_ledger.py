@@ -28,7 +28,7 @@ class AuditLedger:
                 after_sequence = known.head.sequence if parent.sequence > known.head.sequence else 0
                 entries = decode_ancestors(await self._ledger.read_ancestors(after_sequence, parent), parent)
                 parts.append(list_erased_hashes(entries[::-1]))
-                parent = LedgerHead(entries[-1].sequence - 1, entries[-1].parent_digest)
+                parent = entries[-1].parent_head
             known = known if parent.sequence else AuditTombstones()
             self._tombstones = await asyncio.to_thread(known.extend_chain, parts[::-1], head) if parts else known
             return self._tombstones
