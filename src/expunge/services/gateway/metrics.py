@@ -104,9 +104,7 @@ def _collect_verdict(status: ClusterStatus | StatusErrorBody) -> Iterator[Metric
     yield health
     problems = GaugeMetricFamily("expunge_problem", "Whether the status has this problem.", labels=["code", "level"])
     codes = {problem.code for problem in status.problems}
-    # A leader of a later release may report a code that this gateway does not know.
-    severities = PROBLEM_SEVERITIES | {problem.code: problem.severity for problem in status.problems}
-    for code, severity in severities.items():
+    for code, severity in PROBLEM_SEVERITIES.items():
         problems.add_metric([code, severity], code in codes)
     yield problems
 
