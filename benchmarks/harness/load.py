@@ -119,9 +119,12 @@ class LoadGenerator:
         self._output.close()
         self._directory.cleanup()
 
+    def end_schedule(self) -> None:
+        self._process.stdin.close()
+
     def stop(self) -> np.ndarray:
         """Schedule no more requests, and return the records once the outstanding ones have ended."""
-        self._process.stdin.close()
+        self.end_schedule()
         return self.wait()
 
     def wait(self) -> np.ndarray:
