@@ -8,9 +8,6 @@ from pathlib import Path
 
 import psutil
 
-# The others are for the predictor, the store and the gateway. More slots hardly shorten a wave, and delay predictions
-# (journal/release-comparison.md).
-TRAINER_CPU_SHARE = 0.75
 MAX_DEFAULT_SLOT_COUNT = 256
 
 
@@ -28,8 +25,11 @@ def count_usable_memory_bytes(root_directory: Path = Path("/")) -> int:
 
 
 def compute_default_slot_count(node_count: int) -> int:
-    """Return the trainer slots of each of `node_count` nodes that share this machine."""
-    return min(max(round(count_usable_cpus() * TRAINER_CPU_SHARE / node_count), 1), MAX_DEFAULT_SLOT_COUNT)
+    """Return the trainer slots of each of `node_count` nodes that share this machine.
+
+    A job waits for the stores during a part of its time, which leaves CPU time to the other processes of its node.
+    """
+    return min(max(round(count_usable_cpus() / node_count), 1), MAX_DEFAULT_SLOT_COUNT)
 
 
 def _read_cgroup_limits(root_directory: Path, v1_names: list[str], v2_names: list[str]) -> Iterator[list[int]]:

@@ -65,6 +65,8 @@ BULK_PAUSE_SECONDS = 1
 MAX_BULK_DELAY_SECONDS = 300
 # Rewrite jobs yield to erasure work for this long.
 MAX_REWRITE_DELAY_SECONDS = 15
+# The purge of a wave takes minutes on a standard volume, so a later wave of short jobs may delay it this much longer.
+WAVE_REWRITE_DELAY_FACTOR = 20
 # The disks limit a wave's rewrites. More at once would each hold a shard longer, and delay its new records.
 WAVE_REWRITE_SLOT_SHARE = 1 / 4
 # On busy disks, the rewrite of a whole shard takes up to this long.
@@ -357,9 +359,14 @@ def is_audit_due(config: Config, shard: Shard, is_idle: bool, now: float, unix_t
     return is_due and is_audit_possible(shard, now)
 
 
+def _get_rewrite_delay_seconds(shard: Shard, yields_to_wave: bool) -> float:
+    is_short = shard.full_training_seconds <= MAX_SHORT_JOB_SECONDS
+    return MAX_REWRITE_DELAY_SECONDS * (WAVE_REWRITE_DELAY_FACTOR if yields_to_wave and is_short else 1)
+
+
 def is_rewrite_overdue(shard: Shard, now: float) -> bool:
     """An overdue rewrite goes before the shard's next retrain, so that erasures cannot stall a purge or ingest."""
-    overdue_time = now - MAX_REWRITE_DELAY_SECONDS
+    overdue_time = now - _get_rewrite_delay_seconds(shard, shard.is_in_wave)
     if shard.unclean_time is not None and shard.unclean_time <= overdue_time:
         return True
     return bool(shard.batches) and shard.batches[0].commit_time <= overdue_time
@@ -374,7 +381,9 @@ def is_rewrite_due(shard: Shard, conditions: ClusterConditions, now: float) -> b
     if not can_start_job(shard, now) or now < shard.rewrite_retry_time:
         return False
     delay_seconds = MAX_REWRITE_DELAY_SECONDS if conditions.is_wave_running or shard.untrained else 0
-    if shard.unclean_time is not None and now >= shard.unclean_time + delay_seconds:
+    yields_to_wave = shard.is_in_wave or is_wave_rewrite(shard)
+    purge_delay_seconds = _get_rewrite_delay_seconds(shard, yields_to_wave) if delay_seconds else 0
+    if shard.unclean_time is not None and now >= shard.unclean_time + purge_delay_seconds:
         return True
     if not shard.batches:
         return False
