@@ -29,7 +29,7 @@
 
 enum { REPLY_BYTES = 64 * 1024, HEAD_BYTES = 1024, OUTPUT_RECORDS = 1024, MAX_EVENTS = 256 };
 enum { MIN_SLEEP_NS = 50000, SCAN_INTERVAL_NS = 5000000, BACKOFF_NS = 50000000, CONNECT_NS = 200000000 };
-enum { ACCEPT_NS = 250000, HANDSHAKE_NS = 2000000, TLS_RECORD_BYTES = 16 * 1024 };
+enum { ACCEPT_NS = 250000, HANDSHAKE_NS = 6000000, TLS_RECORD_BYTES = 16 * 1024 };
 
 // The layout matches RECORD_DTYPE in load.py. Times are CLOCK_MONOTONIC nanoseconds. Status 0 means no reply.
 typedef struct __attribute__((packed)) {

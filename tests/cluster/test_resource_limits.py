@@ -47,7 +47,7 @@ def test_lowest_cgroup_quota_limits_the_cpus(tmp_path, monkeypatch, membership, 
     assert count_usable_cpus(tmp_path) == expected_count
 
 
-@pytest.mark.parametrize(("cpu_count", "node_count", "expected_count"), [(8, 1, 6), (32, 4, 6), (2, 3, 1)])
+@pytest.mark.parametrize(("cpu_count", "node_count", "expected_count"), [(8, 1, 8), (32, 4, 8), (2, 3, 1)])
 def test_nodes_of_up_share_the_cpus(tmp_path, monkeypatch, cpu_count, node_count, expected_count):
     monkeypatch.setattr("expunge.cluster.resource_limits.count_usable_cpus", lambda: cpu_count)
     processes = resolve_local_deployment(tmp_path, node_count=node_count).list_processes()

@@ -425,3 +425,22 @@ def test_training_waits_while_a_slow_batch_of_an_import_is_being_written():
     driver.ingest_batch(range(8), attempt, is_bulk=True)
     driver.advance_time(1.5)
     assert driver.list_jobs() != []
+
+
+@pytest.mark.parametrize(
+    ("training_seconds", "delay_factor", "expected_kind"), [(1, 2, "train"), (1, 21, "rewrite"), (60, 2, "rewrite")]
+)
+def test_second_wave_of_short_jobs_goes_before_the_purge_of_the_first_for_a_bounded_time(
+    training_seconds, delay_factor, expected_kind, monkeypatch
+):
+    monkeypatch.setattr(scheduler, "MAX_REWRITE_DELAY_SECONDS", 5)
+    driver = ControlDriver()
+    driver.training_seconds = training_seconds
+    erase_in_bulk(driver, 3)
+    driver.advance_time(1)
+    driver.finish_jobs()
+    driver.advance_time(delay_factor * scheduler.MAX_REWRITE_DELAY_SECONDS)
+    assert get_job(driver, 3).kind == "rewrite"
+    erase_in_bulk(driver, 3)
+    driver.advance_time(1)
+    assert get_job(driver, 3).kind == expected_kind

@@ -2,9 +2,11 @@
 
 import asyncio
 import math
+import threading
 
 import pytest
 
+from expunge.services.store import io_scheduler
 from expunge.services.store.io_scheduler import CLASS_WEIGHTS, IoScheduler, RateController
 from expunge.storage.io_classes import IoClass
 from tests.support.waiting import wait_until_async
@@ -73,3 +75,20 @@ async def test_waiting_classes_get_turns_in_proportion_to_their_weights(tmp_path
     await asyncio.gather(*steps)
     scheduler.close()
     assert turns[:4].count(IoClass.PURGE) == CLASS_WEIGHTS[IoClass.PURGE] and IoClass.BACKGROUND in turns[:4]
+
+
+async def test_purge_step_waits_for_a_burst_of_small_writes(tmp_path, monkeypatch):
+    monkeypatch.setattr(io_scheduler, "_MAX_YIELD_SECONDS", 600)
+    scheduler, may_finish = IoScheduler(str(tmp_path / "probe")), threading.Event()
+
+    def run_step(pacing):
+        with pacing.pace_step(1200):
+            return may_finish.is_set()
+
+    small_writes = [scheduler.run_small_write(lambda _: may_finish.wait()) for _ in range(2)]
+    purge_step = scheduler.run(IoClass.PURGE, run_step)
+    assert not await scheduler.run(IoClass.INGEST, run_step)
+    may_finish.set()
+    assert await purge_step
+    await asyncio.gather(*small_writes)
+    scheduler.close()

@@ -20,7 +20,7 @@ from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar
 
-from expunge.storage.durability import MAX_STEP_BYTES, Pacing, sync_descriptor
+from expunge.storage.durability import MAX_STEP_BYTES, UNPACED, Pacing, sync_descriptor
 from expunge.storage.io_classes import IoClass
 
 Result = TypeVar("Result")
@@ -38,6 +38,10 @@ _PROBE_DATA = bytes(4096)
 _CONGESTION_MARGIN_SECONDS = 0.015
 # The rate changes after this much time in which a step was waiting or running.
 _WINDOW_SECONDS = 0.5
+# The rate reacts within seconds, which is the length of a wave. So while this many small writes are in progress, each
+# step of a repair, a purge or a background write waits for them, up to the time limit.
+_BURST_WRITE_COUNT = 2
+_MAX_YIELD_SECONDS = 0.5
 
 
 class RateController:
@@ -83,6 +87,10 @@ class IoScheduler:
         self.controller = RateController()
         self._probe_path = probe_path
         self._executors = {key: ThreadPoolExecutor(THREAD_COUNT, f"io-{key.name.lower()}") for key in IoClass}
+        self._small_write_executor = ThreadPoolExecutor(THREAD_COUNT, "io-small")
+        self._small_write_count = 0
+        self._has_no_burst = threading.Event()
+        self._has_no_burst.set()
         self._condition = threading.Condition()
         # Weighted fair queuing. A waiting step has a virtual finish time and a ticket, and the lowest goes first.
         self._waiting_steps: list[tuple[float, int]] = []
@@ -103,6 +111,20 @@ class IoScheduler:
         pacing = Pacing(int(step_bytes), functools.partial(self._pace_step, io_class))
         return asyncio.get_running_loop().run_in_executor(self._executors[io_class], function, pacing)
 
+    def run_small_write(self, function: Callable[[Pacing], Result]) -> asyncio.Future[Result]:
+        """Call `function` in a thread, without pacing."""
+        future = asyncio.get_running_loop().run_in_executor(self._small_write_executor, function, UNPACED)
+        self._count_small_writes(1)
+        future.add_done_callback(lambda _: self._count_small_writes(-1))
+        return future
+
+    def _count_small_writes(self, change: int) -> None:
+        self._small_write_count += change
+        if self._small_write_count < _BURST_WRITE_COUNT:
+            self._has_no_burst.set()
+        else:
+            self._has_no_burst.clear()
+
     def stop_pacing(self) -> None:
         """Let all steps run at once, as for the last writes of a store that is stopping."""
         with self._condition:
@@ -112,12 +134,14 @@ class IoScheduler:
 
     def close(self) -> None:
         self.stop_pacing()
-        for executor in self._executors.values():
+        for executor in (*self._executors.values(), self._small_write_executor):
             executor.shutdown(wait=False, cancel_futures=True)
 
     @contextlib.contextmanager
     def _pace_step(self, io_class: IoClass, cost_bytes: int) -> Iterator[None]:
         """Block until the body, which does I/O equivalent to `cost_bytes`, may run."""
+        if io_class >= IoClass.REPAIR and self._is_paced:
+            self._has_no_burst.wait(_MAX_YIELD_SECONDS)
         with self._condition:
             self._count_active_steps(1)
             self._wait_for_turn(io_class, cost_bytes)

@@ -53,14 +53,12 @@ class ObjectDisk:
         self.scheduler = IoScheduler(os.path.join(os.path.dirname(path), _PROBE_FILE_NAME))
         self._file_groups = FileGroups()
         self._created_groups: set[str] = set()
-        # Separate threads, so that cached reads do not wait for an fsync, nor a small write for a large one.
+        # Separate threads, so that cached reads do not wait for an fsync.
         self._cache_executor = ThreadPoolExecutor(THREAD_COUNT, "cached-objects")
-        self._small_write_executor = ThreadPoolExecutor(THREAD_COUNT, "small-objects")
 
     def close(self) -> None:
         self.scheduler.close()
-        for executor in (self._cache_executor, self._small_write_executor):
-            executor.shutdown(wait=False, cancel_futures=True)
+        self._cache_executor.shutdown(wait=False, cancel_futures=True)
 
     def scan_files(self) -> dict[str, dict[str, int]]:
         """Return the file sizes by group and key, and delete the temporary files of earlier processes. This blocks."""
@@ -133,7 +131,7 @@ class ObjectDisk:
         if io_class is None:
             return loop.run_in_executor(self._cache_executor, write_objects, UNPACED)
         if io_class is IoClass.INGEST and sum(len(data) for _, data in objects) <= _MAX_UNPACED_BYTES:
-            return loop.run_in_executor(self._small_write_executor, write_objects, UNPACED)
+            return self.scheduler.run_small_write(write_objects)
         return self.scheduler.run(io_class, write_objects)
 
     def write_files(self, group: str, objects: Mapping[str, bytes | memoryview], pacing: Pacing | None) -> None:
