@@ -90,9 +90,15 @@ elif ROLE == "controller":
     def trace_event(leader, event, clock):
         start_time, commands = time.time(), handle_event(leader, event, clock)
         names = sorted({type(item).__name__ for item in commands})
-        write_event(
-            time=start_time, end=time.time(), event=type(getattr(event, "request", event)).__name__, commands=names
-        )
+        name, machine = type(getattr(event, "request", event)).__name__, leader.machine
+        state = name in ("Tick", "Committed") and {
+            "wave_shards": sum(shard.is_in_wave for shard in machine.erasures.untrained_shards.values()),
+            "prefetch": machine.publisher.prefetch_number % 1000,
+            "committed": machine.activation.committed_version % 1000,
+            "active": machine.activation.active_version % 1000,
+            "served": machine.activation.served_version % 1000,
+        }
+        write_event(time=start_time, end=time.time(), event=name, commands=names, state=state)
         return commands
 
     Leader.handle_event = trace_event

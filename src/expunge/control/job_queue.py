@@ -15,8 +15,11 @@ from expunge.control.state import Shard
 from expunge.control.trainers import TrainerPool
 from expunge.protocol import JobKind
 
-# After this time in the queue, the order of the jobs counts for more than their locality.
-MAX_LOCALITY_DELAY_SECONDS = 3
+# After this time in the queue, the order of the jobs counts for more than their locality. It exceeds the length of a
+# wave, whose last jobs would otherwise read their shards from other nodes.
+MAX_LOCALITY_DELAY_SECONDS = 10
+# The jobs that were appended within one such period are equally urgent.
+_URGENCY_PERIOD_SECONDS = 3
 
 
 class _Entry(NamedTuple):
@@ -49,7 +52,7 @@ class JobQueue:
         Only shards of one period are equally urgent, so a stream of jobs at their home cannot starve any other (P7).
         """
         if shard.record.index not in self._entries:
-            period_index = int(now // MAX_LOCALITY_DELAY_SECONDS)
+            period_index = int(now // _URGENCY_PERIOD_SECONDS)
             self.add_shard(shard, JobPriority(period_index, False, now, shard.record.index), now)
 
     def add_shard(self, shard: Shard, priority: JobPriority, now: float) -> None:

@@ -47,8 +47,10 @@ _MAX_YIELD_SECONDS = 0.5
 class RateController:
     """Finds the highest rate without congestion, as CUBIC (RFC 9438) finds a congestion window. It performs no I/O."""
 
-    # After congestion the rate falls by this share of the throughput, and returns to that throughput in this time.
-    BACKOFF_SHARE = 0.2
+    # After congestion the rate falls to the difference of these shares of the throughput, and rises to the first in
+    # this time. A volume allows bursts, so the throughput at congestion may exceed its limit.
+    PLATEAU_SHARE = 0.9
+    BACKOFF_SHARE = 0.1
     RECOVERY_SECONDS = 4
     # Another program may be the cause of the congestion, so the rate keeps this share of the best recent throughput.
     MIN_PEAK_SHARE = 0.5
@@ -76,7 +78,7 @@ class RateController:
             self._congestion_throughput, self._uncongested_seconds = max(throughput, self.MIN_CONGESTION_THROUGHPUT), 0
         elif self.bytes_per_second < 2 * throughput:  # A rate that limits nothing has not been tested.
             self._uncongested_seconds += seconds
-        growth = 1 + self.BACKOFF_SHARE * (self._uncongested_seconds / self.RECOVERY_SECONDS - 1) ** 3
+        growth = self.PLATEAU_SHARE + self.BACKOFF_SHARE * (self._uncongested_seconds / self.RECOVERY_SECONDS - 1) ** 3
         self.bytes_per_second = max(self._congestion_throughput * growth, self.MIN_PEAK_SHARE * self._peak_throughput)
 
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import logging
 import time
 
@@ -17,6 +18,9 @@ logger = logging.getLogger(__name__)
 _FLUSH_INTERVAL_SECONDS = 0.1
 # Above this share of the pool, objects are written without the delay.
 _MAX_USED_SHARE = 0.75
+# Only a wave buffers this much in this time. It needs the disk, and replaces most of the older checkpoints.
+_BURST_BYTES = 64 * 1024**2
+_BURST_SECONDS = 0.5
 # Two, so that one flush copies its object while the other waits for the disk.
 _WORKER_COUNT = 2
 # The supervisor kills a process 10 s after it was told to stop.
@@ -50,13 +54,20 @@ class WriteBehind:
                 await run_for_each(self._flush_object, objects, _WORKER_COUNT)
 
     def _is_due(self, buffered: BufferedObject) -> bool:
+        if buffered.io_class is IoClass.BACKGROUND and self._is_in_burst():
+            return False
         is_old = time.monotonic() >= buffered.creation_time + self._delay_seconds
         return is_old or self._directory.pool.get_used_share() > _MAX_USED_SHARE
 
+    def _is_in_burst(self) -> bool:
+        """A burst ends at the latest when the pool is full."""
+        start_time, objects = time.monotonic() - _BURST_SECONDS, reversed(self._directory.buffered.values())
+        recent_objects = itertools.takewhile(lambda buffered: buffered.creation_time > start_time, objects)
+        return sum(buffered.reference.size for buffered in recent_objects) > _BURST_BYTES
+
     async def _flush_due_objects(self, io_class: IoClass) -> None:
-        oldest = next(iter(self._directory.buffered.values()), None)
-        if oldest is not None and self._is_due(oldest):
-            objects = [buffered for buffered in self._directory.buffered.values() if buffered.io_class is io_class]
+        objects = [buffered for buffered in self._directory.buffered.values() if buffered.io_class is io_class]
+        if objects and self._is_due(objects[0]):
             await run_for_each(self._flush_object, filter(self._is_due, objects), _WORKER_COUNT)
 
     async def _flush_object(self, buffered: BufferedObject) -> None:
