@@ -143,7 +143,7 @@ class ManagedEtcd(SupervisedProcess):
         self._check_peer_count(peers, counter, is_trusted and accepts_majority)
         if is_trusted or await self._has_leader():
             return
-        states = await self.counters.call_peers(peers, GetMemberState(), MEMBER_STATE_TIMEOUT_SECONDS)
+        states = await self._keeper.pool.call_nodes(peers, "supervisor", GetMemberState(), MEMBER_STATE_TIMEOUT_SECONDS)
         self._check_peer_count(states, counter, is_trusted=False)
         if not can_start_election(self._keeper.quorum, await self.read_member_state(), states.values()):
             raise UnavailableError("its Raft log is behind, and its peers have not elected a leader; see their logs")

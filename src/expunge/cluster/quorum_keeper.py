@@ -14,7 +14,6 @@ from expunge.config import FIRST_QUORUM_GENERATION, NodeConfig, Quorum
 from expunge.errors import ExpungeError
 from expunge.storage.durability import create_disk_error
 from expunge.storage.quorum_view import DeclareDiskCurrent, ExchangeQuorum
-from expunge.transport.quorum import gather_replies
 from expunge.transport.rpc import RpcPool
 
 logger = logging.getLogger(__name__)
@@ -53,7 +52,7 @@ class QuorumKeeper:
 
     async def exchange_quorum(self, nodes: Iterable[NodeConfig]) -> dict[NodeConfig, Quorum]:
         """Return the record of each of `nodes` that answers, after adopting the newest."""
-        records = await fetch_quorum_records(self._deployment, self.pool, self.quorum, nodes)
+        records = await fetch_quorum_records(self.pool, self.quorum, nodes)
         for quorum in records.values():
             await self.adopt_quorum(quorum)
         return records
@@ -100,16 +99,10 @@ class QuorumKeeper:
             raise create_disk_error(error) from error
 
 
-async def fetch_quorum_records(
-    deployment: Deployment, pool: RpcPool, quorum: Quorum, nodes: Iterable[NodeConfig]
-) -> dict[NodeConfig, Quorum]:
+async def fetch_quorum_records(pool: RpcPool, quorum: Quorum, nodes: Iterable[NodeConfig]) -> dict[NodeConfig, Quorum]:
     """Send `quorum` to the supervisors of `nodes`, and return the record of each that answers."""
-
-    async def fetch_record(node: NodeConfig) -> Quorum:
-        port = node.get_port("supervisor")
-        return (await pool.call(node.host, port, ExchangeQuorum(quorum), PEER_TIMEOUT_SECONDS)).quorum
-
-    return await gather_replies(fetch_record, nodes)
+    reports = await pool.call_nodes(nodes, "supervisor", ExchangeQuorum(quorum), PEER_TIMEOUT_SECONDS)
+    return {node: report.quorum for node, report in reports.items()}
 
 
 async def fetch_current_quorum(deployment: Deployment) -> Quorum:
@@ -117,5 +110,5 @@ async def fetch_current_quorum(deployment: Deployment) -> Quorum:
     quorum = deployment.read_quorum()
     async with RpcPool(deployment.secrets.internal_token, deployment.config.cluster.tls) as pool:
         nodes = {*deployment.config.cluster.nodes, *quorum.members}
-        records = await fetch_quorum_records(deployment, pool, quorum, nodes)
+        records = await fetch_quorum_records(pool, quorum, nodes)
     return max([quorum, *records.values()], key=lambda record: record.generation)

@@ -8,7 +8,6 @@ from expunge.cluster.quorum_keeper import fetch_current_quorum
 from expunge.control.quorum import compute_majority_size
 from expunge.errors import InvalidInputError, UnavailableError
 from expunge.storage.quorum_view import DeclareDiskCurrent, ExchangeQuorum
-from expunge.transport.quorum import gather_replies
 from expunge.transport.rpc import RpcPool
 
 CALL_TIMEOUT_SECONDS = 3
@@ -21,11 +20,7 @@ async def declare_running_disks_current(data_directory: Path) -> list[str]:
     secrets = read_secrets(Path(stored.config.cluster.secrets_file or data_directory / SECRETS_FILE_NAME))
     quorum = await fetch_current_quorum(Deployment(data_directory, stored.config, secrets, stored.node_name))
     async with RpcPool(secrets.internal_token, stored.config.cluster.tls) as pool:
-        request = ExchangeQuorum(quorum)
-        nodes = await gather_replies(
-            lambda node: pool.call(node.host, node.get_port("supervisor"), request, CALL_TIMEOUT_SECONDS),
-            quorum.members,
-        )
+        nodes = await pool.call_nodes(quorum.members, "supervisor", ExchangeQuorum(quorum), CALL_TIMEOUT_SECONDS)
         if len(nodes) < compute_majority_size(len(quorum.members)):
             absent_names = [node.name for node in quorum.members if node not in nodes]
             raise UnavailableError(f"a majority of the members must run, and {absent_names} do not answer")

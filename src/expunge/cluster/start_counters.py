@@ -10,9 +10,7 @@ those of the abandoned history at once, and a copy from that history is old too,
 
 import asyncio
 import time
-from collections.abc import Iterable
 from pathlib import Path
-from typing import TypeVar
 
 import msgspec
 from msgspec.structs import replace
@@ -24,12 +22,9 @@ from expunge.control.start_rule import MemberState
 from expunge.format_versions import START_COUNTERS_FORMAT
 from expunge.protocol import Request
 from expunge.storage.durability import sync_descriptor
-from expunge.transport.quorum import gather_replies
 
 # One disk sector, which is overwritten atomically.
 _FILE_BYTES = 512
-
-Reply = TypeVar("Reply")
 
 
 class ExchangeCounter(Request[int], frozen=True):
@@ -77,15 +72,8 @@ class StartCounters:
 
     async def exchange_counter(self, counter: int) -> dict[NodeConfig, int]:
         """Report `counter`, and return the highest counter of this member that each reachable peer knows."""
-        return await self.call_peers(self.list_peers(), ExchangeCounter(self._node.name, counter), PEER_TIMEOUT_SECONDS)
-
-    async def call_peers(
-        self, peers: Iterable[NodeConfig], request: Request[Reply], timeout_seconds: float
-    ) -> dict[NodeConfig, Reply]:
-        """Return the replies of those of `peers` that are reachable."""
-        return await gather_replies(
-            lambda peer: self._keeper.pool.call(peer.host, peer.get_port("supervisor"), request, timeout_seconds), peers
-        )
+        request = ExchangeCounter(self._node.name, counter)
+        return await self._keeper.pool.call_nodes(self.list_peers(), "supervisor", request, PEER_TIMEOUT_SECONDS)
 
     async def write_counter(self, counter: int, has_rejoined: bool = False) -> None:
         """Store `counter`, creating the file if necessary."""

@@ -12,13 +12,13 @@ import ssl
 import sys
 import time
 import typing
-from collections.abc import Awaitable, Callable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 from http import HTTPStatus
 from typing import Any, Self, TypeVar
 
 import msgspec
 
-from expunge.config import TlsConfig
+from expunge.config import NodeConfig, Service, TlsConfig
 from expunge.errors import (
     DiskFullError,
     ExpungeError,
@@ -31,7 +31,8 @@ from expunge.errors import (
 from expunge.format_versions import PROTOCOL_VERSION
 from expunge.protocol import Request
 from expunge.transport.frames import MAX_BODY_BYTES, Body, FrameProtocol, encode_body
-from expunge.transport.peer_table import Address, PeerState, PeerTable
+from expunge.transport.peer_table import Address, PeerState, PeerTable, get_address
+from expunge.transport.quorum import gather_replies
 from expunge.transport.tls import create_client_context, create_server_context
 
 logger = logging.getLogger(__name__)
@@ -397,6 +398,14 @@ class RpcPool:
             if error.http_status >= HTTPStatus.INTERNAL_SERVER_ERROR:  # Any other error concerns the request.
                 self.peers.report_state((host, port), PeerState.FAILED)
             raise
+
+    async def call_nodes(
+        self, nodes: Iterable[NodeConfig], service: Service, request: Request[Reply], timeout_seconds: float
+    ) -> dict[NodeConfig, Reply]:
+        """Call `service` on all `nodes` at once, and return the reply of each that raises no ExpungeError."""
+        return await gather_replies(
+            lambda node: self.call(*get_address(node, service), request, timeout_seconds), nodes
+        )
 
     async def send_ping(self, address: Address) -> bool:
         try:

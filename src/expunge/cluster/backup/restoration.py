@@ -52,7 +52,6 @@ from expunge.storage.ledger_protocol import ReadItems
 from expunge.storage.metadata import MetadataStore
 from expunge.storage.object_backends import open_bucket
 from expunge.storage.object_protocol import DescribeDisk, DiskDescription
-from expunge.transport.quorum import gather_replies
 from expunge.transport.rpc import RpcPool
 
 logger = logging.getLogger(__name__)
@@ -282,12 +281,9 @@ class Restoration:
 
     async def _wait_for_commit(self, old_state: OldState) -> None:
         """Give a leader of `old_state` time to commit. An idle one does so only for a linearizable request."""
-
-        async def request_commit(node: NodeConfig) -> None:
-            await self._pool.call(node.host, node.get_port("controller"), GetLedgerHead(), LEADER_SILENCE_SECONDS)
-
         nodes = {record.node for record in load_members(old_state.stored)}
-        await asyncio.gather(gather_replies(request_commit, nodes), asyncio.sleep(LEADER_SILENCE_SECONDS))
+        calls = self._pool.call_nodes(nodes, "controller", GetLedgerHead(), LEADER_SILENCE_SECONDS)
+        await asyncio.gather(calls, asyncio.sleep(LEADER_SILENCE_SECONDS))
 
     async def _read_old_state(self, log: CommitLog) -> OldState:
         config, commit_number = self._settings.config, log.position.commit_number

@@ -21,7 +21,6 @@ from expunge.protocol import ChangeQuorum, QuorumProgress, Reply, Request
 from expunge.storage.ledger_protocol import GetLedgerReport
 from expunge.storage.metadata import MetadataStore
 from expunge.storage.quorum_view import QUORUM_KEY, ExchangeQuorum, SupervisorReport, open_quorum_view
-from expunge.transport.quorum import gather_replies
 from expunge.transport.rpc import RpcPool
 
 if TYPE_CHECKING:
@@ -163,6 +162,4 @@ class QuorumDriver:
     async def _call_nodes(
         self, nodes: Iterable[NodeConfig], service: Service, request: Request[Reply]
     ) -> dict[NodeConfig, Reply]:
-        return await gather_replies(
-            lambda node: self._pool.call(node.host, node.get_port(service), request, CALL_TIMEOUT_SECONDS), nodes
-        )
+        return await self._pool.call_nodes(nodes, service, request, CALL_TIMEOUT_SECONDS)
