@@ -53,7 +53,7 @@ class Controller(Process):
             store = MetadataClient(self)
             try:
                 log = CommitLog(store, await read_position(store))
-                await self._wait_for_vacancy(log)
+                await self._wait_for_leader_timeout(log)
                 self.log = log
                 commit_watermark, _ = await self.loop.run_coroutine(self.ledger.read_watermark())
                 if (await read_position(store)).commit_number >= commit_watermark:
@@ -66,7 +66,7 @@ class Controller(Process):
                 pass
             await self.sleep(STANDBY_POLL_SECONDS)
 
-    async def _wait_for_vacancy(self, log):
+    async def _wait_for_leader_timeout(self, log):
         """Follow the log as services/controller/standby.py does, up to the position from which to take over."""
         position, unchanged_poll_count, has_heard = log.position, 0, False
         while position.leader_id and unchanged_poll_count < TAKEOVER_SECONDS / STANDBY_POLL_SECONDS:

@@ -105,7 +105,7 @@ class Controller:
 
     async def _run_term(self) -> None:
         standby = self._standby
-        position = await self._check_state(await self._wait_for_vacancy(standby))
+        position = await self._check_state(await self._wait_for_leader_timeout(standby))
         state = await standby.take_over(position, self._create_leader_id())
         self._log, self._standby = standby.log, self._create_standby()
         self._leadership = Leadership(
@@ -114,7 +114,7 @@ class Controller:
         logger.info("leading", extra={"leader_term": self._log.position.commit_number})
         await self._leadership.run_term()
 
-    async def _wait_for_vacancy(self, standby: Standby) -> Position:
+    async def _wait_for_leader_timeout(self, standby: Standby) -> Position:
         position = await read_position(self._store)
         # A leader on this node was an earlier process, which is gone because this one holds its port.
         if self._is_first_election and (position.leader_id or b"").startswith(self._leader_prefix):
@@ -123,7 +123,7 @@ class Controller:
             if await read_position(self._store) == position:
                 return position
         self._is_first_election = False
-        return await standby.wait_for_vacancy(self._record_running_leader)
+        return await standby.wait_for_leader_timeout(self._record_running_leader)
 
     def _record_running_leader(self) -> None:
         """Another controller answers or commits within its term, so it has passed the start-up checks."""

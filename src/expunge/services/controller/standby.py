@@ -46,7 +46,7 @@ class Standby:
         # Reads `_loader` in a thread, so no change may be applied until the task is done.
         self._loading: asyncio.Task[LoadedState] | None = None
 
-    async def wait_for_vacancy(self, on_running_leader: Callable[[], None]) -> Position:
+    async def wait_for_leader_timeout(self, on_running_leader: Callable[[], None]) -> Position:
         """Return the position at which the leader has resigned or timed out."""
         heartbeat, has_heard = await read_heartbeat(self._store), False
         unchanged_poll_count, self._contact_time = 0, time.monotonic()
