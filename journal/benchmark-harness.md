@@ -56,7 +56,7 @@ connections, 4,560/s with 128 and 11,318/s with 512. So each system is run at se
 
 ## The production profile
 
-The full profile measured what no customer runs: plain HTTP, unlimited disks and `logistic`. `production` has the defaults.
+The full profile measured a configuration that production does not use: plain HTTP, unlimited disks and `logistic`. `production` has the defaults.
 
 - **TLS in the generator** is OpenSSL on the same non-blocking sockets, with the certificate verified. A terminating proxy in front of
   the generator would have hidden which predictor was slow. The load starts only after 2 ms for each of a thread's handshakes.

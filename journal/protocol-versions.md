@@ -41,7 +41,7 @@ or the sums. "Delete the code that let old nodes run beside new ones" removes al
 
 | Concern | Decision | Why |
 |---|---|---|
-| Messages | One `PROTOCOL_VERSION`, in the RPC handshake | Both releases already compare that label, so they refuse us without a change. |
+| Messages | One `PROTOCOL_VERSION`, in the RPC handshake | Both releases already compare that label, so they refuse this one without a change. |
 | A node that starts too early | It probes its peers' stores, and exits | The handshake does not cover etcd. A new controller would have taken over and raised the stored format under the old nodes. |
 | An old worker | The gateway refuses the enrollment | The worker's own check comes after decoding a configuration with keys that it may refuse. |
 | The stored state | `CONTROL_STATE_FORMAT`, in the header's first field | Both releases refuse to lead above their own number in that field. |

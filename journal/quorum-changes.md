@@ -98,7 +98,7 @@ can tear no others. That avoided a compiled dependency for one check at start-up
 ## A promotion that etcd 3.5 does not store
 
 On 3.5.16, the version of Debian 13, a promoted member stayed `"isLearner":true` in every member's database. etcd's issue 19557
-says that 3.5.1 to 3.5.19 do this, and that 3.6 then takes such members for learners, and does not start with two. We had no 3.6 to try.
+says that 3.5.1 to 3.5.19 do this, and that 3.6 then takes such members for learners, and does not start with two. 3.6 was not tested.
 
 | Option | Result |
 |---|---|

@@ -38,11 +38,11 @@ class Section(Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class SpecificationSection(Section, frozen=True, omit_defaults=True):
-    """A table of the training specification, which is hashed, stored and sent to processes of earlier releases.
+    """A table of the training specification, which is hashed and stored.
 
     A default here is the behavior of the first release; `cluster/founding.py` has the defaults of a new cluster.
     Append a new field with a plain default. It is not encoded while it has that value, so the specification's digest
-    stays the same, and an earlier release, which refuses unknown keys, can still decode it.
+    stays the same.
     """
 
     def __post_init__(self) -> None:

@@ -1,4 +1,4 @@
-"""A node that is far slower than the others gets fewer jobs, and the status names it."""
+"""Slow nodes: their detection, their limit of jobs, and their problem in the status."""
 
 from collections import Counter
 

@@ -1,4 +1,4 @@
-"""A predictor stops only if answering could break P2, P3 or P6, and then says why."""
+"""Predictions continue under the faults that put none of P2, P3 and P6 at risk. A refusal states its reason."""
 
 import contextlib
 import os

@@ -1,6 +1,6 @@
 """Grants leases from memory. Each member of the quorum runs one. There is no I/O here, and time is an input.
 
-A *majority* is distinct members that all state one quorum generation, and are a majority of that generation.
+A *majority* counts the replies of one quorum generation only, and needs more than half of that generation's members.
 
 I5: a predictor answers only while a majority has granted it a lease, and a grant needs `min_version` or later.
 I6: `enforced_version` is a version below which this grantor has no unexpired grant, and will give none.
