@@ -131,6 +131,25 @@ def test_gap_is_reported_and_repaired_from_the_ledger(start_cluster, tmp_path):
         assert client.get_erasure(erasure.id).matched_records == erasure.matched_records
 
 
+def test_unreadable_file_is_reported_until_it_is_removed_and_repaired(start_cluster, tmp_path):
+    archive_directory = tmp_path / "archive"
+    cluster = start_cluster(create_archive_config(archive_directory), node_count=1)
+    purge_user_without_records(cluster, "u1")
+    (path,) = archive_directory.glob("*/*/*_entries_*/[!.]*")
+    entry_data = path.read_bytes()
+    # Its name is still listed, but each read fails, as after an I/O error. Permissions would not stop root.
+    path.with_name(".loop").symlink_to(path.name)
+    path.with_name(".loop").replace(path)
+    wait_until(lambda: "archive_damaged" in list_problem_codes(cluster), 60)
+    with cluster.create_client() as client:
+        status = client.get_status()
+    assert status.health == "degraded"
+    assert [problem.code for problem in status.problems if path.name in problem.message] == ["archive_damaged"]
+    path.unlink()
+    wait_until(lambda: {"archive_damaged", "archive_repaired"} & {*list_problem_codes(cluster)} == {"archive_repaired"})
+    assert [repaired_path.read_bytes() for repaired_path in path.parent.iterdir()] == [entry_data]
+
+
 def test_rollback_to_before_a_gap_is_refused_and_a_restore_applies_what_is_intact(start_cluster, tmp_path):
     archive_directory = tmp_path / "archive"
     cluster = start_cluster(create_archive_config(archive_directory), node_count=1)
