@@ -9,7 +9,7 @@ import pytest
 
 from expunge.cli.output import print_result
 from tests.support.commands import run_expunge
-from tests.support.fake_cluster import TOKEN, FakeCluster, run_fake_cluster
+from tests.support.fake_cluster import TOKEN, FakeCluster, create_error_reply, create_reply, run_fake_cluster
 
 
 @pytest.fixture
@@ -75,6 +75,24 @@ async def test_unusable_results_path_sends_nothing(cluster: FakeCluster, tmp_pat
     path.write_text("7\n")
     assert (await run_erase(cluster, "--file", path, "--results", tmp_path / results_name)).returncode == 1
     assert (cluster.gateways[0].requests, path.read_text()) == ([], "7\n")
+
+
+async def test_failed_preview_keeps_the_erasure_id_and_the_results(cluster: FakeCluster, tmp_path: Path) -> None:
+    answer_request = cluster.gateways[0].handler
+
+    async def refuse_previews(request):
+        if request.path == "/v1/erasure-previews":
+            return create_error_reply(503, "unavailable")
+        if request.path.endswith("/results"):
+            return create_reply({"matched_records": [7], "is_already_erased": [False], "total_matched_records": 7})
+        return await answer_request(request)
+
+    cluster.gateways[0].handler = refuse_previews
+    arguments = ("--file", "-", "--wait", "retrained", "--results", tmp_path / "results.csv", "--timeout-seconds", 1)
+    result = await run_erase(cluster, *arguments, stdin="auth0|61\n")
+    assert (result.returncode, list_sent_ids(cluster)) == (1, [["auth0|61"]])
+    assert "auth0|61" in (tmp_path / "results.csv").read_text()
+    assert "each line was erased as one id (erasure e1)" in result.stderr
 
 
 @pytest.mark.parametrize(("as_json", "expected"), [(False, b"zo\\xeb\n"), (True, '"zoë"\n'.encode())])

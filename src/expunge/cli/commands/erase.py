@@ -204,13 +204,13 @@ def run_erase(
         if results_path:
             write_results(results_path, user_results)
             text += f"\nWrote the result of each id to {results}."
-        if check_error:
-            raise UnavailableError(
-                f"each line was erased as one id, but the records could not be read ({check_error}) to confirm that no"
-                " line has a second field. Check the list"
-            )
-        searched_chunks = () if record_id or file_options.verbatim_ids else chunks
+        searched_chunks = () if record_id or file_options.verbatim_ids or check_error else chunks
         damaged_ids = [item for chunk in searched_chunks for item in client.find_damaged_ids(chunk.user_ids)]
+    if check_error:  # An exception inside the block would discard the results file.
+        raise UnavailableError(
+            f"each line was erased as one id (erasure {', '.join(info.id for info in infos)}), but the records could"
+            f" not be read ({check_error}) to confirm that no line has a second field. Check the list"
+        )
     lines = [text, f"Cluster: {target}", *([format_damaged_ids(damaged_ids)] if damaged_ids else [])]
     print_result(summary | {"cluster": target, "damaged_ids": damaged_ids}, "\n".join(lines), json)
     return int(bool(damaged_ids) and not dry_run)
