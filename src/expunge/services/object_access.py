@@ -230,12 +230,13 @@ class LocalObjectAccess(BlockingObjectAccess):
             is_reusable = True
             raise
         finally:
-            # `cancel_operations` may have closed it.
-            if is_reusable and buffer in self._buffers:
+            # `cancel_operations` may have closed it. The removal comes first, because `open_pack` may reuse it at once.
+            is_open = buffer in self._buffers
+            self._buffers.discard(buffer)
+            if is_reusable and is_open:
                 self._local_objects.release_buffer(buffer)
             else:
                 buffer.close()
-            self._buffers.discard(buffer)
 
     def _read_object(self, reference: ObjectReference) -> Data:
         data: Data | None = self._local_objects.read_range(get_whole_range(reference))

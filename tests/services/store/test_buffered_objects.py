@@ -199,6 +199,28 @@ async def test_cancellation_frees_the_pack_of_a_job_whose_thread_still_runs(clus
         access.open_pack(KEY)
 
 
+async def test_cancellation_frees_a_buffer_that_was_reused_during_its_release(
+    cluster: StoreCluster, monkeypatch
+) -> None:
+    signature, local_objects, packs = random.Random(4).randbytes(64), open_local_objects(cluster), []
+    access = LocalObjectAccess(cluster.open_objects(), asyncio.get_running_loop(), local_objects, None, True)
+    release_buffer = local_objects.release_buffer
+
+    def release_and_reuse_buffer(buffer: SharedBuffer) -> None:
+        """The job's thread may take the buffer as soon as it is free."""
+        release_buffer(buffer)
+        packs.append(access.open_pack(f"{KEY}-next"))
+
+    monkeypatch.setattr(local_objects, "release_buffer", release_and_reuse_buffer)
+    first_pack = access.open_pack(KEY)
+    first_pack.append(DATA)
+    await asyncio.wrap_future(first_pack.finish())
+    packs[0].append(signature)
+    assert count_shared_buffers(signature) == 1
+    access.cancel_operations()
+    assert count_shared_buffers(signature) == 0
+
+
 async def test_nearly_full_pool_is_flushed_without_the_delay(tmp_path) -> None:
     async with run_buffering_cluster(tmp_path) as cluster:
         await put_pack(cluster, data=DATA * (BUFFER_BYTES // len(DATA) - 1))
