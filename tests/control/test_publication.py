@@ -154,3 +154,17 @@ def test_slowly_loaded_group_waits_a_bounded_time_for_the_last_running_jobs_of_i
     assert predictor.load_models() == 0
     driver.advance_time(publication.MAX_ANNOUNCEMENT_INTERVAL_SECONDS)
     assert predictor.load_models() == 1
+
+
+@pytest.mark.parametrize(("checksum", "is_retrained"), [(1, True), (None, False)])
+def test_complete_wave_of_a_fused_ensemble_is_committed_without_a_slow_prefetch(checksum, is_retrained):
+    driver, predictor, erasure_id = start_wave(4)
+    driver.checksum = checksum
+    announce_group(driver, 1)
+    driver.advance_time(publication.MAX_ANNOUNCEMENT_INTERVAL_SECONDS + 0.01)
+    predictor.load_models()
+    finish_job(driver, 2)
+    assert driver.machine.shards[2].untrained
+    finish_job(driver, 3)
+    predictor.receive_update()
+    assert (driver.get_state(erasure_id) == "retrained") == is_retrained

@@ -11,7 +11,7 @@ from collections.abc import Iterable
 
 from expunge.control.activation import Announcement, PredictorRegistry
 from expunge.control.shards import ShardTransitions
-from expunge.control.state import Attempt, Shard
+from expunge.control.state import Attempt, Erasure, Shard
 from expunge.control.trainers import TrainerPool
 from expunge.control.write_batch import WriteBatch
 from expunge.formats import Voter
@@ -43,6 +43,10 @@ def _awaits_announcement(attempt: Attempt) -> bool:
 
 def _serves_erasure(shard: Shard, attempt: Attempt) -> bool:
     return bool(shard.untrained) and shard.untrained[0].sequence <= attempt.job.snapshot.erasure_sequence
+
+
+def _has_started_all_jobs(erasure: Erasure, retrains: list[tuple[Shard, Attempt]]) -> bool:
+    return sum(shard.untrained[0].sequence <= erasure.sequence for shard, _ in retrains) >= erasure.untrained_count
 
 
 def _compute_interval_seconds(load_seconds: float, is_ingest: bool) -> float:
@@ -98,9 +102,29 @@ class ModelPublisher:
         return Announcement(self.prefetch_number, voters | dict.fromkeys(self._expected_fence_indexes))
 
     def advance_models(self, now: float, unix_time: float) -> None:
+        if self._load_seconds > MAX_INDIVIDUAL_PREFETCH_SECONDS:
+            self._publish_complete_wave(now, unix_time)
         self._publish_loaded_models(now, unix_time)
         if self._announce_models(now) and not self._predictors.list_serving():
             self._publish_loaded_models(now, unix_time)
+
+    def _publish_complete_wave(self, now: float, unix_time: float) -> None:
+        """Commit the rest of a fused ensemble's wave without a prefetch, once its last job has finished.
+
+        The predictors then load one sum, in place of that of the current group and that of the last one. They get it at
+        about the same time, so tokens stall few requests.
+        """
+        retrains = [
+            (shard, attempt) for shard, attempt in self._list_attempts() if shard.is_promoted and shard.is_in_wave
+        ]
+        results = [attempt.result for _, attempt in retrains]
+        if not results or not all(item and (item.model is None or item.model.checksum is not None) for item in results):
+            return
+        oldest = min((shard.untrained[0] for shard, _ in retrains), key=lambda erasure: erasure.sequence)
+        if _has_started_all_jobs(oldest, retrains):
+            for shard, attempt in retrains:
+                if attempt.result is not None and self._write_batch.count_changes() < MAX_ITERATION_CHANGES:
+                    self._transitions.publish_model(shard, attempt, attempt.result, now, unix_time)
 
     def _publish_loaded_models(self, now: float, unix_time: float) -> None:
         if not (announced := [(shard, attempt) for shard, attempt in self._list_attempts() if attempt.prefetch_number]):
@@ -153,7 +177,7 @@ class ModelPublisher:
         if not (erasures := [shard.untrained[0] for shard, attempt in finished if _serves_erasure(shard, attempt)]):
             return now >= due_time
         oldest = min(erasures, key=lambda erasure: erasure.sequence)
-        if sum(shard.untrained[0].sequence <= oldest.sequence for shard, _ in retrains) < oldest.untrained_count:
+        if not _has_started_all_jobs(oldest, retrains):
             return now >= due_time
         # Every remaining job has started. If loads are slow, a group announced now would delay the last one.
         extension_seconds = interval_seconds - MIN_ANNOUNCEMENT_INTERVAL_SECONDS
