@@ -102,6 +102,25 @@ elif ROLE == "controller":
         return commands
 
     Leader.handle_event = trace_event
+elif ROLE == "reducer":
+    from expunge.services.model_reads import ModelReader
+    from expunge.services.reducer.sum_service import SumService
+
+    def trace_coroutine(owner, name):
+        function = getattr(owner, name)
+
+        async def call_function(service, items, *arguments):
+            start_time = time.time()
+            try:
+                return await function(service, items, *arguments)
+            finally:
+                write_event(time=start_time, end=time.time(), event=name, count=len(items))
+
+        setattr(owner, name, call_function)
+
+    trace_coroutine(ModelReader, "read_missing_models")
+    trace_coroutine(SumService, "_compute_partial_sum")
+    trace_coroutine(SumService, "_gather_stripes")
 elif __name__ == "__main__":
     ROLE, trace_file = "cpu", open(f"{os.environ['WAVE_TRACE']}/cpu.jsonl", "a", buffering=1)  # noqa: SIM115
     sample_cpu_time()

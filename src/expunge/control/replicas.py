@@ -36,6 +36,8 @@ class ReplicaLayout:
         # By an ensemble's first shard index: the rankings of its first shards, and how many of them each node owns.
         self._shard_rankings: dict[int, list[tuple[str, ...]]] = defaultdict(list)
         self._shard_counts: dict[int, Counter[str]] = defaultdict(Counter)
+        # The same for the first owner, which sums the shard's model. The largest zone would otherwise have them all.
+        self._first_owner_counts: dict[int, Counter[str]] = defaultdict(Counter)
         self._shard_lock = threading.Lock()
 
     def rank_nodes(self, group: str, live_names: Container[str] | None = None) -> tuple[str, ...]:
@@ -61,10 +63,14 @@ class ReplicaLayout:
         first_index = shard_index - get_local_index(shard_index)
         with self._shard_lock:
             rankings, counts = self._shard_rankings[first_index], self._shard_counts[first_index]
+            first_counts = self._first_owner_counts[first_index]
             for index in range(first_index + len(rankings), shard_index + 1):
                 names = sorted(rank_nodes(get_shard_group(index), self.zones), key=counts.__getitem__)
-                rankings.append(self._spread_owners(names))
-                counts.update(rankings[-1][:REPLICA_COUNT])
+                ranking = self._spread_owners(names)
+                owners = sorted(ranking[:REPLICA_COUNT], key=first_counts.__getitem__)
+                rankings.append((*owners, *ranking[REPLICA_COUNT:]))
+                counts.update(owners)
+                first_counts[owners[0]] += 1
             return rankings[shard_index - first_index]
 
     def _spread_owners(self, names: Sequence[str]) -> tuple[str, ...]:
