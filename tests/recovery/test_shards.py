@@ -6,7 +6,7 @@ import pytest
 
 from expunge.catalog import get_ensemble_id
 from expunge.control.status import create_status
-from expunge.protocol import AcceptRecovery, DeleteEnsemble, PromoteEnsemble
+from expunge.protocol import AcceptRecovery, DeleteEnsemble, PromoteEnsemble, UnreadData
 from expunge.recovery.evidence import LedgerContents, OldState
 from expunge.recovery.shards import ShardCondition
 from tests.control.test_restored_ensembles import create_driver
@@ -40,6 +40,15 @@ def test_intact_and_empty_shards_are_not_copied(driver):
     assert set(plan.shards.conditions.values()) == {ShardCondition.INTACT, ShardCondition.EMPTY}
     execute_plan(driver, evidence)
     assert not +driver.machine.shards.pending_copy_counts and not has_problem(driver)
+
+
+@pytest.mark.parametrize("old_keys", [set(), {"shard-0/0-segment-0"}])
+def test_earlier_restore_causes_copies_only_while_an_object_that_it_could_not_read_exists(driver, old_keys):
+    evidence = collect_evidence(driver)
+    evidence.metadata.unread_data = UnreadData(1, frozenset(), frozenset())
+    inventory = dataclasses.replace(evidence.inventory, readable_keys=evidence.inventory.readable_keys | old_keys)
+    _, plan = plan_restore(dataclasses.replace(evidence, inventory=inventory), put_records_in_first_shards(100, 100))
+    assert plan.shards.find_incomplete_ids() == ({0, 1} if old_keys else set())
 
 
 @pytest.mark.parametrize(

@@ -114,6 +114,9 @@ class _ShardAssessor:
         self._missing_batches = [
             batch for batch in old_state.batches if batch.object.reference.key not in evidence.inventory.readable_keys
         ]
+        # `unread_data` stays in the state for ever. The stores have swept all older objects but the unread ones.
+        unread_end = old_state.unread_data.epoch_start if old_state.unread_data else 0
+        self._has_unread_objects = any(get_attempt_id(key) < unread_end for key in evidence.inventory.readable_keys)
         self.is_metadata_current = _is_metadata_current(evidence)
         self.is_backup_covered = backup is None or (
             self.is_metadata_current
@@ -177,7 +180,7 @@ class _ShardAssessor:
         return (
             not ensemble.is_ready
             or evidence.metadata.shards.pending_copy_counts[ensemble.id] > 0
-            or evidence.metadata.unread_data is not None
+            or self._has_unread_objects
             or evidence.consent.discards_newer_records
             or not (self.is_backup_covered or (backup_ensemble and backup_ensemble.is_ready))
         )
