@@ -22,6 +22,7 @@ async def test_unknown_erasure_is_not_found_only_if_the_ledger_has_the_whole_cha
 
     async with run_store_cluster(tmp_path, 3) as cluster:
         context = SimpleNamespace(leader=SimpleNamespace(call=call_leader), ledger=cluster.open_ledger())
+        context._uncached_ledger = context.ledger
         context.check_ledger = MethodType(GatewayContext.check_ledger, context)
         service = ErasureService(context)
         lookups = asyncio.create_task(service.lookups.process_groups())

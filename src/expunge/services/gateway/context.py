@@ -7,6 +7,7 @@ from expunge.protocol import GetCatalog, GetLedgerHead
 from expunge.services.leader_client import LeaderClient
 from expunge.services.node_ledger import NodeLedger
 from expunge.services.tombstone_follower import TombstoneFollower
+from expunge.storage.ledger import Ledger
 from expunge.storage.ledger_check import find_missing_entry
 from expunge.storage.object_backends import open_object_store
 from expunge.storage.quorum_view import open_quorum_view
@@ -26,7 +27,10 @@ class GatewayContext:
         self.tombstone_key = bytes.fromhex(settings.secrets.tombstone_key)
         self._pool = RpcPool(settings.secrets.internal_token, settings.config.cluster.tls)
         self.leader = LeaderClient(self._pool, settings)
-        self.ledger = NodeLedger(self._pool, open_quorum_view(settings), settings.node)
+        view = open_quorum_view(settings)
+        self.ledger = NodeLedger(self._pool, view, settings.node)
+        # The node's cache may still have entries that the ledger has lost.
+        self._uncached_ledger = Ledger(self._pool, view)
         self.objects = open_object_store(settings, self._pool)
         self.tombstones = TombstoneFollower(self.ledger, self.tombstone_key, settings.node_directory)
 
@@ -41,7 +45,7 @@ class GatewayContext:
 
     async def check_ledger(self) -> None:
         """Raise UnavailableError if the ledger awaits a repair. It may then lack finished erasures."""
-        if head := await find_missing_entry(self.ledger, await self.leader.call(GetLedgerHead())):
+        if head := await find_missing_entry(self._uncached_ledger, await self.leader.call(GetLedgerHead())):
             raise UnavailableError(f"the ledger lacks the entry with sequence={head.sequence}, and awaits its repair")
 
     async def close(self) -> None:
