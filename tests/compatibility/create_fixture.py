@@ -18,6 +18,7 @@ from tests.support.waiting import WAIT_SECONDS
 
 TEXTS = ["word1 word2 word3", "word150 word7"]
 SUPERSEDED_RECORD = create_record("u1", 1, "r1")
+DEFAULT_MODEL_CONFIG = {"ensemble": {"shard_count": 2}, "model": {"name": "subword"}}
 RECEIPT_FILE_NAMES = ["receipt.html", "receipt.json"]
 
 
@@ -28,11 +29,13 @@ def create_fixture(directory: Path) -> None:
             get_settled_digests(client)
             client.ingest([create_record("late", 5), create_record("undated", None)])
             build_ensemble(client, "second")
+            build_ensemble(client, "third", DEFAULT_MODEL_CONFIG)
             client.ingest([SUPERSEDED_RECORD | {"revision": 1, "text": "corrected word7"}])
             erasure = client.erase(["u0"], [{"user_id": "u6", "record_id": "r2"}], wait="purged")
             expected = {"digests": get_settled_digests(client), "scores": client.predict(TEXTS).scores}
-            client.wait_until_settled(WAIT_SECONDS, ensemble="second")
-            expected["second_scores"] = client.predict(TEXTS, ensemble="second").scores
+            for name in ("second", "third"):
+                client.wait_until_settled(WAIT_SECONDS, ensemble=name)
+                expected[f"{name}_scores"] = client.predict(TEXTS, ensemble=name).scores
         connection = ("--data-directory", cluster.data_directory)
         get_json_output("backup", *connection, "--output", directory / "backup")
         (directory / "public-key.pem").write_text(run_expunge("receipt-key", *connection).stdout)

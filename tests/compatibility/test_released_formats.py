@@ -35,8 +35,9 @@ def is_migrated(data_directory: Path) -> bool:
 
 
 @pytest.mark.parametrize("file_name", RECEIPT_FILE_NAMES)
-def test_stored_receipt_that_names_ensembles_verifies(tmp_path, file_name):
-    expected = extract_fixture(2, tmp_path)
+@pytest.mark.parametrize("format_version", [2, 3])
+def test_stored_receipt_that_names_ensembles_verifies(tmp_path, format_version, file_name):
+    expected = extract_fixture(format_version, tmp_path)
     arguments = ("--verify", tmp_path / file_name, "--public-key", tmp_path / "public-key.pem")
     receipt = get_json_output("receipt", *arguments)["receipt"]
     assert (receipt["format_version"], receipt["user_id"]) == (3, "u0")
@@ -44,7 +45,7 @@ def test_stored_receipt_that_names_ensembles_verifies(tmp_path, file_name):
 
 
 @pytest.mark.parametrize("is_restored", [False, True])
-@pytest.mark.parametrize("format_version", [1, 2])
+@pytest.mark.parametrize("format_version", [1, 2, 3])
 def test_stored_cluster_serves_remembers_and_erases(tmp_path, format_version, is_restored):
     expected = extract_fixture(format_version, tmp_path)
     cluster = TemporaryCluster(tmp_path / "data", create_config().removeprefix(MODEL_TABLE), node_count=1)
@@ -57,11 +58,15 @@ def test_stored_cluster_serves_remembers_and_erases(tmp_path, format_version, is
         assert get_settled_digests(client) == expected["digests"]
         assert client.predict(TEXTS).scores == expected["scores"]
         if format_version >= 2:
-            # The stored revision marker keeps the superseded record out of both ensembles.
+            # The stored revision marker keeps the superseded record out of every ensemble.
             client.ingest([SUPERSEDED_RECORD])
             assert get_settled_digests(client) == expected["digests"]
             client.wait_until_settled(WAIT_SECONDS, ensemble="second")
             assert client.predict(TEXTS, ensemble="second").scores == expected["second_scores"]
+        if format_version >= 3:
+            # It has version 2 of subword.
+            client.wait_until_settled(WAIT_SECONDS, ensemble="third")
+            assert client.predict(TEXTS, ensemble="third").scores == expected["third_scores"]
         wait_until(lambda: is_migrated(cluster.data_directory))
         assert client.predict(TEXTS).scores == expected["scores"]
         erasure = client.get_erasure(expected["erasure_id"])
@@ -74,3 +79,6 @@ def test_stored_cluster_serves_remembers_and_erases(tmp_path, format_version, is
             == 2
         )
         assert all(client.audit_shard(index).is_match for index in range(SHARD_COUNT))
+        if format_version >= 3:
+            client.wait_until_settled(WAIT_SECONDS, ensemble="third")
+            assert all(client.audit_shard(index, ensemble="third").is_match for index in range(2))
