@@ -13,6 +13,8 @@ from tests.control.test_restored_ensembles import create_driver
 from tests.support.control import ControlDriver
 from tests.support.recovery import collect_evidence, create_archive, create_backup, execute_plan, plan_restore
 
+OLD_KEY = "shard-0/0-segment-0"
+
 
 def lose_shard(evidence, shard_index):
     lost_keys = evidence.inventory.manifests[shard_index].keys()
@@ -42,13 +44,24 @@ def test_intact_and_empty_shards_are_not_copied(driver):
     assert not +driver.machine.shards.pending_copy_counts and not has_problem(driver)
 
 
-@pytest.mark.parametrize("old_keys", [set(), {"shard-0/0-segment-0"}])
-def test_earlier_restore_causes_copies_only_while_an_object_that_it_could_not_read_exists(driver, old_keys):
+@pytest.mark.parametrize(
+    ("old_keys", "read_disk_ids", "damaged_keys", "incomplete_ids"),
+    [
+        ([], "", [], set()),
+        ([OLD_KEY], "", [], {0, 1}),
+        ([OLD_KEY], "a", [], set()),
+        ([OLD_KEY], "a", [OLD_KEY], {0, 1}),
+    ],
+)
+def test_earlier_restore_causes_copies_only_while_an_object_that_it_could_not_read_exists(
+    driver, old_keys, read_disk_ids, damaged_keys, incomplete_ids
+):
     evidence = collect_evidence(driver)
-    evidence.metadata.unread_data = UnreadData(1, frozenset(), frozenset())
-    inventory = dataclasses.replace(evidence.inventory, readable_keys=evidence.inventory.readable_keys | old_keys)
+    evidence.metadata.unread_data = UnreadData(1, frozenset(read_disk_ids), frozenset(damaged_keys))
+    keys = {*evidence.inventory.readable_keys, *old_keys}
+    inventory = dataclasses.replace(evidence.inventory, readable_keys=keys, disk_ids=frozenset("a"))
     _, plan = plan_restore(dataclasses.replace(evidence, inventory=inventory), put_records_in_first_shards(100, 100))
-    assert plan.shards.find_incomplete_ids() == ({0, 1} if old_keys else set())
+    assert plan.shards.find_incomplete_ids() == incomplete_ids
 
 
 @pytest.mark.parametrize(

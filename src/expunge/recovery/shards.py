@@ -107,6 +107,16 @@ def _is_metadata_current(evidence: Evidence) -> bool:
     )
 
 
+def _has_unread_objects(evidence: Evidence) -> bool:
+    """Return whether the disks may offer an object that an earlier restore could not read. Its marker outlives them."""
+    unread, inventory = evidence.metadata.unread_data, evidence.inventory
+    if unread is None:
+        return False
+    if inventory.disk_ids <= unread.read_disk_ids:
+        return not unread.damaged_keys.isdisjoint(inventory.readable_keys)
+    return any(get_attempt_id(key) < unread.epoch_start for key in inventory.readable_keys)
+
+
 class _ShardAssessor:
     def __init__(self, evidence: Evidence) -> None:
         self._evidence = evidence
@@ -114,9 +124,7 @@ class _ShardAssessor:
         self._missing_batches = [
             batch for batch in old_state.batches if batch.object.reference.key not in evidence.inventory.readable_keys
         ]
-        # `unread_data` stays in the state for ever. The stores have swept all older objects but the unread ones.
-        unread_end = old_state.unread_data.epoch_start if old_state.unread_data else 0
-        self._has_unread_objects = any(get_attempt_id(key) < unread_end for key in evidence.inventory.readable_keys)
+        self._has_unread_objects = _has_unread_objects(evidence)
         self.is_metadata_current = _is_metadata_current(evidence)
         self.is_backup_covered = backup is None or (
             self.is_metadata_current
