@@ -130,6 +130,7 @@ iteration, individual erasure and ingest job.
 
 - [The deterministic simulation](simulation.md)
 - [What the fault harness found](fault-harness-findings.md)
+- [Damage and slow faults in the harness](damage-and-slow-faults.md)
 - [Operator faults in the fault harness](operator-faults.md)
 - [The independent check of the promises](promise-check.md)
 - [Review against etcd, S3, HTTP and the Open Inference Protocol](protocol-review.md)
