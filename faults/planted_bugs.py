@@ -72,10 +72,6 @@ def _skip_write(write: Function) -> Function:
     return lambda *arguments: asyncio.sleep(0)
 
 
-def _do_nothing(function: Function) -> Function:
-    return lambda *arguments: None
-
-
 PLANTED_BUGS = {
     "lost_archive": PlantedBug("P1", "storage.ledger:Ledger.put_erasures", _skip_write, "archived_erasure"),
     "fence_keeps_voter": PlantedBug(
@@ -96,5 +92,5 @@ PLANTED_BUGS = {
     "checkpoint_by_position": PlantedBug("P7", "training.checkpoints:CheckpointChain.append_key", _ignore_slice_digest),
     "lost_record": PlantedBug("P7", "services.gateway.ingest:Ingestor._write_batch", _drop_last_row),
     "unswept_checkpoints": PlantedBug("P8", "services.store.directory:ObjectDirectory.delete", _keep_checkpoints),
-    "uncleared_buffers": PlantedBug("P8", "services.store.buffer_pool:Buffer.clear", _do_nothing),
+    "unswept_buffers": PlantedBug("P8", "services.store.directory:ObjectDirectory._release_buffers", _skip_write),
 }

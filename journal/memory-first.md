@@ -72,10 +72,11 @@ searched: nothing clears the copies that a read or a message leaves in the heap.
 
 | Clearing removed | Found by |
 |---|---|
-| In the store | The model's bytes. The checkpoint's bytes were gone in that run, presumably because a later job had reused the block. The fault harness also finds it, as the planted bug `uncleared_buffers`. |
+| In the store | The model's bytes. The checkpoint's bytes were gone in that run, presumably because a later job had reused the block. The fault harness found it in one run of two. |
 | In the trainer | The check that an idle trainer's buffers hold only zeros. The user's own bytes were gone here too. |
 
-So a search for one signature is not enough where memory is reused.
+So a search can miss a block that was freed without being cleared, because the next object overwrites it. The harness's planted bug,
+`unswept_buffers`, therefore neither clears nor frees its blocks, and the stores' own tests check that every free block is zero.
 
 The write delay also exposed a false alarm. Repair reported a model's third copy as missing in the pass before it pulled it, so a quiet
 cluster had missing copies 20 s after a job. A model now counts as missing only after twice the delay.
