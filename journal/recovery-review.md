@@ -42,8 +42,30 @@ it means true. A moderator's `action` that holds only `remove` is still refused,
 - The random histories had stopped sending undated corrections under retention, because their model could not give them a date. It now
   computes the date, and each round sends ten, across restores, promotions and rollbacks.
 - The harness's check of null counts is byte for byte that from before it was loosened, and it interrupts every kind of restore again.
-- The test of a stored learner passes on 0.2.0 with etcd 3.4.23. It can fail only with 3.5.1 to 3.5.19.
-- No test runs the PyTorch example on torch 2.8.
+
+A second pass ran the tests that had never been seen to fail on 0.2.0. Each fails there, and passes now.
+
+| Test | On 0.2.0 |
+|---|---|
+| `test_node_that_joins_beside_a_lost_member_is_stored_as_a_voter` | A learner stays stored with Debian's etcd 3.5.16. With 3.4.23 the test passes, so it guards nothing there. |
+| `test_pytorch_model_conforms_and_learns` | `BufferError` with torch 2.8.0. `scripts/check-examples` installs a later torch. |
+| `test_rewrite_gives_a_model_of_the_first_release_its_checksum`, and the stored cluster of format 1 | The rewrite returns no model, and the objects are never migrated. |
+| `test_alert_rules_pass_promtool` | An unreachable archive is only a warning, and an old backup raises nothing. |
+| `test_time_of_the_last_backup_is_a_metric_that_survives_a_restart` | There is no such metric. |
+| `test_unreadable_file_is_reported_until_it_is_removed_and_repaired` (new) | No `archive_damaged`. |
+| `tests/system/test_stalled_disk.py` (new) | A prediction hangs while the leader's ext4 is frozen. |
+
+On one machine, a slow disk did not reproduce the outage of every predictor that 0.2.0 had on 16. With one node of three frozen, for 9 s
+or in periods of 0.8 or 2.5 s, that node's predictor failed in all nine trials, and the two others in none. The new code failed no
+prediction in the same nine. With one node's objects behind `bindfs` at 10 to 100 kB/s, on three and on five nodes, 0.2.0 failed none in six
+waves. So the test of a committed version that nobody can load still deletes the models.
+
+## Reading the fixes
+
+| Fault | Fix |
+|---|---|
+| When the check of a list failed, `erase --file --results` erased the users, but discarded the results file and did not name the erasure. | The error is raised after the file is complete, and has the id. |
+| A trainer's buffer was returned to the free list before it left the set of open ones. A job that took it in between kept it after a cancellation. | It leaves the set first. |
 
 ## What held
 
