@@ -36,6 +36,7 @@ predictors, and it excuses every predictor during a change of the quorum or a re
    fault. Our second, the deletion of an ensemble that followed, did not fit the times. A log of the plan's inputs showed the cause: the marker of unread data,
    which an earlier restore had left, stays for ever, and any marker meant "this ensemble may lack records". The first fix asked whether an older
    object still exists, which is also true when a restore is repeated before the next start. The second asks whether one is unread.
+   Seed 2020 then passed. Seed 2008 has not been repeated since.
 4. **The harness's probe of the grantors was refused** after a change of their rules, so the first starts of seeds 2014 and 2015 injected no fault.
 
 When a shard really is lost and another ensemble refills it, the erasures of those seconds still get null counts, and the checker would report that.
@@ -45,7 +46,7 @@ When a shard really is lost and another ensemble refills it, the erasures of tho
 `python -m faults --seed SEED ARGUMENTS`, up to three at once, on 32 cores at a load average of 35 to 130. A plus sign marks uncommitted
 changes. Seeds 2002 to 2005 ran without the check of each predictor. The commits differ, because the product changed throughout.
 
-The clean runs had 248 damage faults, 84 operator faults, 168 slow ones and 140 others. All runs together had 301, 144, 168 and 197.
+The clean runs had 248 damage faults, 98 operator faults, 168 slow ones and 151 others. All runs together had 301, 158, 168 and 208.
 
 | Seed | Commit | Damage | Operator | Slow | Other | Result | Arguments |
 |---|---|---|---|---|---|---|---|
@@ -70,3 +71,6 @@ The clean runs had 248 damage faults, 84 operator faults, 168 slow ones and 140 
 | 2018 | 63efbeb | 3 | 9 | 0 | 5 | Clean (forced interruptions) | `--fault-count 8 --operator-fault-count 9 --ensembles --kinds restore_cluster replace_ensemble damage_new_objects` |
 | 2019 | 63efbeb | 14 | 4 | 21 | 11 | Clean | `--fault-count 45 --operator-fault-count 5 --aggregation count_weighted --kinds damage slow operator kill_at_crash_point cut_node_power` |
 | 2020 | 9a161e8+ | 0 | 6 | 0 | 4 | Finding 3, after its first fix | `--fault-count 4 --operator-fault-count 6 --ensembles --kinds restore_cluster lose_metadata replace_ensemble` |
+| 2021 | 7f06cdd | 0 | 5 | 0 | 4 | Clean | `--fault-count 4 --operator-fault-count 5 --ensembles --kinds restore_cluster lose_most_disks replace_ensemble` |
+| 2022 | 10312ab | 0 | 3 | 0 | 3 | Clean (forced interruptions) | `--fault-count 3 --operator-fault-count 3 --ensembles --kinds restore_cluster lose_metadata replace_ensemble` |
+| 2020 | 10312ab | 0 | 6 | 0 | 4 | Clean | `--fault-count 4 --operator-fault-count 6 --ensembles --kinds restore_cluster lose_metadata replace_ensemble` |
