@@ -31,6 +31,7 @@ from expunge.protocol import ShardReferences
 from expunge.services import model_reads
 from expunge.services.reducer import server, sum_service
 from expunge.services.reducer.server import Reducer
+from expunge.services.reducer.sum_service import SumService
 from expunge.services.sums import reducer_client
 from expunge.services.sums.protocol import GetSum, SumModels
 from expunge.services.sums.stripes import StripeLayout, encode_stripe
@@ -287,12 +288,11 @@ async def test_overload_that_makes_every_call_late_reads_no_model_twice_on_a_nod
     assert (max(reads.values()), max(peak_counts.values())) == (1, 2)
 
 
-@pytest.mark.parametrize("degraded_count", [3, 5])
-async def test_models_stay_with_their_owners_however_many_nodes_are_degraded(shards, monkeypatch, degraded_count):
+async def test_models_stay_with_their_owners_while_most_nodes_are_degraded(shards, monkeypatch):
     disable_timeouts(monkeypatch)
     monkeypatch.setattr("expunge.transport.peer_table.MIN_AVOIDANCE_SECONDS", 600)
     ranking, reads = shards.cluster.rank_indexes(shards.voters[0].reference.key), []
-    for pool, index in itertools.product(shards.pools.values(), ranking[:degraded_count]):
+    for pool, index in itertools.product(shards.pools.values(), ranking[:5]):
         pool.peers.report_degraded(shards.cluster.nodes[index], "reducer")
 
     async def record_read(node_name, key):
@@ -301,6 +301,23 @@ async def test_models_stay_with_their_owners_however_many_nodes_are_degraded(sha
     intercept_reads(monkeypatch, record_read)
     await shards.check_sums()
     assert reads == [True] * SHARD_COUNT
+
+
+async def test_reducers_that_avoid_different_nodes_ask_for_the_same_partial_sums(shards, monkeypatch):
+    disable_timeouts(monkeypatch)
+    monkeypatch.setattr("expunge.transport.peer_table.MIN_AVOIDANCE_SECONDS", 600)
+    for index, pool in enumerate(shards.pools.values()):
+        for offset in (1, 2):
+            pool.peers.report_degraded(shards.cluster.nodes[(index + offset) % STORE_COUNT], "reducer")
+    voter_sets, compute_partial_sum = set(), SumService._compute_partial_sum
+
+    async def record_voters(service, models, stripe_count):
+        voter_sets.add(frozenset(models))
+        return await compute_partial_sum(service, models, stripe_count)
+
+    monkeypatch.setattr(SumService, "_compute_partial_sum", record_voters)
+    await shards.check_sums()
+    assert sum(map(len, voter_sets)) == SHARD_COUNT
 
 
 async def test_next_sum_reads_only_the_changed_models_and_calls_only_their_owners(shards, monkeypatch):

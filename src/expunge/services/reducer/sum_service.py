@@ -8,11 +8,12 @@ P8: a sum is tainted like its models. It is never written to a disk, and leaves 
 
 import asyncio
 import logging
-from collections.abc import Iterator, Mapping
+from collections import defaultdict
+from collections.abc import Iterator, Mapping, Sequence
 from typing import Any, NamedTuple
 
 from expunge.config import NodeConfig
-from expunge.control.replicas import get_placement_group
+from expunge.control.replicas import REPLICA_COUNT, get_placement_group
 from expunge.errors import UnavailableError, UnreadableModelsError
 from expunge.formats import Voter
 from expunge.models.fused_ensemble import Fusion
@@ -70,7 +71,9 @@ class SumService:
         # The inputs of `_stripes`. A node whose voters have not changed is not called again.
         self._partial_stripes: ResultCache[StripeId, Stripe] = ResultCache(0, 0)
         # By the id of stripe 0.
-        self._partial_sums: ResultCache[StripeId, _SplitSum] = ResultCache(CACHED_VERSION_COUNT, MAX_REDUCTION_COUNT)
+        self._partial_sums: ResultCache[StripeId, _SplitSum] = ResultCache(
+            CACHED_VERSION_COUNT * REPLICA_COUNT, MAX_REDUCTION_COUNT
+        )
         self._caches: list[ResultCache[Any, Any]] = [
             self._sums,
             self._stripes,
@@ -140,12 +143,42 @@ class SumService:
                 stripe = self._partial_stripes.store_result(partial_id, await self._decode_stripe(encoded, partial_id))
             return stripe
 
+        async def fetch_partial_stripes(node: NodeConfig, voter_sets: frozenset[VoterSet]) -> list[Stripe]:
+            unreadable_keys: list[str] = []
+
+            async def fetch_if_readable(voters: VoterSet) -> Stripe | None:
+                try:
+                    return await fetch_partial_stripe(node, voters)
+                except UnreadableModelsError as error:
+                    unreadable_keys.extend(error.list_keys())
+                    return None
+
+            stripes = await asyncio.gather(*map(fetch_if_readable, voter_sets))
+            if unreadable_keys:
+                raise UnreadableModelsError.from_keys(unreadable_keys)
+            return [stripe for stripe in stripes if stripe is not None]
+
         self._partial_stripes.max_result_count = CACHED_VERSION_COUNT * len(self._reducers.nodes)
         voters = stripe_id.voters
-        rankings = {voter: self._reducers.rank_reducers(get_placement_group(voter.reference.key)) for voter in voters}
-        parts = await self._reducers.distribute_items(rankings, fetch_partial_stripe, CallLevel.SUM_MODELS, voters)
+        rankings = self._partition_voters(voters)
+        results = await self._reducers.distribute_items(rankings, fetch_partial_stripes, CallLevel.SUM_MODELS, voters)
+        parts = [stripe for stripes in results for stripe in stripes]
         byte_count = self._layout.sum_bytes * len(parts) // stripe_id.count
         return await self._encode_stripe(await run_arithmetic(byte_count, add_stripes, parts))
+
+    def _partition_voters(self, voters: VoterSet) -> dict[VoterSet, Sequence[str]]:
+        """Return the voters of each first owner, with the ranking of the reducers that may sum them.
+
+        A set moves as a whole. If its voters went to their other owners, then reducers that avoid different nodes
+        would each ask for different sums, and that work would make more nodes late (journal/striped-sums.md).
+        """
+        voters_by_owner = defaultdict(list)
+        for voter in voters:
+            voters_by_owner[self._reducers.rank_reducers(get_placement_group(voter.reference.key))[0]].append(voter)
+        return {
+            frozenset(owned_voters): self._reducers.rank_reducers(f"models-{name}", name)
+            for name, owned_voters in voters_by_owner.items()
+        }
 
     async def _get_own_stripe(self, stripe_id: StripeId) -> Stripe:
         key = StripeId(stripe_id.voters, 0, stripe_id.count)

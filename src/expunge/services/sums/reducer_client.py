@@ -127,8 +127,8 @@ class _Distribution(Generic[Item, Result]):
             _cancel_tasks(calls.values())
 
     def _assign_items(self, rankings: Mapping[Item, Sequence[str]], owner_count: int) -> dict[str, frozenset[Item]]:
-        """Work must not pile up on few nodes. So it leaves the owners only if they have failed, and a degraded node
-        only while those are a minority.
+        """Work must not pile up on few nodes. So it leaves a degraded node only while those are a minority, and it
+        goes to the first nodes of its ranking even if a caller with a slow link takes nearly all for failed.
         """
         states = {name: self._pool.peers.get_state(node, "reducer") for name, node in self._nodes.items()}
         if 2 * sum(state is not PeerState.HEALTHY for state in states.values()) > len(states):
@@ -138,7 +138,7 @@ class _Distribution(Generic[Item, Result]):
             if states[name := names[0]] is not PeerState.HEALTHY:
                 name = min(names[:owner_count], key=states.__getitem__)
             if states[name] is PeerState.FAILED:
-                name = min(names, key=states.__getitem__)
+                name = min(names[: REPLICA_COUNT + 1], key=states.__getitem__)
             assignments[name].append(item)
         return {name: frozenset(items) for name, items in assignments.items()}
 
