@@ -92,3 +92,12 @@ async def test_purge_step_waits_for_a_burst_of_small_writes(tmp_path, monkeypatc
     assert await purge_step
     await asyncio.gather(*small_writes)
     scheduler.close()
+
+
+def test_rate_recovers_from_a_slow_period_although_congestion_recurs():
+    controller = RateController()
+    simulate_disk(controller, 125e6, 100)
+    simulate_disk(controller, 5e6, 400)
+    for index in range(400):
+        controller.record_window(min(controller.bytes_per_second, 125e6), WINDOW_SECONDS, is_congested=index % 10 == 0)
+    assert controller.bytes_per_second > 40e6

@@ -36,6 +36,8 @@ _PROBE_INTERVAL_SECONDS = 0.025
 _PROBE_DATA = bytes(4096)
 # A probe shows congestion if it takes this much longer than twice the fastest one. Waits for the GIL are shorter.
 _CONGESTION_MARGIN_SECONDS = 0.015
+# A window is congested if such probes took this share of it. A busy process alone causes one now and then.
+_CONGESTED_TIME_SHARE = 0.1
 # The rate changes after this much time in which a step was waiting or running.
 _WINDOW_SECONDS = 0.5
 # The rate reacts within seconds, which is the length of a wave. So while this many small writes are in progress, each
@@ -57,13 +59,16 @@ class RateController:
     PEAK_HALF_LIFE_SECONDS = 30
     # A window that contains a stall has almost no throughput. At that rate, the next step would last as long again.
     MIN_CONGESTION_THROUGHPUT = 1024**2
+    # Below half of the best throughput so far, the rate grows by at least this factor in a second. Congestion every few
+    # seconds would otherwise lower it for ever.
+    MIN_GROWTH_FACTOR = 1.15
     SPEED_WINDOW_COUNT = 5
 
     def __init__(self) -> None:
         self.bytes_per_second = math.inf
         self._congestion_throughput = math.inf
         self._uncongested_seconds = 0.0
-        self._peak_throughput = 0.0
+        self._peak_throughput = self._best_throughput = 0.0
         self._recent_throughputs: deque[float] = deque(maxlen=self.SPEED_WINDOW_COUNT)
 
     def estimate_disk_speed(self) -> float | None:
@@ -74,11 +79,15 @@ class RateController:
         """`throughput` is in bytes per second, over `seconds` in which bulk I/O was waiting or running."""
         self._recent_throughputs.append(throughput)
         self._peak_throughput = max(throughput, self._peak_throughput * 0.5 ** (seconds / self.PEAK_HALF_LIFE_SECONDS))
+        self._best_throughput = max(self._best_throughput, throughput)
         if is_congested:
             self._congestion_throughput, self._uncongested_seconds = max(throughput, self.MIN_CONGESTION_THROUGHPUT), 0
         elif self.bytes_per_second < 2 * throughput:  # A rate that limits nothing has not been tested.
             self._uncongested_seconds += seconds
         growth = self.PLATEAU_SHARE + self.BACKOFF_SHARE * (self._uncongested_seconds / self.RECOVERY_SECONDS - 1) ** 3
+        if 2 * self._congestion_throughput < self._best_throughput:
+            lowest_share = self.PLATEAU_SHARE - self.BACKOFF_SHARE
+            growth = max(growth, lowest_share * self.MIN_GROWTH_FACTOR ** min(self._uncongested_seconds, 60))
         self.bytes_per_second = max(self._congestion_throughput * growth, self.MIN_PEAK_SHARE * self._peak_throughput)
 
 
@@ -184,7 +193,7 @@ class IoScheduler:
     def _probe_disk(self) -> None:
         """Probe only while steps are active, so that an idle node writes nothing."""
         idle_seconds = min(self._time_probe() for _ in range(3))
-        is_congested = False
+        congested_seconds = 0.0
         while self._is_paced:
             self._is_active.wait()
             time.sleep(_PROBE_INTERVAL_SECONDS)
@@ -195,13 +204,15 @@ class IoScheduler:
                     continue
             if math.isfinite(seconds := self._time_probe()):
                 idle_seconds = min(idle_seconds, seconds)
-                is_congested |= seconds > 2 * idle_seconds + _CONGESTION_MARGIN_SECONDS
+                if seconds > 2 * idle_seconds + _CONGESTION_MARGIN_SECONDS:
+                    congested_seconds += seconds
             with self._condition:
                 self._count_active_steps(0)
                 if self._window_seconds >= _WINDOW_SECONDS and self._window_bytes:
                     throughput = self._window_bytes / self._window_seconds
+                    is_congested = congested_seconds > _CONGESTED_TIME_SHARE * self._window_seconds
                     self.controller.record_window(throughput, self._window_seconds, is_congested)
-                    self._window_seconds, self._window_bytes, is_congested = 0, 0, False
+                    self._window_seconds, self._window_bytes, congested_seconds = 0, 0, 0
 
     def _time_probe(self) -> float:
         """Return the duration of a small synced write, or infinity if it fails."""
