@@ -26,6 +26,8 @@ from expunge.transport.rpc import RpcPool
 
 # The I/O scheduler makes the last three classes wait, and a further copy would only add to the load on the disks.
 _HEDGE_SECONDS = {IoClass.INGEST: 0.5, IoClass.MODEL: 0.25, IoClass.REPAIR: 5, IoClass.PURGE: 5, IoClass.BACKGROUND: 5}
+# Larger writes of records are those of an import, which saturates every disk. Hedging them early would add copies.
+_MAX_URGENT_BYTES = 1024**2
 # Third copies continue after `put` returns. Beyond this total they are left to repair.
 _MAX_BACKGROUND_BYTES = 256 * 1024**2
 
@@ -70,7 +72,8 @@ class ReplicatedObjectStore(ObjectClient):
         healthy_count = len({layout.get_write_domain(node.name) for node in nodes})
         required_count, written_domains = compute_quorum_size(len(self._nodes)), set[str]()
         initial_count = max(required_count, min(healthy_count, REPLICA_COUNT))
-        hedge_seconds = _HEDGE_SECONDS[io_class] + size / EXPECTED_BYTES_PER_SECOND
+        is_bulk = io_class is IoClass.INGEST and size > _MAX_URGENT_BYTES
+        hedge_seconds = _HEDGE_SECONDS[IoClass.BACKGROUND if is_bulk else io_class] + size / EXPECTED_BYTES_PER_SECOND
         if io_class is IoClass.MODEL:
             owners = self._prefer_own_node(nodes)[:REPLICA_COUNT]
             nodes, initial_count = self._pool.peers.sort_nodes(owners, "store") + nodes[REPLICA_COUNT:], required_count

@@ -13,7 +13,8 @@ from expunge.training.objects import Data
 
 _MAX_GROUP_BYTES = 4 * 1024**2
 _MAX_GROUP_OBJECTS = 64
-_MAX_PENDING_GROUPS = 8
+# With more, the first jobs after an import queue more on a standard volume than it writes before they time out.
+_MAX_PENDING_GROUPS = 3
 
 
 class DurableWrites:

@@ -1,6 +1,7 @@
 """Several objects in one call."""
 
 import asyncio
+import dataclasses
 import random
 import threading
 
@@ -14,7 +15,7 @@ from expunge.storage.io_classes import IoClass
 from expunge.storage.object_protocol import ObjectGroup
 from expunge.storage.objects import compute_digest
 from tests.support.in_memory_shard import InMemoryShard, create_record
-from tests.support.store_cluster import StoreCluster
+from tests.support.store_cluster import FAST_OPTIONS, StoreCluster, run_store_cluster
 from tests.support.waiting import wait_until_async
 
 
@@ -97,3 +98,23 @@ async def test_stalled_writes_of_a_build_delay_neither_a_model_nor_ingest(cluste
     finally:
         may_finish.set()
         await build_writes
+
+
+async def test_store_refuses_bulk_writes_that_its_disk_cannot_keep_up_with(tmp_path, monkeypatch) -> None:
+    is_writing, may_continue, write_files = threading.Event(), threading.Event(), file_groups.FileGroups.write_files
+
+    def stall_write(*arguments) -> None:
+        is_writing.set()
+        may_continue.wait(60)
+        write_files(*arguments)
+
+    async with run_store_cluster(tmp_path, 1, dataclasses.replace(FAST_OPTIONS, queued_write_bytes=1)) as cluster:
+        monkeypatch.setattr(file_groups.FileGroups, "write_files", stall_write)
+        objects, second_group = cluster.open_objects(), create_group("shard-0/1-c", "shard-0/1-d")
+        first_write = asyncio.create_task(objects.put_group(create_group("shard-0/1-a", "shard-0/1-b"), IoClass.PURGE))
+        await wait_until_async(is_writing.is_set)
+        with pytest.raises(UnavailableError, match="is behind"):
+            await objects.put_group(second_group, IoClass.PURGE)
+        may_continue.set()
+        await first_write
+        await objects.put_group(second_group, IoClass.PURGE)

@@ -4,16 +4,18 @@ import asyncio
 import itertools
 import os
 import weakref
+from collections import Counter
 from collections.abc import Callable
 from typing import Any
 
 from expunge.data.object_kinds import ObjectKind, get_object_kind
-from expunge.errors import AttemptClosedError, InvalidInputError, NotFoundError, ObjectUnavailableError
+from expunge.errors import AttemptClosedError, InvalidInputError, NotFoundError, ObjectUnavailableError, OverloadedError
 from expunge.formats import ObjectReference
 from expunge.protocol import Request
 from expunge.services.readiness import Readiness
 from expunge.services.store.buffer_pool import Buffer
 from expunge.services.store.directory import ObjectDirectory
+from expunge.services.store.options import StoreOptions
 from expunge.storage.io_classes import IoClass
 from expunge.storage.object_client import ObjectLostError
 from expunge.storage.object_inventory import InspectObjects, ObjectInventory, create_inventory
@@ -32,18 +34,25 @@ from expunge.transport.rpc import Handler
 
 class ObjectService:
     def __init__(
-        self, node_name: str, directory: ObjectDirectory, objects: ObjectStore, record_lost_key: Callable[[str], None]
+        self,
+        node_name: str,
+        directory: ObjectDirectory,
+        objects: ObjectStore,
+        record_lost_key: Callable[[str], None],
+        options: StoreOptions,
     ) -> None:
         self.is_swept = Readiness(f"the store of {node_name} has not finished its first sweep")
         self._node_name = node_name
         self._directory = directory
         self._objects = objects
         self._record_lost_key = record_lost_key
+        self._max_queued_bytes = max(options.queued_write_bytes, options.buffer_bytes // 2)
+        self._queued_bytes: Counter[IoClass] = Counter()
         self._cache_locks: weakref.WeakValueDictionary[str, asyncio.Lock] = weakref.WeakValueDictionary()
 
     def get_handlers(self) -> dict[type[Request[Any]], Handler]:
         return {
-            WriteObjects: self._write_objects,
+            WriteObjects: self._admit_write,
             CopySharedBuffer: self._copy_shared_buffer,
             ObjectRange: self._read_range,
             CacheObject: self._cache_object,
@@ -55,6 +64,16 @@ class ObjectService:
     async def _inspect_objects(self, request: InspectObjects) -> ObjectInventory:
         await self._directory.is_indexed.wait()
         return create_inventory(request, {key for sizes in self._directory.sizes.values() for key in sizes})
+
+    async def _admit_write(self, request: WriteObjects) -> None:
+        if (queued_bytes := self._queued_bytes[request.io_class]) >= self._max_queued_bytes:
+            raise OverloadedError(f"the disk of {self._node_name} is behind: {queued_bytes=}")
+        size = sum(reference.size for reference in request.references)
+        self._queued_bytes[request.io_class] += size
+        try:
+            await self._write_objects(request)
+        finally:
+            self._queued_bytes[request.io_class] -= size
 
     async def _write_objects(self, request: WriteObjects) -> None:
         await self.is_swept.wait()

@@ -17,6 +17,9 @@ class StoreOptions:
     # They are written after this long. New records replace a shard's model and last checkpoint sooner, and an object
     # that has been replaced is never written.
     write_delay_seconds: float = 20
+    # A write is refused while this much of its class waits for the disk, or half of `buffer_bytes` if that is more.
+    # Writers wait for two copies only, so the third would fill the memory of a node whose disk is slow.
+    queued_write_bytes: int = 512 * 1024**2
     # An object is pulled only after it has been missing for one interval, since its third copy may be in flight.
     repair_interval_seconds: float = 1
     # After an owner has been unreachable for this long, the next node in rank holds its copies.
