@@ -60,3 +60,46 @@ Then its 1,024 jobs, which each read 700 ranges of batches, failed in a second l
 and a ping that timed out after 0.5 s discarded its connection. About 130 processes pinged each store, which then spent its one
 thread on TLS handshakes. Hedging by the recent reads' duration, and only among the owners first, was not enough: 220 shards had trained
 when I stopped it. Once a connection was kept through 3 s of silence, 400 shards trained in 28 s. Six machines had shown neither overload.
+
+On capped disks there was a third. The 128 first jobs each kept 8 groups of 4 MB in flight, which is 7 s of every disk. A write was hedged on another
+node every 0.6 s, so the stores queued 7 to 10 GB each, and writes timed out. Large writes are now hedged after 5 s, a job keeps 3 groups in flight, and a store
+refuses writes beyond a bounded queue. The three changes were not separated.
+
+An import needs room for its batches and its segments at once, about 23 GB on each node. One attempt filled disks with 25 GB free, and failed.
+
+## Steps on 16 machines
+
+Uniform waves under the full load. The cluster was restarted between rows, and the hosts' speed varied, so a difference under 0.5 s is noise.
+
+| State | Recovery, s | What the trace showed |
+|---|---|---|
+| 8 slots, first wave after the import, with repair running | 5.9 | Three nodes waited 170 to 440 ms a job for segments |
+| The next wave, once purged | 3.9 | Jobs end at 3.0 s. 171,239 predictions took over 1 s, because **the one load machine's tunnel was saturated**. From five machines, none did. |
+| Two waves 20 s apart | 4.2; **18.9** | Each shard's rewrite was 15 s overdue, and went before its retrain |
+| A wave of short jobs goes before rewrites; bulk I/O waits for bursts of small writes. Five waves, 30 s apart | 5.3, 6.5, 6.2, 5.3, 5.0 | Commits of 100 to 400 ms during the purge. After 3 s the last jobs left their data, and read for 1 s. |
+| The I/O rate levels off at 90%; no checkpoint is flushed in a wave; locality for 10 s. Three waves | 4.6, 5.4, 4.9 | A quiet acknowledgment during a purge fell from 210-510 to 170-180 ms. Two groups in a row took 0.5 to 0.9 s each after the last job. |
+| The rest of a wave is committed without a prefetch | 4.7, 4.9, 3.8 | The one remaining sum took up to 0.95 s. **Six reducers summed 170 models each, and ten summed none.** |
+| First owners balanced over the zones | 4.0 | Jobs end at 3.4 s, and the version is served 0.55 s later |
+
+The first owner was always in the zone with six nodes, because a shard's owners were sorted by how many shards they had. I had blamed the
+order of announcements for the slow tail, and changed that first. Its gain by itself is therefore not known.
+
+**What is in the way of 3 s.** The jobs are bound by the CPUs: under 1 of 8 is idle. A job takes 150 ms of CPU: 92 for the kernel, against 57 on a
+quiet core, 39 to read and match 44 MB, and 13 for checkpoints. A node runs about 69, since the first ones restart for the wave's later requests. That is 10.4 s of CPU,
+and the trainers get about 3.7 CPUs. The stores take 0.75, predictors 0.5, reducers 0.35, the tunnel 0.8 and other tenants 0.2; about 1 is not attributed.
+The roofline assumed 6.5 CPUs for jobs, so it was too optimistic. Not tried: mapping the segments, letting the store adopt the trainer's buffer without a copy,
+and holding the first jobs for the wave's other requests.
+
+## Faults during a wave
+
+Two of them left the cluster slow after they had ended.
+
+- **A link of 20 Mbit/s.** The wave took 34 s, and the next two 38 and 33 s with the link restored. At times nine predictors refused requests, although retries
+  on the others all succeeded. Each of 16 reducers moved the models of the nodes that it avoided to their next owners, so each asked every node for another
+  partial sum. That work made more nodes late. The slow node took nearly all others for failed, and asked one for all 1,024 models. A node's models now move to one
+  substitute as a whole, so there are 16 partial sums for a version whatever the reducers think of each other.
+- **A disk at 5 MiB/s.** Five minutes after it was fast again, its store wrote 2.4 MB/s and held 14 GB of third copies. By my reading, one slow probe marked a
+  whole window as congested, and each such window lowered the rate again. Slow probes must now take a tenth of a window, and a rate far below the
+  best one grows by 15% a second.
+
+Waves every 40 s outrun the purge. After 300 s the overdue rewrites go first, as intended, and such a wave took 54 s.

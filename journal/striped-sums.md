@@ -18,7 +18,8 @@ and the metrics were counted in a mapped file.
 ## Decision
 
 A sum is a reduce-scatter and an all-gather over up to 16 stripes. Each owner sums its own models, each reducer adds one stripe of all
-those partial sums, and each reducer collects the stripes for its node's predictors.
+those partial sums, and each reducer collects the stripes for its node's predictors. The models of an avoided node go to one
+substitute as a whole, because [spreading them over their next owners](production-wave.md#faults-during-a-wave) caused a lasting overload.
 
 The reason was robustness before speed. In a tree, a caller cannot tell a slow child from a slow grandchild, nor either from an
 overload, and hedging on a fixed delay had once stopped a whole cluster. Here every caller makes up to 16 equal calls at once, so a
