@@ -128,7 +128,8 @@ class _Distribution(Generic[Item, Result]):
 
     def _assign_items(self, rankings: Mapping[Item, Sequence[str]], owner_count: int) -> dict[str, frozenset[Item]]:
         """Work must not pile up on few nodes. So it leaves a degraded node only while those are a minority, and it
-        goes to the first nodes of its ranking even if a caller with a slow link takes nearly all for failed.
+        goes to the first nodes of its ranking even if a caller with a slow link takes nearly all for failed. Only the
+        last round, which has an `owner_count` of 1, may select any node.
         """
         states = {name: self._pool.peers.get_state(node, "reducer") for name, node in self._nodes.items()}
         if 2 * sum(state is not PeerState.HEALTHY for state in states.values()) > len(states):
@@ -138,7 +139,7 @@ class _Distribution(Generic[Item, Result]):
             if states[name := names[0]] is not PeerState.HEALTHY:
                 name = min(names[:owner_count], key=states.__getitem__)
             if states[name] is PeerState.FAILED:
-                name = min(names[: REPLICA_COUNT + 1], key=states.__getitem__)
+                name = min(names if owner_count == 1 else names[: REPLICA_COUNT + 1], key=states.__getitem__)
             assignments[name].append(item)
         return {name: frozenset(items) for name, items in assignments.items()}
 
