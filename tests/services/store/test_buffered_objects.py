@@ -23,7 +23,7 @@ from expunge.errors import (
 from expunge.formats import ByteRange, ObjectReference
 from expunge.protocol import ShardReferences
 from expunge.services.object_access import LocalObjectAccess
-from expunge.services.store import directory
+from expunge.services.store import directory, write_behind
 from expunge.services.store.buffer_pool import BLOCK_BYTES, BufferPool
 from expunge.services.store.options import StoreOptions
 from expunge.services.store.repairer import Repairer
@@ -311,3 +311,17 @@ async def test_local_access_reads_a_peer_when_its_own_copy_is_invalid(
         ranges = await asyncio.wrap_future(access.start_get_ranges(list(zip(references, parts, strict=True))))
         assert list(map(bytes, ranges)) == [b"ir", b"ec"]
         assert bytes(await asyncio.to_thread(access.start_get(references[0]).result)) == b"first"
+
+
+async def test_no_checkpoint_is_written_during_a_burst_but_models_are(tmp_path, monkeypatch) -> None:
+    monkeypatch.setattr(write_behind, "_BURST_BYTES", len(DATA) // 2)
+    monkeypatch.setattr(write_behind, "_BURST_SECONDS", NEVER_SECONDS)
+    async with run_buffering_cluster(tmp_path, write_delay_seconds=0) as cluster:
+        await put_pack(cluster)
+        for key in (MODEL_KEY, "shard-0/2-model"):
+            model = ObjectReference(key, len(DATA), compute_digest(DATA))
+            await cluster.open_objects().put_group([(model, DATA)], IoClass.MODEL)
+            await wait_until_async(lambda key=key: len(cluster.list_holders(key)) >= 2)
+        assert cluster.list_holders(KEY) == set()
+        monkeypatch.setattr(write_behind, "_BURST_SECONDS", 0)
+        await wait_until_async(lambda: cluster.list_holders(KEY) == {0})
