@@ -76,6 +76,7 @@ iteration, individual erasure and ingest job.
 - [The structure of a train job](train-job.md)
 - [The rate of versions](version-rate.md)
 - [One machine: 0.2.0 against 0.1.0 and the baseline](release-comparison.md)
+- [One machine: 0.3.0 against 0.2.0 and the baseline](one-machine-0.3.0.md)
 
 ## Slow models
 
