@@ -75,7 +75,7 @@ was then 98% full, and the CPUs had waited 1,680 s for the host.
 An audit now searches the ledger's hashes itself, with two `searchsorted` calls on 16-byte strings for each record. A table of 2^21 flags
 before the search cut the lookup of 300,000 records among 150,000 tombstones from 186 to 28 ms of CPU (the least of five, on a busy machine).
 With it, the benchmark's audit took 1.6 s against 2.8 to 3.1 s. That may overstate the gain, since series 2 had a third of the tombstones.
-It came too late for the release's tests and review, and is kept as `experiments/audit_bucket_filter.patch`.
+It is part of the release.
 
 ## Not measured
 
