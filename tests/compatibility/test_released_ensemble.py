@@ -22,7 +22,7 @@ def test_released_cluster_moves_to_subword(tmp_path):
         build_ensemble(client, "next", {"ensemble": {"shard_count": 3}})
         client.promote_ensemble("next")
         client.delete_ensemble("default")
-    with cluster, cluster.create_client() as client:
+        cluster.start()
         assert client.wait_until_settled(WAIT_SECONDS).record_count == record_count
         assert (client.get_specification().model.name, client.predict(TEXTS).ensemble) == ("subword", "next")
         assert client.ingest([create_record("u0", 1, "replayed")]).suppressed == 1
