@@ -1,7 +1,8 @@
 # Journal
 
 Each entry records one decision: the problem, the options with their numbers, and what failed. An entry describes the code of its
-time; [the manual](../README.md#documentation) describes today's. [Goals](goals.md) lists every goal with its latest figure.
+time; [the manual](../README.md#documentation) describes today's. [Goals](goals-0.3.0.md) lists every goal with its latest figure, and
+[another entry](goals.md) those of 0.2.0.
 
 Older entries say fold, supplement, mark, turn, lone erasure and fresh job for compact, delta segment, commit watermark,
 iteration, individual erasure and ingest job.

@@ -36,17 +36,19 @@ predictors, and it excuses every predictor during a change of the quorum or a re
    fault. Our second, the deletion of an ensemble that followed, did not fit the times. A log of the plan's inputs showed the cause: the marker of unread data,
    which an earlier restore had left, stays for ever, and any marker meant "this ensemble may lack records". The first fix asked whether an older
    object still exists, which is also true when a restore is repeated before the next start. The second asks whether one is unread.
-   Seed 2020 then passed. Seed 2008 has not been repeated since.
+   Seeds 2020 and 2008 then passed.
 4. **The harness's probe of the grantors was refused** after a change of their rules, so the first starts of seeds 2014 and 2015 injected no fault.
 
-When a shard really is lost and another ensemble refills it, the erasures of those seconds still get null counts, and the checker would report that.
+5. **Open: null counts after a restore without the ledger** (seed 2004, repeated on 1c6df94). 45 reports had none. Those printed are of erasures from the first seconds after the two
+   restores with `--allow-lost-ledger`, with two ensembles. By reading, such a restore cannot tell that an ensemble which the backup lacks is complete, so
+   copy jobs refill it, and an erasure that runs meanwhile gets no counts. The logs do not confirm that. No other check failed. The checker was not loosened.
 
 ## Runs
 
 `python -m faults --seed SEED ARGUMENTS`, up to three at once, on 32 cores at a load average of 35 to 130. A plus sign marks uncommitted
 changes. Seeds 2002 to 2005 ran without the check of each predictor. The commits differ, because the product changed throughout.
 
-The clean runs had 248 damage faults, 98 operator faults, 168 slow ones and 151 others. All runs together had 301, 158, 168 and 208.
+The clean runs had 324 damage faults, 113 operator faults, 168 slow ones and 165 others.
 
 | Seed | Commit | Damage | Operator | Slow | Other | Result | Arguments |
 |---|---|---|---|---|---|---|---|
@@ -74,3 +76,7 @@ The clean runs had 248 damage faults, 98 operator faults, 168 slow ones and 151 
 | 2021 | 7f06cdd | 0 | 5 | 0 | 4 | Clean | `--fault-count 4 --operator-fault-count 5 --ensembles --kinds restore_cluster lose_most_disks replace_ensemble` |
 | 2022 | 10312ab | 0 | 3 | 0 | 3 | Clean (forced interruptions) | `--fault-count 3 --operator-fault-count 3 --ensembles --kinds restore_cluster lose_metadata replace_ensemble` |
 | 2020 | 10312ab | 0 | 6 | 0 | 4 | Clean | `--fault-count 4 --operator-fault-count 6 --ensembles --kinds restore_cluster lose_metadata replace_ensemble` |
+| 2023 | 1c6df94 | 32 | 0 | 0 | 0 | Clean | `--fault-count 30 --operator-fault-count 2 --kinds damage` |
+| 2024 | 1c6df94 | 32 | 0 | 0 | 0 | Clean | `--fault-count 30 --operator-fault-count 2 --node-count 6 --zone-count 3 --kinds damage` |
+| 2008 | 1c6df94 | 12 | 15 | 0 | 14 | Clean | `--fault-count 24 --operator-fault-count 17 --ensembles --kinds damage operator replace_ensemble` |
+| 2004 | 1c6df94 | 17 | 9 | 0 | 11 | Finding 5 | `--fault-count 25 --operator-fault-count 12 --ensembles --kinds damage operator replace_ensemble` |

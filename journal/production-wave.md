@@ -103,3 +103,26 @@ Two of them left the cluster slow after they had ended.
   best one grows by 15% a second.
 
 Waves every 40 s outrun the purge. After 300 s the overdue rewrites go first, as intended, and such a wave took 54 s.
+
+A review found that the substitutes' rule stopped all sums while the first six nodes of a ranking were down. The last round may now select any node.
+
+With those fixes, the slow link left no lasting overload, but its wave still took 16 s, and 26 s for the leader's link. I did not trace them. The client polls every
+gateway in turn with a timeout of 15 s, the slow one too, which may be part of it. That timeout is certainly why two waves with a power loss both measured 15.2 s:
+the leader's trace had every model committed by 4.2 s, and by 8.2 s when the leader was lost. With that gateway left out, a third took 8.5 s, a minute after all disks had stalled.
+
+When a zone first returned, 6,508 predictions took up to 1.4 s. The median of them had waited 1 s in its generator, whose one thread had 255 connections to open again. With three
+threads, none took over 0.74 s. After etcd was thawed, the first leader came after 11 s; after the stalled disks, the last election came after 50 s. Neither is traced.
+
+## The three runs
+
+b7b96c4, on three clusters at once. Each passed every check, and 5.2 to 6.1 million predictions from each of four further machines were all answered within 0.33 s.
+
+| Import | Trained, s | Recovery: new, adjacent, uniform, s | Purged, s | Written, s |
+|---|---|---|---|---|
+| Capped | 380 | 3.25, 4.71, 4.03 | 8, 75, 113 | 24, 73, 99 |
+| Not capped | 322 | 3.40, 4.88, 4.27 | 7, 82, 108 | 25, 71, 109 |
+| Not capped | 324 | 2.77, 5.16, 4.30 | 7, 71, 222 | 24, 70, 179 |
+
+The slow purge had one node that lost eight times as much CPU time to its host as its neighbor. Its idle fsyncs took 0.5 to 34 ms, although its disk wrote 136 MB/s, and
+`disk_slow` named it. The scheduler probably took that noise for congestion. New accounts need little training and still take 3 s, and the adjacent wave is slower than the uniform one.
+I traced neither, and they are the next place to look.
