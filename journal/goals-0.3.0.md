@@ -28,7 +28,7 @@ No prediction failed in any row, with retries on other predictors. A full disk o
 | The first after the import | 2.8-3.4 s, for new accounts | W | Not comparable: no later wave had that shape |
 | Cold caches: 1.3 times 21 s | 17 s, 24 s after the start, while the other load machines were starting | R | Met, but the scrub had begun to warm the caches |
 | Purged and written: 150 s | 113, 109 and 222 s | W | Met in two runs of three |
-| Full: 2 s | | W `--profile full` | Not measured |
+| Full: 2 s | 4.7 s for new accounts just after the import, 4.4 s adjacent, 3.9 s uniform; one run, with TLS and an archive | W `--profile full --hedge-seconds 0.2 --quiet-seconds 10` | Missed, and no faster than 0.2.0 without them. Purges took up to 53 s against 32 s. Not traced |
 | Medium over Vowpal Wabbit | 1.3-1.9 s, against its 2.6 s in the last release | W `--profile medium` | Missed, and slower than 0.2.0's 1.25-1.37 s. Two runs of seven did not finish |
 | Acknowledgment: 100 ms; 200 ms in a wave | 142-199 ms; 554-847 ms | W | Missed: a fence needs a sum over all nodes, 50 to 250 ms, and the archive's write |
 | Prediction p99: twice nginx's | 11-73 ms; 23-184 ms in a wave | W | nginx was not measured |
