@@ -22,6 +22,7 @@ from expunge.services.controller.quorum_probe import QuorumProbe
 from expunge.services.controller.rollback_guard import RollbackGuard
 from expunge.services.controller.standby import POLL_SECONDS, TAKEOVER_SECONDS, Standby
 from expunge.services.identity import IDENTITY_KEY, check_identity, create_identity
+from expunge.services.store.concurrency import run_until_stopped
 from expunge.storage.commit_log import CommitLog, LeadershipLostError, Position, read_position
 from expunge.storage.ledger import Ledger
 from expunge.storage.metadata_backends import open_metadata_store
@@ -183,12 +184,7 @@ async def run_controller(settings: ProcessSettings, stop: asyncio.Event) -> None
     handlers[protocol.WatchLeader] = controller.answer_standby
     server = RpcServer(settings.secrets.list_accepted_values("internal_token"), tls, handlers)
     await server.start(settings.node.host, settings.node.get_port("controller"))
-    async with asyncio.TaskGroup() as tasks:
-        elections = tasks.create_task(controller.run_elections())
-        probes = tasks.create_task(controller.probe.run_probes())
-        await stop.wait()
-        elections.cancel()
-        probes.cancel()
+    await run_until_stopped(stop, controller.run_elections(), controller.probe.run_probes())
     await controller.close()
     await server.close()
     await pool.close()

@@ -14,6 +14,7 @@ from expunge.errors import ArchiveUnreadableError, ExpungeError, RolledBackError
 from expunge.protocol import GrantorReport, PollGrantor
 from expunge.services.clock import LEASE_CLOCK, follow_hardware_clock, read_clock
 from expunge.services.leader_client import LeaderCaller, LeaderClient
+from expunge.services.store.concurrency import run_until_stopped
 from expunge.transport.rpc import RpcPool, RpcServer
 
 logger = logging.getLogger(__name__)
@@ -98,10 +99,7 @@ async def run_grantor(settings: ProcessSettings, stop: asyncio.Event) -> None:
         # The grantor's start time must follow the end of its predecessor, which held the port.
         await server.start(node.host, node.get_port("grantor"))
         service = GrantorService(node.name, config.serving.lease_seconds, LeaderClient(pool, settings))
-        async with asyncio.TaskGroup() as tasks:
-            following = tasks.create_task(service.follow_leader())
-            await stop.wait()
-            following.cancel()
+        await run_until_stopped(stop, service.follow_leader())
     finally:
         await server.close()
         await pool.close()

@@ -9,6 +9,7 @@ from pathlib import Path
 
 from expunge.config import ProcessSettings
 from expunge.services.ledger.node import LedgerNode
+from expunge.services.store.concurrency import run_until_stopped
 from expunge.storage.quorum_view import open_quorum_view
 from expunge.transport.rpc import RpcPool, RpcServer
 
@@ -23,10 +24,7 @@ async def run_ledger(settings: ProcessSettings, stop: asyncio.Event) -> None:
     try:
         # The port is bound first, so that a second process of this node fails before it touches a file.
         await server.start(node.host, node.get_port("ledger"))
-        async with asyncio.TaskGroup() as tasks:
-            serving = tasks.create_task(ledger_node.run())
-            await stop.wait()
-            serving.cancel()
+        await run_until_stopped(stop, ledger_node.run())
     finally:
         await server.close()
         await pool.close()

@@ -21,7 +21,7 @@ from expunge.services.model_reads import ModelReader
 from expunge.services.node_ledger import EntryCache, NodeLedger, ReadCachedAncestors
 from expunge.services.reducer.known_voters import KnownVoters
 from expunge.services.reducer.sum_service import SumService
-from expunge.services.store.concurrency import repeat_forever
+from expunge.services.store.concurrency import repeat_forever, run_until_stopped
 from expunge.services.sums.protocol import (
     EncodedStripe,
     GetClusterLayout,
@@ -73,10 +73,7 @@ class Reducer:
         node = self._settings.node
         try:
             await self._server.start(node.host, node.get_port("reducer"))
-            async with asyncio.TaskGroup() as tasks:
-                maintenance = tasks.create_task(repeat_forever(self._run_maintenance, MAINTENANCE_INTERVAL_SECONDS))
-                await stop.wait()
-                maintenance.cancel()
+            await run_until_stopped(stop, repeat_forever(self._run_maintenance, MAINTENANCE_INTERVAL_SECONDS))
         finally:
             await self._server.close()
             self._services.close()

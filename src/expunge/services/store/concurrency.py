@@ -1,8 +1,8 @@
 """Bounded concurrency for background work."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Iterable
-from typing import TypeVar
+from collections.abc import Awaitable, Callable, Coroutine, Iterable
+from typing import Any, TypeVar
 
 Item = TypeVar("Item")
 
@@ -24,3 +24,12 @@ async def repeat_forever(function: Callable[[], Awaitable[None]], pause_seconds:
     while True:
         await function()
         await asyncio.sleep(pause_seconds)
+
+
+async def run_until_stopped(stop: asyncio.Event, *coroutines: Coroutine[Any, Any, None]) -> None:
+    """Run `coroutines` until `stop` is set, and then cancel them. If one fails first, raise an ExceptionGroup."""
+    async with asyncio.TaskGroup() as task_group:
+        tasks = [task_group.create_task(coroutine) for coroutine in coroutines]
+        await stop.wait()
+        for task in tasks:
+            task.cancel()

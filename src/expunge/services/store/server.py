@@ -14,7 +14,7 @@ from expunge.protocol import PollSweep, Request, SweepView
 from expunge.services.leader_client import LeaderClient
 from expunge.services.store.bucket_directory import BucketDirectory
 from expunge.services.store.catalog_copy import CatalogWriter
-from expunge.services.store.concurrency import repeat_forever
+from expunge.services.store.concurrency import repeat_forever, run_until_stopped
 from expunge.services.store.directory import ObjectDirectory
 from expunge.services.store.drainer import Drainer
 from expunge.services.store.node_directory import load_disk_id, may_hold_other_objects
@@ -104,10 +104,7 @@ class Store:
                 directory.open()
                 stack.push_async_callback(directory.close)
             try:
-                async with asyncio.TaskGroup() as task_group:
-                    maintenance = task_group.create_task(self._maintain_objects())
-                    await stop.wait()
-                    maintenance.cancel()
+                await run_until_stopped(stop, self._maintain_objects())
             except ExceptionGroup as errors:
                 raise _get_first_error(errors) from None
 
