@@ -148,3 +148,7 @@ iteration, individual erasure and ingest job.
 - [Wave recovery speed](wave-recovery-speed.md)
 - [The full profile on separate machines](full-scale.md)
 - [Final measurements](final-measurements.md)
+
+## Fixed bugs
+
+- [`Client.erase` of a data frame erased its column labels](bug-sdk-data-frame-erases-column-labels.md)

@@ -51,9 +51,14 @@ def encode_id_body(fields: dict[str, object], location: str, verbatim_ids: bool)
     return encode_json(fields | {"verbatim_ids": True} if verbatim_ids else fields, location)
 
 
-def check_collection(values: object, parameter_name: str) -> None:
-    """Refuse a single value, which iteration would split into characters or keys."""
-    if isinstance(values, str | bytes | bytearray | Mapping) or not isinstance(values, Iterable):
+def check_collection(values: object, parameter_name: str, max_dimension_count: int = 1) -> None:
+    """Refuse a single value or a table, whose iteration would yield characters, keys or column labels."""
+    if hasattr(values, "columns") or len(getattr(values, "shape", ())) > max_dimension_count:
+        raise InvalidInputError(
+            f"{parameter_name} must be a list, not a table ({type(values).__name__}); select one column for ids or"
+            " texts, and convert the rows to a list for records or features"
+        )
+    if isinstance(values, str | bytes | bytearray | memoryview | Mapping) or not isinstance(values, Iterable):
         raise InvalidInputError(f"{parameter_name} must be a list or another iterable, not {type(values).__name__}")
 
 
@@ -76,7 +81,7 @@ def encode_prediction_body(
     # A predictor of release 0.1.0 refuses the field, even if it is null.
     fields = {} if ensemble is None else {"ensemble": ensemble}
     if features is not None and texts is None:
-        check_collection(features, "features")
+        check_collection(features, "features", max_dimension_count=2)
         return encode_json({"features": list(features), **fields}, "features")
     if texts is None or features is not None:
         raise InvalidInputError("pass either texts or features")
