@@ -152,3 +152,6 @@ iteration, individual erasure and ingest job.
 ## Fixed bugs
 
 - [`Client.erase` of a data frame erased its column labels](bug-sdk-data-frame-erases-column-labels.md)
+- [A worker serves without TLS beyond loopback](bug-workers-plaintext-beyond-loopback.md)
+- [A worker receives the admin token or a node's private key](bug-workers-receive-secrets.md)
+- [A retired token keeps working on a worker](bug-workers-retired-token-accepted.md)

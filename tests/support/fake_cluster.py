@@ -10,6 +10,8 @@ import msgspec
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
+from expunge.client.prediction_tokens import derive_prediction_token
+
 TOKEN = "test-token"
 
 
@@ -82,7 +84,8 @@ class FakeServer:
             await asyncio.Event().wait()
         if request.path == "/health/live":
             return create_reply({})
-        if request.headers.get("Authorization") != f"Bearer {TOKEN}":
+        tokens = (TOKEN, derive_prediction_token(TOKEN)) if request.path == "/v1/predict" else (TOKEN,)
+        if request.headers.get("Authorization") not in [f"Bearer {token}" for token in tokens]:
             return create_error_reply(401, "unauthorized")
         return self.replies.pop(0) if self.replies else await self.handler(received)
 

@@ -32,6 +32,8 @@ class Predictors:
         self._session = session
         self._gateways = gateways
         self._pool = EndpointPool("predictor", urls, random.getrandbits(16))
+        # Any other URL may be a worker's or be forwarded to one, so it never gets the client's own token.
+        self._node_urls: set[str] = set()
         # By the bit length of the body's size: a large batch is slow on every predictor, and must not be sent to three.
         self._mean_latency_seconds: dict[int, float] = {}
         self._discovery_lock = asyncio.Lock()
@@ -52,6 +54,9 @@ class Predictors:
         return decode_reply(await FailoverCall(self._pool, send, policy).run(), Prediction)
 
     async def _send(self, size_class: int, request: HttpRequest, base_url: str) -> bytes:
+        if base_url not in self._node_urls:
+            authorization = self._session.prediction_authorization
+            request = request._replace(headers={**request.headers, "Authorization": authorization})
         start_time = time.monotonic()
         reply = await self._session.send(request, base_url)
         latency_seconds = time.monotonic() - start_time
@@ -75,6 +80,7 @@ class Predictors:
         reply = await self._gateways.call(HttpRequest("GET", "/v1/predictors"))
         predictors = decode_reply(reply, PredictorList)
         self._session.set_worker_authority(predictors.worker_predictor_urls, predictors.worker_ca_certificate)
+        self._node_urls = {*predictors.predictor_urls} - {*predictors.worker_predictor_urls}
         urls = sorted({*predictors.predictor_urls, *predictors.worker_predictor_urls})
         if urls:
             self._pool.replace_urls(urls)

@@ -14,6 +14,7 @@ import msgspec
 
 from expunge.api import ErrorBody
 from expunge.client.failover import CertificateError, RetryableError
+from expunge.client.prediction_tokens import derive_prediction_token
 from expunge.errors import (
     ExpungeError,
     InvalidInputError,
@@ -80,6 +81,7 @@ class HttpSession:
         if not (isinstance(token, str) and token.strip() and token.isascii() and token.strip().isprintable()):
             raise InvalidInputError("token must be a non-empty string of printable ASCII characters")
         self._authorization = f"Bearer {token.strip()}"
+        self.prediction_authorization = f"Bearer {derive_prediction_token(token.strip())}"
         try:
             self._tls: ssl.SSLContext | bool = ssl.create_default_context(cafile=ca_file) if ca_file else True
         except OSError as error:

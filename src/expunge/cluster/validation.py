@@ -51,13 +51,7 @@ def check_cluster_config(cluster: ClusterConfig) -> None:
             raise InvalidInputError(f"[cluster] etcd_endpoints: {endpoint!r} is not of the form https://HOST:PORT")
         if parts.scheme == "http":
             plaintext_hosts.append(parts.hostname)
-    exposed_hosts = [host for host in plaintext_hosts if not _is_loopback(host)]
-    if exposed_hosts and not cluster.allow_plaintext:
-        raise InvalidInputError(
-            f"traffic to {exposed_hosts[0]} would carry tokens and records without TLS: set [cluster.tls] "
-            "(see `expunge init-certificates`) and use https for etcd_endpoints and the [cluster.s3] endpoint, "
-            "or set [cluster] allow_plaintext = true"
-        )
+    check_plaintext_hosts(cluster, plaintext_hosts)
     if cluster.etcd_endpoints and cluster.metadata != "etcd":
         raise InvalidInputError('[cluster] etcd_endpoints needs metadata = "etcd"')
     if cluster.etcd_tls and not cluster.etcd_endpoints:
@@ -67,6 +61,16 @@ def check_cluster_config(cluster: ClusterConfig) -> None:
     for section, tls in (("tls", cluster.tls), ("etcd_tls", cluster.etcd_tls)):
         if tls:
             _check_tls_files(section, tls)
+
+
+def check_plaintext_hosts(cluster: ClusterConfig, plaintext_hosts: Sequence[str]) -> None:
+    exposed_hosts = [host for host in plaintext_hosts if not _is_loopback(host)]
+    if exposed_hosts and not cluster.allow_plaintext:
+        raise InvalidInputError(
+            f"traffic to {exposed_hosts[0]} would carry tokens and records without TLS: set [cluster.tls] "
+            "(see `expunge init-certificates`) and use https for etcd_endpoints and the [cluster.s3] endpoint, "
+            "or set [cluster] allow_plaintext = true"
+        )
 
 
 def check_s3_config(section: str, config: S3Config) -> None:

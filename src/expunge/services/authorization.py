@@ -5,6 +5,7 @@ import hmac
 from abc import ABC, abstractmethod
 from typing import Literal
 
+from expunge.client.prediction_tokens import derive_prediction_token
 from expunge.config import Secrets
 from expunge.errors import ForbiddenError, UnauthorizedError
 
@@ -55,7 +56,13 @@ class Authorizer(ScopeChecker):
         ]
 
     def compute_token_digests(self) -> TokenDigests:
-        return {hashlib.sha256(token).digest(): scope for scope, token in self._tokens}
+        """Return what a predictor accepts: each token, and the one that the SDK derives from it."""
+        digests: TokenDigests = {}
+        for scope, token in self._tokens:
+            digests[hashlib.sha256(token).digest()] = scope
+            derived_token = derive_prediction_token(token.decode())
+            digests[hashlib.sha256(derived_token.encode()).digest()] = "predict" if scope == "admin" else scope
+        return digests
 
     def _find_scope(self, token: bytes) -> Scope | None:
         for scope, expected_token in self._tokens:
@@ -65,7 +72,7 @@ class Authorizer(ScopeChecker):
 
 
 class DigestAuthorizer(ScopeChecker):
-    """Lets a worker's predictor verify the clients' tokens without being given them."""
+    """Lets a predictor, which may run on a worker, verify the clients' tokens without being given them."""
 
     def __init__(self, token_digests: TokenDigests) -> None:
         self.token_digests = token_digests

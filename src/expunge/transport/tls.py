@@ -1,8 +1,13 @@
 """TLS contexts. The certificate authenticates the server, and a token authenticates the client."""
 
+import re
 import ssl
+from pathlib import Path
 
 from expunge.config import TlsConfig
+
+# The PEM labels that OpenSSL loads as certificates.
+_CERTIFICATE_PATTERN = re.compile(rb"-----BEGIN ((?:TRUSTED |X509 )?CERTIFICATE)-----[A-Za-z0-9+/=\s]+-----END \1-----")
 
 
 def create_server_context(tls: TlsConfig | None) -> ssl.SSLContext | None:
@@ -16,3 +21,9 @@ def create_server_context(tls: TlsConfig | None) -> ssl.SSLContext | None:
 def create_client_context(tls: TlsConfig | None) -> ssl.SSLContext | None:
     """Return a context that trusts only `tls.ca_file` and checks the host name."""
     return None if tls is None else ssl.create_default_context(cafile=tls.ca_file)
+
+
+def read_ca_certificates(tls: TlsConfig) -> str:
+    """Return only the certificates of `tls.ca_file`, as PEM. The file may be a bundle that holds a private key too."""
+    matches = _CERTIFICATE_PATTERN.finditer(Path(tls.ca_file).read_bytes())
+    return "".join(f"{match[0].decode()}\n" for match in matches)

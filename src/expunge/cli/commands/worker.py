@@ -18,6 +18,7 @@ from expunge.client.gateways import Gateways
 from expunge.client.session import HttpRequest, HttpSession, decode_reply
 from expunge.cluster.processes import THREAD_COUNT_VARIABLES
 from expunge.cluster.resource_limits import count_usable_cpus
+from expunge.cluster.validation import check_plaintext_hosts
 from expunge.errors import InvalidInputError
 from expunge.format_versions import PROTOCOL_VERSION
 from expunge.services.worker.protocol import ENROLLMENT_PATH, Enrollment, EnrollmentRequest, check_worker_protocol
@@ -66,6 +67,8 @@ def run_worker(
     request = EnrollmentRequest(PROTOCOL_VERSION, has_trainers=slots > 0, predictor_host=host if predictors else None)
     enrollment = asyncio.run(_fetch_enrollment(address, request, connection.timeout_seconds))
     check_worker_protocol(enrollment.protocol_version, PROTOCOL_VERSION)
+    if request.predictor_host and not enrollment.predictor_certificate:
+        check_plaintext_hosts(enrollment.config.cluster, [request.predictor_host])
     # The numerical libraries read these variables when they are imported.
     os.environ.update(dict.fromkeys(THREAD_COUNT_VARIABLES, "1"))
     from expunge.cluster.worker_supervisor import WorkerSupervisor, create_worker_settings

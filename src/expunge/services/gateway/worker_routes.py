@@ -1,7 +1,6 @@
 """Enrolls workers, and lists the predictors of nodes and workers."""
 
 import functools
-from pathlib import Path
 
 from msgspec.structs import replace
 from starlette.requests import Request
@@ -25,6 +24,7 @@ from expunge.services.worker.protocol import (
     derive_relay_token,
 )
 from expunge.transport.certificates import CertificateAuthority
+from expunge.transport.tls import read_ca_certificates
 
 MAX_BODY_BYTES = 4096
 
@@ -57,27 +57,27 @@ class WorkerRoutes:
         """Return the configuration and the credentials with which `expunge worker` joins. This changes no state."""
         body = decode_body(await read_body(request, MAX_BODY_BYTES), EnrollmentRequest)
         check_worker_protocol(PROTOCOL_VERSION, body.protocol_version)
-        settings = self._settings
+        settings, token = self._settings, parse_bearer_token(request.headers["authorization"].encode()).decode()
+        cluster = ClusterConfig(tuple(self._context.nodes), allow_plaintext=settings.config.cluster.allow_plaintext)
         enrollment = Enrollment(
             protocol_version=PROTOCOL_VERSION,
-            config=replace(settings.config, cluster=ClusterConfig(tuple(self._context.nodes))),
+            config=replace(settings.config, cluster=cluster),
             model_version=settings.model_version,
-            relay_token=derive_relay_token(self._select_worker_token(request), create_identity(settings)),
+            relay_token=derive_relay_token(self._select_worker_token(token), token, create_identity(settings)),
             training_keys=derive_training_keys(self._context.tombstone_key) if body.has_trainers else {},
         )
         if tls := settings.config.cluster.tls:
-            enrollment = replace(enrollment, ca_certificate=Path(tls.ca_file).read_text())
+            enrollment = replace(enrollment, ca_certificate=read_ca_certificates(tls))
             if body.predictor_host:
                 _, certificate, key = self._authority.issue_credentials("worker", [body.predictor_host])
                 enrollment = replace(enrollment, predictor_certificate=certificate.decode(), predictor_key=key.decode())
         return create_json_response(enrollment)
 
-    def _select_worker_token(self, request: Request) -> str:
-        """Return the caller's own token, so that retiring it ends the worker. The admin gets the current one."""
+    def _select_worker_token(self, token: str) -> str:
+        """Return the caller's `token` if it is a value of `worker_token`. The admin gets the current one."""
         tokens = self._settings.secrets.list_accepted_values("worker_token")
         if not tokens:
             raise ForbiddenError(
                 "the cluster has no worker_token; create one with `expunge rotate-secrets`, and restart the nodes"
             )
-        token = parse_bearer_token(request.headers["authorization"].encode()).decode()
         return token if token in tokens else tokens[0]

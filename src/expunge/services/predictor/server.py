@@ -14,7 +14,7 @@ from expunge.control.lease import Lease
 from expunge.errors import InvalidInputError
 from expunge.models.ensemble import create_fusion
 from expunge.models.registry import load_model
-from expunge.services.authorization import Authorizer, ScopeChecker
+from expunge.services.authorization import Authorizer, DigestAuthorizer, TokenDigests
 from expunge.services.clock import follow_hardware_clock, read_clock, read_lease_clock
 from expunge.services.grantor.client import GrantorCaller, GrantorClient
 from expunge.services.leader_client import LeaderCaller, LeaderClient
@@ -88,7 +88,7 @@ class Predictor:
         pool: RpcPool,
         http_limits: HttpLimits,
         wait_limits: WaitLimits,
-        authorizer: ScopeChecker | None = None,
+        token_digests: TokenDigests | None = None,
     ) -> None:
         config, node = settings.config, settings.node
         self._settings = settings
@@ -106,7 +106,8 @@ class Predictor:
             Path(settings.node_directory), settings.process_index, config.serving.processes_per_node
         )
         self._batcher = PredictionBatcher(config, lease, loader, rounds, self._metrics, wait_limits, self._tasks)
-        routes = Routes(authorizer or Authorizer(settings.secrets), self._batcher, self, config.ensemble.feature_count)
+        self._authorizer = DigestAuthorizer(token_digests or Authorizer(settings.secrets).compute_token_digests())
+        routes = Routes(self._authorizer, self._batcher, self, config.ensemble.feature_count)
         self._http = HttpServer(routes.route_request, http_limits, self._metrics)
 
     async def serve(self, stop: asyncio.Event) -> None:
@@ -141,6 +142,11 @@ class Predictor:
     def _stop_calls(self) -> None:
         self._rounds.stop_rounds()
         self._poller.stop_polling()
+
+    def set_token_digests(self, token_digests: TokenDigests) -> None:
+        if token_digests != self._authorizer.token_digests:
+            self._authorizer.token_digests = token_digests
+            self._http.head_cache.clear()  # A cached head is not authorized again.
 
     def is_serving(self) -> bool:
         return not self._http.is_draining and self._lease.is_held(read_lease_clock())

@@ -27,7 +27,7 @@ class EnrollmentRequest(Struct, frozen=True):
 
 class Enrollment(Struct, frozen=True, kw_only=True):
     protocol_version: int
-    # Of the `cluster` section, only `nodes` is set.
+    # Of the `cluster` section, only `nodes` and `allow_plaintext` are set.
     config: Config
     model_version: str
     relay_token: str
@@ -50,9 +50,13 @@ def check_worker_protocol(cluster_version: int, worker_version: int) -> None:
         )
 
 
-def derive_relay_token(worker_token: str, identity: ClusterIdentity) -> str:
-    """A worker outlives restarts of its cluster. If that returns with another model or key, it refuses this token."""
-    return hmac.digest(worker_token.encode(), msgspec.json.encode(identity, order="sorted"), "sha256").hex()
+def derive_relay_token(worker_token: str, enrollment_token: str, identity: ClusterIdentity) -> str:
+    """A worker outlives restarts of its cluster. If that returns with another model or key, it refuses this token.
+
+    It also does once either token is retired. `enrollment_token` is `worker_token` itself, or an admin token.
+    """
+    message = msgspec.json.encode([enrollment_token, identity], order="sorted")
+    return hmac.digest(worker_token.encode(), message, "sha256").hex()
 
 
 class GetObjectRange(BulkRequest[memoryview], frozen=True):

@@ -8,7 +8,7 @@ from expunge.data.keys import RestrictedKey
 from expunge.data.tombstone_runs import TombstoneRun
 from expunge.errors import UnavailableError
 from expunge.protocol import GetLedgerHead
-from expunge.services.authorization import DigestAuthorizer, TokenDigests
+from expunge.services.authorization import TokenDigests
 from expunge.services.predictor.batcher import WaitLimits
 from expunge.services.predictor.connections import HttpLimits
 from expunge.services.predictor.ensemble_loader import compile_scoring_kernels
@@ -55,14 +55,14 @@ class WorkerServices:
         limits = HttpLimits(reserve_file_descriptors(settings.config.get_specification()))
         compile_scoring_kernels(settings.config.get_specification())
         relay = self._create_relay_client(settings)
-        authorizer = DigestAuthorizer(await _fetch_token_digests(relay))
+        token_digests = await _fetch_token_digests(relay)
         leader, metadata, objects = RelayedLeader(relay), RelayedMetadata(relay), RelayedObjectStore(relay)
         grantors = RelayedGrantors(relay)
         predictor = Predictor(
-            settings, leader, grantors, metadata, objects, relay.pool, limits, WaitLimits(), authorizer
+            settings, leader, grantors, metadata, objects, relay.pool, limits, WaitLimits(), token_digests
         )
         async with asyncio.TaskGroup() as tasks:
-            refresh = tasks.create_task(_follow_token_rotations(relay, authorizer))
+            refresh = tasks.create_task(_follow_token_rotations(relay, predictor))
             await predictor.serve(stop)
             refresh.cancel()
 
@@ -71,10 +71,10 @@ class WorkerServices:
         return RelayClient(RpcPool(self._relay_token, cluster.tls), cluster.nodes)
 
 
-async def _follow_token_rotations(relay: RelayClient, authorizer: DigestAuthorizer) -> None:
+async def _follow_token_rotations(relay: RelayClient, predictor: Predictor) -> None:
     while True:
         await asyncio.sleep(TOKEN_REFRESH_SECONDS)
-        authorizer.token_digests = await _fetch_token_digests(relay)
+        predictor.set_token_digests(await _fetch_token_digests(relay))
 
 
 async def _fetch_token_digests(relay: RelayClient) -> TokenDigests:
