@@ -61,7 +61,7 @@ def test_dictionary_of_other_values_than_strings_is_refused_undecoded(values: pa
 def test_arrow_records_are_the_same_in_any_encoding(text_type: pa.DataType, monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr(arrow_records, "_VALIDATION_ROW_COUNT", 2)
     texts = ["a", "é" * 20, "a", "", "b"]
-    table = create_table(pa.array(texts, text_type)).append_column("other", pa.array([{"a": 1}] * 5))
+    table = create_table(pa.array(texts, text_type))
     table = pa.Table.from_batches(table.to_batches(3))
     expected = validate_records(create_table(pa.array(texts)), ENSEMBLE)
     assert decode_arrow_records(encode_stream(table), ENSEMBLE) == expected

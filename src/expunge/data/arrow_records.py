@@ -4,6 +4,7 @@ The size of a stream does not bound the size of its records: buffers can be comp
 can repeat one value, and a column of nulls has no buffer. So the decoded size is computed before anything is expanded.
 """
 
+import re
 import struct
 
 import numpy as np
@@ -12,6 +13,7 @@ import pyarrow as pa
 from expunge.api import MAX_ARROW_BODY_BYTES
 from expunge.config import EnsembleConfig
 from expunge.data.column_types import BINARY_TYPES, UUID_BYTES_TYPE
+from expunge.data.pandas_indexes import UNNAMED_INDEX_COLUMN, list_range_index_names
 from expunge.data.records import (
     RecordChecks,
     concatenate_records,
@@ -31,6 +33,8 @@ _VALIDATION_ROW_COUNT = 256 * 1024
 # Field indexes in Arrow's Message.fbs, from the root table to `RecordBatch.compression`.
 _COMPRESSION_PATHS = {"record batch": (2, 3), "dictionary": (2, 1, 3)}
 _LEGACY_COMPRESSION_KEY = b"ARROW:experimental_compression"
+# A writer may repeat the end-of-stream marker, or pad its buffer with zeros.
+_STREAM_PADDING = re.compile(rb"[\0\xff]*+")
 # The schema metadata that stands for `verbatim_ids` of a JSON body.
 VERBATIM_METADATA = {b"verbatim_ids": b"true"}
 _STRING_TYPES = (pa.string(), pa.large_string(), pa.string_view(), *BINARY_TYPES)
@@ -61,13 +65,17 @@ def decode_arrow_records(body: bytes, ensemble: EnsembleConfig) -> pa.Table:
 
 
 def _check_messages(body: bytes) -> None:
-    for index, message in enumerate(pa.ipc.MessageReader.open_stream(body)):
+    source, has_second_schema = pa.BufferReader(body), False
+    for index, message in enumerate(pa.ipc.MessageReader.open_stream(source)):
+        has_second_schema |= index > 0 and message.type == "schema"
         if index == MAX_MESSAGE_COUNT:
             raise RequestTooLargeError(f"the Arrow stream has more than {MAX_MESSAGE_COUNT} messages")
         if path := _COMPRESSION_PATHS.get(message.type):
             metadata = message.metadata.to_pybytes()
             if _has_table(metadata, path) or _LEGACY_COMPRESSION_KEY in metadata:
                 raise InvalidInputError("the Arrow stream is compressed; write it with compression=None")
+    if has_second_schema or not _STREAM_PADDING.fullmatch(body, source.tell()):
+        raise InvalidInputError("the body has data after its first Arrow stream; write all batches to one stream")
 
 
 def _has_table(flatbuffer: bytes, field_indexes: tuple[int, ...]) -> bool:
@@ -92,6 +100,7 @@ def _read_record_columns(body: bytes, ensemble: EnsembleConfig) -> pa.Table:
     schema = pa.schema([_get_decoded_field(reader.schema.field(index)) for index in indexes])
     if len(set(schema.names)) < len(schema) or "user_id" not in schema.names:
         raise InvalidInputError("the Arrow stream must have a user_id column, and each record column once at most")
+    _check_column_names(reader.schema, names, ensemble)
     batches, decoded_bytes = list[pa.RecordBatch](), 0
     unused_indexes = reader.schema.get_all_field_indices(get_unused_input_field(ensemble))
     for batch in reader:
@@ -107,6 +116,22 @@ def _read_record_columns(body: bytes, ensemble: EnsembleConfig) -> pa.Table:
             raise RequestTooLargeError(f"the records of the Arrow stream exceed {MAX_DECODED_BYTES} bytes when decoded")
         batches.append(batch.cast(schema))
     return pa.Table.from_batches(batches, schema)
+
+
+def _check_column_names(schema: pa.Schema, field_names: list[str], ensemble: EnsembleConfig) -> None:
+    """Refuse a column or an index of `schema` that would be dropped. It may hold record ids, dates or deletions."""
+    for name in schema.names:
+        if name not in (*field_names, get_unused_input_field(ensemble), UNNAMED_INDEX_COLUMN):
+            raise InvalidInputError(
+                f"the Arrow stream has the unknown column `{name:.100}`; rename it to one of {', '.join(field_names)},"
+                " or remove it"
+            )
+    for name in list_range_index_names(schema):
+        if name not in schema.names:
+            raise InvalidInputError(
+                f"the pandas index `{name:.100}` is not a column of the Arrow stream; call reset_index() first, with"
+                " drop=True if it is no record field"
+            )
 
 
 def _get_decoded_field(field: pa.Field) -> pa.Field:

@@ -10,6 +10,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from expunge.data.columns import get_contiguous_array
+from expunge.data.pandas_indexes import list_range_index_names
 from expunge.data.readers.blocks import BLOCK_BYTES, BlockParser, ParsedBlock
 from expunge.data.readers.columns import ColumnFinder, list_ignored_columns
 from expunge.data.readers.datasets import TABLE_REASON
@@ -56,13 +57,8 @@ def split_parquet_file(path: Path, finder: ColumnFinder) -> Iterator[BlockParser
 
 
 def _check_range_index(schema: pa.Schema, finder: ColumnFinder) -> None:
-    """pandas stores an index of evenly spaced integers as a range in its metadata, and not as a column."""
-    try:
-        indexes = [index for index in schema.pandas_metadata["index_columns"] if isinstance(index, dict)]
-    except (TypeError, KeyError, ValueError):
-        return  # pandas did not write this file.
-    for index in indexes:
-        index_fields = finder.find_columns([str(index.get("name"))], is_partial=True).keys() & ID_FIELDS
+    for name in list_range_index_names(schema):
+        index_fields = finder.find_columns([name], is_partial=True).keys() & {*ID_FIELDS, "created_at", "revision"}
         if fields := index_fields - finder.find_columns(schema.names, is_partial=True).keys():
             raise InvalidInputError(
                 f"{fields.pop()} is the pandas index, which this file does not store as a column; write it with"
