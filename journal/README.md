@@ -151,6 +151,9 @@ iteration, individual erasure and ingest job.
 
 ## Fixed bugs
 
+- [A word for a missing record id lets one correction remove other records](bug-import-null-record-ids-supersede.md)
+- [Arrow ingest drops later streams and unknown columns](bug-ingest-arrow-drops-streams-and-columns.md)
+- [Rounded ids are stored, so an erasure of the real id misses them](bug-ingest-stores-rounded-ids.md)
 - [`Client.erase` of a data frame erased its column labels](bug-sdk-data-frame-erases-column-labels.md)
 - [A worker serves without TLS beyond loopback](bug-workers-plaintext-beyond-loopback.md)
 - [A worker receives the admin token or a node's private key](bug-workers-receive-secrets.md)

@@ -7,6 +7,7 @@ import pyarrow.compute as pc
 from expunge.api import MAX_ID_BYTES
 from expunge.config import IdType
 from expunge.data.columns import get_packed_values
+from expunge.data.id_lists import SPREADSHEET_DIGIT_COUNT
 from expunge.data.ids import DAMAGE_PATTERNS, NULL_MARKERS, VERBATIM_ADVICE, normalize_id
 from expunge.errors import InvalidInputError
 
@@ -31,6 +32,49 @@ _NULL_WORDS = ("null", "Null", "None", "none", "NONE", "nan", "NAN", "nil", "und
 NULL_WORD_REASON = (
     "the id is a word for a missing value, among ids that all have a digit or an @; correct it, or " + VERBATIM_ADVICE
 )
+# R and pandas write these. They are too common as ids for `find_null_words`.
+_ALL_NULL_WORDS = (*_NULL_WORDS, "NA", "na", "n/a", "NaT")
+NULL_WORD_REVISION_REASON = (
+    "the id is a word for a missing value, so its revision would supersede the user's other records without an id;"
+    f" correct it, or {VERBATIM_ADVICE}"
+)
+# Three ids of 19 digits. This applies to every request, so a chance match must be far rarer than for a whole file.
+_MIN_ROUNDED_ZERO_COUNT = 12
+
+
+def find_zero_padded_ids(ids: pa.Array) -> np.ndarray | None:
+    """Return the indexes of the numbers of over 15 digits in the string `ids`, or None if a later digit is not 0."""
+    is_long = pc.greater(pc.binary_length(ids), SPREADSHEET_DIGIT_COUNT)
+    if not is_long.true_count:
+        return np.empty(0, np.int64)
+    row_indexes = np.flatnonzero(pc.and_(is_long, pc.ascii_is_decimal(ids)).fill_null(False))
+    # The first id settles nearly every exact column.
+    for selection in (row_indexes[:1], row_indexes):
+        if _count_significant_digits(ids.take(selection)) > SPREADSHEET_DIGIT_COUNT:
+            return None
+    return row_indexes
+
+
+def _count_significant_digits(numbers: pa.Array) -> int:
+    """Return the maximum length of the string `numbers` without their trailing zeros."""
+    return pc.max(pc.binary_length(pc.ascii_rtrim(numbers, "0"))).as_py() or 0
+
+
+def find_rounded_ids(ids: pa.Array) -> list[int]:
+    """Return the indexes of the long numbers in the string `ids`, if a spreadsheet has rounded them beyond doubt."""
+    if len(ids) < 2 or (row_indexes := find_zero_padded_ids(ids)) is None or len(row_indexes) < 2:
+        return []
+    numbers = ids.take(row_indexes).unique()
+    zero_count = pc.sum(pc.binary_length(numbers)).as_py() - SPREADSHEET_DIGIT_COUNT * len(numbers)
+    # Zeros from digit 14 on have another cause, such as milliseconds that are written as nanoseconds.
+    has_spreadsheet_precision = _count_significant_digits(numbers) >= SPREADSHEET_DIGIT_COUNT - 1
+    is_rounded = len(numbers) > 1 and zero_count >= _MIN_ROUNDED_ZERO_COUNT and has_spreadsheet_precision
+    return row_indexes.tolist() if is_rounded else []
+
+
+def match_null_words(ids: pa.ChunkedArray) -> np.ndarray:
+    """Return whether each of `ids` is a word that some tool writes for a missing value."""
+    return _match_words(ids, _ALL_NULL_WORDS)
 
 
 def find_null_words(ids: pa.ChunkedArray) -> list[int]:

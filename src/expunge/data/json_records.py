@@ -10,10 +10,14 @@ import pyarrow as pa
 
 from expunge.api import MAX_INGEST_RECORDS, MAX_REVISION
 from expunge.config import EnsembleConfig
+from expunge.data.columns import get_contiguous_array
+from expunge.data.id_columns import find_rounded_ids
+from expunge.data.id_lists import ROUNDED_COLUMN_REASON
 from expunge.data.ids import ROUNDED_INTEGER_REASON, find_rounded_integers
 from expunge.data.json_limits import check_value_count
 from expunge.data.json_strings import decode_replacing_surrogates
 from expunge.data.records import (
+    ID_FIELDS,
     InvalidRecordError,
     RecordChecks,
     create_unused_input_error,
@@ -55,7 +59,7 @@ def _translate_decode_error(error: Exception) -> InvalidInputError:
 
 def decode_json_records(body: bytes, ensemble: EnsembleConfig) -> pa.Table:
     """Return the validated records of a `POST /v1/records` body."""
-    return _validate_request(_decode_request(body, ensemble), ensemble)
+    return decode_json_bodies([body], ensemble)[0]
 
 
 def decode_json_bodies(bodies: list[bytes], ensemble: EnsembleConfig) -> list[pa.Table]:
@@ -69,7 +73,10 @@ def decode_json_bodies(bodies: list[bytes], ensemble: EnsembleConfig) -> list[pa
     records = [record for request in requests for record in request.records]
     table = _validate_request(RecordsBody(records, requests[0].verbatim_ids), ensemble)
     bounds = accumulate((len(request.records) for request in requests), initial=0)
-    return [table.slice(start, end - start) for start, end in pairwise(bounds)]
+    tables = [table.slice(start, end - start) for start, end in pairwise(bounds)]
+    for request, request_table in zip(requests, tables, strict=True):
+        _check_request(request, request_table, ensemble)
+    return tables
 
 
 def _decode_request(body: bytes, ensemble: EnsembleConfig) -> RecordsBody:
@@ -96,16 +103,16 @@ def _validate_request(request: RecordsBody, ensemble: EnsembleConfig) -> pa.Tabl
     }
     if any(revisions := [record.revision for record in records]):
         columns["revision"] = pa.array(revisions, pa.int64())
-    table = validate_records(pa.table(columns), ensemble, checks=checks)
-    _check_json_values(records, ensemble, checks)
-    return table
+    return validate_records(pa.table(columns), ensemble, checks=checks)
 
 
-def _check_json_values(records: list[JsonRecord], ensemble: EnsembleConfig, checks: RecordChecks) -> None:
-    """Refuse what the conversion of `records` to columns hides."""
-    for row_index, value in enumerate(map(attrgetter(get_unused_input_field(ensemble)), records)):
+def _check_request(request: RecordsBody, table: pa.Table, ensemble: EnsembleConfig) -> None:
+    """Refuse what the conversion of `request` to `table` hides, and what the exact ids of another request hide."""
+    for row_index, value in enumerate(map(attrgetter(get_unused_input_field(ensemble)), request.records)):
         if value is not None:
             raise create_unused_input_error(row_index, ensemble)
-    for field in () if checks.verbatim_ids else ("user_id", "record_id"):
-        if row_indexes := find_rounded_integers(map(attrgetter(field), records)):
+    for field in () if request.verbatim_ids else ID_FIELDS:
+        if row_indexes := find_rounded_integers(map(attrgetter(field), request.records)):
             raise InvalidRecordError(row_indexes[0], field, ROUNDED_INTEGER_REASON)
+        if len(table) > 1 and (row_indexes := find_rounded_ids(get_contiguous_array(table[field]))):
+            raise InvalidRecordError(row_indexes[0], field, ROUNDED_COLUMN_REASON)

@@ -15,7 +15,8 @@ from expunge.api import MAX_REVISION, MAX_TEXT_BYTES
 from expunge.config import EnsembleConfig, IdType
 from expunge.data.column_types import UuidLayoutError, decode_column
 from expunge.data.columns import get_contiguous_array, get_microseconds, get_validity, is_string_column
-from expunge.data.id_columns import normalize_id_column
+from expunge.data.id_columns import NULL_WORD_REVISION_REASON, find_rounded_ids, match_null_words, normalize_id_column
+from expunge.data.id_lists import ROUNDED_COLUMN_REASON
 from expunge.errors import InvalidInputError
 
 TIMESTAMP_TYPE = pa.timestamp("us", "UTC")
@@ -148,7 +149,7 @@ class _Converter:
         records = pa.Table.from_arrays(columns, schema=schema)
         if "revision" not in self._table.schema.names:
             return records
-        return _append_revisions(records, self._convert_revisions(get_validity(records["record_id"])))
+        return _append_revisions(records, self._convert_revisions(records["record_id"]))
 
     def _reject_rows(self, is_invalid: pa.Array | np.ndarray, field: str, reason: str) -> None:
         rows = np.flatnonzero(is_invalid.fill_null(False) if isinstance(is_invalid, pa.Array) else is_invalid)
@@ -203,6 +204,8 @@ class _Converter:
         texts = array.cast(pa.large_string())
         ids, refused_rows = normalize_id_column(texts, id_type, is_verbatim=self._checks.verbatim_ids)
         self.violations += [(rows, field, reason) for reason, rows in refused_rows.items()]
+        if not self._checks.verbatim_ids and (rounded_rows := find_rounded_ids(texts)):
+            self.violations.append((np.array(rounded_rows), field, ROUNDED_COLUMN_REASON))
         return ids
 
     def _convert_texts(self) -> pa.Array:
@@ -237,7 +240,7 @@ class _Converter:
         self._reject_rows((values != 0) & (values != 1), "label", "must be 0 or 1")
         return pa.array((values == 1).view(np.int8))
 
-    def _convert_revisions(self, has_record_id: np.ndarray) -> np.ndarray:
+    def _convert_revisions(self, record_ids: pa.ChunkedArray) -> np.ndarray:
         array = self._read_column("revision", pa.int64(), is_required=False)
         if is_string_column(array):
             texts = pc.replace_substring_regex(pc.utf8_trim_whitespace(array.fill_null("")), "^$", "0")
@@ -251,7 +254,9 @@ class _Converter:
             is_valid &= (values < _MAX_EXACT_FLOAT) & (values == np.floor(values))
         self._reject_rows(~is_valid, "revision", f"must be an integer from 0 to {MAX_REVISION}")
         revisions = np.where(is_valid, values, 0).astype(np.int64)
-        self._reject_rows((revisions > 0) & ~has_record_id, "revision", "needs a record_id if it is above 0")
+        self._reject_rows((revisions > 0) & ~get_validity(record_ids), "revision", "needs a record_id if it is above 0")
+        if not self._checks.verbatim_ids:
+            self._reject_rows((revisions > 0) & match_null_words(record_ids), "record_id", NULL_WORD_REVISION_REASON)
         return revisions
 
     def _convert_timestamps(self) -> pa.Array:

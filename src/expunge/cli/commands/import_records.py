@@ -156,7 +156,8 @@ def read_valid_records(
 ) -> Iterator[pa.Table]:
     for path in file_states:
         for block in read_blocks(path, ensemble, mapping, refuses_future_dates=True):
-            yield block.records.replace_schema_metadata(VERBATIM_METADATA if mapping.verbatim_ids else None)
+            # The ids are checked. A gateway sees other groups of rows, and must not refuse one after a partial load.
+            yield block.records.replace_schema_metadata(VERBATIM_METADATA)
     check_files_unchanged(file_states)
 
 

@@ -13,12 +13,10 @@ from typing import TYPE_CHECKING, NamedTuple
 
 import numpy as np
 import pyarrow as pa
-import pyarrow.compute as pc
 import pyarrow.csv
 from numpy.typing import NDArray
 
 from expunge.api import MAX_TEXT_BYTES
-from expunge.data.id_lists import ROUNDED_COLUMN_REASON, SPREADSHEET_DIGIT_COUNT, is_rounded_column
 from expunge.data.readers.blocks import BLOCK_BYTES, BlockParser, ParsedBlock, RejectedRow
 from expunge.data.readers.columns import ColumnFinder, count_known_names, list_ignored_columns
 from expunge.data.readers.delimited_rows import END_OFFSET, FIELD_COUNT, NEXT_LINE_INDEX, scan_rows
@@ -69,7 +67,7 @@ def split_delimited_file(path: Path, finder: ColumnFinder, mapping: RecordMappin
         _check_title(lines[: header.line_count], layout)
         data = data[sum(map(len, lines[: header.line_count])) :]
         line_number = header.line_count + 1
-        is_first_block, is_last_block = True, False
+        is_last_block = False
         while not is_last_block:
             new_data = stream.read(BLOCK_BYTES)
             is_last_block = not new_data
@@ -78,10 +76,9 @@ def split_delimited_file(path: Path, finder: ColumnFinder, mapping: RecordMappin
                 np.frombuffer(data, np.uint8), ord(header.delimiter), not mapping.no_quoting, mapping.backslash_escapes
             )
             if len(rows):
-                yield partial(_parse_block, layout, data, rows, line_number, is_first_block)
+                yield partial(_parse_block, layout, data, rows, line_number)
                 data = data[rows[-1, END_OFFSET] :]
                 line_number += int(rows[-1, NEXT_LINE_INDEX])
-                is_first_block = False
             if is_malformed or (is_last_block and data):
                 has_escape = not mapping.backslash_escapes and b'\\"' in data[:MAX_TEXT_BYTES]
                 advice = _ESCAPE_ADVICE if has_escape else _QUOTING_ADVICE
@@ -146,9 +143,7 @@ def _check_title(lines: list[bytes], layout: _Layout) -> None:
                 )
 
 
-def _parse_block(
-    layout: _Layout, data: bytes, rows: NDArray[np.int64], first_line_number: int, is_first_block: bool
-) -> ParsedBlock:
+def _parse_block(layout: _Layout, data: bytes, rows: NDArray[np.int64], first_line_number: int) -> ParsedBlock:
     column_count = len(layout.header.names)
     line_numbers = first_line_number + np.concatenate(([0], rows[:-1, NEXT_LINE_INDEX]))
     offsets = np.concatenate(([0], rows[:, END_OFFSET]))
@@ -191,8 +186,6 @@ def _parse_block(
     columns = {
         field: [table[f"f{index}"].combine_chunks() for index in indexes] for field, indexes in layout.columns.items()
     }
-    if is_first_block and not layout.mapping.verbatim_ids:
-        _check_rounded_ids(columns, int(line_numbers[is_complete][0]))
     return ParsedBlock(
         columns,
         line_numbers[is_complete],
@@ -233,11 +226,3 @@ def _escape_unquoted_backslashes(data: pa.Buffer, delimiter: str) -> pa.Buffer:
     """Arrow removes an escape character from unquoted fields too, where Spark writes a backslash as it is."""
     quoted_field = rb'(?<![^\r\n%b])"(?:[^"\\]++|\\.|"")*+"' % re.escape(delimiter.encode())
     return pa.py_buffer(re.sub(rb"(?s)(%b)|(\\)" % quoted_field, rb"\1\2\2", data.to_pybytes()))
-
-
-def _check_rounded_ids(columns: dict[str, list[pa.Array]], line_number: int) -> None:
-    """No single id shows that a spreadsheet has rounded it, so this check needs a whole column."""
-    for ids in columns.get("user_id", []):
-        long_ids = ids.filter(pc.greater(pc.binary_length(ids), SPREADSHEET_DIGIT_COUNT))
-        if is_rounded_column(value.as_py() for value in long_ids.filter(pc.ascii_is_decimal(long_ids))):
-            raise InvalidInputError(f"rows from line {line_number}, field user_id: {ROUNDED_COLUMN_REASON}")

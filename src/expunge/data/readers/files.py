@@ -25,6 +25,7 @@ from expunge.data.readers.formats import get_file_format
 from expunge.data.readers.json_lines import split_json_lines_file
 from expunge.data.readers.parquet import split_parquet_file
 from expunge.data.readers.request_tables import TOTAL_LABEL
+from expunge.data.readers.rounded_columns import RoundedColumnCheck
 from expunge.data.readers.values import NULL_SPELLINGS, LabelConverter, convert_features
 from expunge.data.record_mapping import RecordMapping
 from expunge.data.records import (
@@ -63,6 +64,7 @@ def read_blocks(
         finder = ColumnFinder(
             ensemble, mapping, has_positions=file_format != "jsonl", partition_names=list(partition_values)
         )
+        column_checks: list[RoundedColumnCheck] = []
         if file_format == "parquet":
             parsers = split_parquet_file(path, finder)
         elif file_format == "jsonl":
@@ -72,13 +74,17 @@ def read_blocks(
             from expunge.data.readers.delimited import split_delimited_file
 
             parsers = split_delimited_file(path, finder, mapping)
+            column_checks = [] if mapping.verbatim_ids else list(map(RoundedColumnCheck, ID_FIELDS))
 
         def read_block(parse: BlockParser) -> RecordBlock:
-            return _validate_block(
-                _add_partitions(parse(), finder, partition_values), ensemble, mapping, labels, checks
-            )
+            block = parse()
+            for column_check in column_checks:
+                column_check.add_block(block)
+            return _validate_block(_add_partitions(block, finder, partition_values), ensemble, mapping, labels, checks)
 
         yield from map_in_threads(read_block, parsers)
+        for column_check in column_checks:
+            column_check.check_column()
     except UnicodeError:
         raise InvalidInputError(f"{path}: the text is not in --encoding {mapping.encoding}") from None
     except (InvalidInputError, OSError, pa.ArrowInvalid, pa.ArrowNotImplementedError) as error:
@@ -120,8 +126,9 @@ def _validate_block(
     table = _convert_columns(block, get_record_schema(ensemble), mapping, labels, errors)
     if not (mapping.verbatim_ids or ensemble.feature_count) and _ends_with_total(table):
         errors[len(table) - 1] = ("user_id", _TOTAL_REASON)
-    if not mapping.verbatim_ids and is_string_column(table["user_id"]):
-        errors |= dict.fromkeys(find_null_words(table["user_id"]), ("user_id", NULL_WORD_REASON))
+    for field in () if mapping.verbatim_ids else ID_FIELDS:
+        if is_string_column(table[field]):
+            errors |= dict.fromkeys(find_null_words(table[field]), (field, NULL_WORD_REASON))
     if not errors:
         # find_invalid_rows reports this row along with all others.
         with suppress(InvalidRecordError):
