@@ -154,7 +154,12 @@ iteration, individual erasure and ingest job.
 - [A word for a missing record id lets one correction remove other records](bug-import-null-record-ids-supersede.md)
 - [Arrow ingest drops later streams and unknown columns](bug-ingest-arrow-drops-streams-and-columns.md)
 - [Rounded ids are stored, so an erasure of the real id misses them](bug-ingest-stores-rounded-ids.md)
+- [An argument with two ids erased neither](bug-lists-argument-with-two-ids.md)
+- [`erase --file` skipped listed users](bug-lists-listed-users-are-skipped.md)
+- [`erase --file` erased users who were not listed](bug-lists-other-users-are-erased.md)
+- [A valid list with an address in a comment was refused](bug-lists-quoted-address-is-refused.md)
 - [`Client.erase` of a data frame erased its column labels](bug-sdk-data-frame-erases-column-labels.md)
+- [Two tests of `erase` depended on a fallback for old gateways](bug-tests-fake-gateway-lacks-routes.md)
 - [A worker serves without TLS beyond loopback](bug-workers-plaintext-beyond-loopback.md)
 - [A worker receives the admin token or a node's private key](bug-workers-receive-secrets.md)
 - [A retired token keeps working on a worker](bug-workers-retired-token-accepted.md)

@@ -14,7 +14,7 @@ of 14,307 records. Neither can be undone. A false refusal costs a minute.
 
 A row with a ticket or a date wherever the others have one is a request, even if user 6 follows six rows. `--verbatim-ids` does
 not skip the check in a table, because someone who erases damaged ids needs it as much. A total that has an unknown label, in a
-column of names, and a number as long as some id, has one sign only and is not found.
+column of names, and a number as long as some id, has one sign only; [a later fix](bug-lists-other-users-are-erased.md) finds it if it is the exact count.
 
 **Records.** The headings decide first: a text and a label, or `record_id`. Requests have comments and categories too, so those
 two names count only with binary values. Without known headings, a column of texts, binary labels and many repeated users decide.

@@ -114,6 +114,12 @@ class FakeCluster:
             record_count = len(request.decode_body()["records"]) if request.body.startswith(b"{") else 1
             batch_number = len(self.list_requests("/v1/records"))
             return create_reply({"accepted": record_count, "suppressed": 0, "undated": 0, "batch_number": batch_number})
+        if request.path == "/v1/erasure-previews":
+            id_count = len(request.decode_body()["user_ids"])
+            matches = {"matched_records": [0] * id_count, "is_already_erased": [False] * id_count}
+            return create_reply(matches | {"total_matched_records": 0})
+        if request.path == "/v1/damaged-id-searches":
+            return create_reply({"damaged_ids": []})
         if request.path.startswith("/v1/erasures"):
             self.version = max(self.version, 43)
             return create_erasure_reply(request.query.get("wait", "acknowledged"))

@@ -5,48 +5,54 @@ No pattern tells such a line from the id `auth0|2811` or `Ann Lee`, but the stor
 
 import re
 from collections.abc import Sequence
-from itertools import compress
 
+from expunge.cli.list_checks import find_known_users
 from expunge.cli.user_lists import UserChunk
 from expunge.client.sync_client import Client
+from expunge.data.id_forms import STRUCTURED_TEXT, compute_form, sample_by_form
 from expunge.errors import InvalidInputError
 
 # Any run of characters that an address lacks; only spaces; and any but those of `auth0|7` or `@ann:example.org`.
 _SEPARATORS = [re.compile(pattern) for pattern in (r"[^\w.@+-]+", r"\s+", r"\s*[^\w\s.@:|+-]+\s*")]
-MAX_SAMPLED_LINES = 200
+_LIST_SEPARATOR = re.compile(r"[\s,;]+")
 
 
 def list_fields(line: str) -> set[str]:
-    """Return the first two fields of `line` and its last one, under each separator."""
-    splits = [[field for field in separator.split(line) if field] for separator in _SEPARATORS]
-    return {field for fields in splits for field in fields[:2] + fields[-1:]} - {line}
+    """Return the fields of `line` under each separator."""
+    return {field for separator in _SEPARATORS for field in separator.split(line)} - {"", line}
+
+
+def _has_id_field(line: str, id_forms: set[str]) -> bool:
+    """Return whether a field of `line` with a digit or an @ has one of `id_forms`, or the form of all other fields."""
+    fields = _LIST_SEPARATOR.split(line)
+    is_uniform = len(set(map(compute_form, fields))) == 1
+    return len(fields) > 1 and any(
+        STRUCTURED_TEXT.search(field) and (is_uniform or compute_form(field) in id_forms) for field in fields
+    )
 
 
 def check_no_extra_fields(client: Client, chunks: Sequence[UserChunk]) -> None:
-    """Raise InvalidInputError if more lines of a file match a user by one of their fields than as a whole."""
-    lines = [
-        (user_id, source)
+    """Raise InvalidInputError if, among the ids of one form, more name a user by a field than as a whole."""
+    sources = {
+        user_id: source
         for chunk in chunks
+        if not chunk.verbatim_ids
         for user_id, source in zip(chunk.user_ids, chunk.sources, strict=True)
-        if source.file_name and not chunk.verbatim_ids and _SEPARATORS[0].search(user_id)
-    ]
-    sample = dict(lines[:: len(lines) // MAX_SAMPLED_LINES + 1])
-    if not sample:
+    }
+    if not (samples := sample_by_form(filter(_SEPARATORS[0].search, sources))):
         return
-    listed_ids = {user_id for chunk in chunks for user_id in chunk.user_ids}
-    fields = {user_id: list_fields(user_id) - listed_ids for user_id in sample}
-    candidates = list(set(sample).union(*fields.values()))
-    try:
-        matches = client.preview_erasure(candidates, verbatim_ids=True)
-    except InvalidInputError:
-        return  # The user_id_type is integer or uuid, so the erasure itself refuses a line with another field.
-    stored_ids = set(compress(candidates, matches.matched_records))
-    whole_ids = stored_ids.union(compress(candidates, matches.is_already_erased)).intersection(sample)
-    missed_ids = [user_id for user_id in sample if user_id not in whole_ids and fields[user_id] & stored_ids]
-    if len(missed_ids) > len(whole_ids):
-        file_name, line_number = sample[missed_ids[0]]
-        raise InvalidInputError(
-            f"{file_name}: line {line_number} has several fields: it matches no record, but one of its fields does."
-            " Give one id on each line, --delimiter and --user-id-column for a table, or --verbatim-ids if each whole"
-            " line is an id"
-        )
+    id_forms = set(map(compute_form, sources))
+    fields = {line: [field for field in list_fields(line) if field not in sources] for item in samples for line in item}
+    record_counts = find_known_users(client, set(fields).union(*fields.values()))
+    for sample in samples:
+        unknown_ids = [line for line in sample if line not in record_counts]
+        missed_ids = [
+            line for line in unknown_ids if any(map(record_counts.get, fields[line])) or _has_id_field(line, id_forms)
+        ]
+        if len(missed_ids) > len(sample) - len(unknown_ids):
+            raise InvalidInputError(
+                f"{sources[missed_ids[0]].format_location()} has several fields: it matches no record, but one of its"
+                " fields does, or has the form of an id. Give one id on each line or in each argument; --delimiter,"
+                " --user-id-column and, if the first line is a request, --no-header for a table; or --verbatim-ids if"
+                " the whole text is an id"
+            )

@@ -14,6 +14,7 @@ from cyclopts import Parameter
 from expunge.api import MAX_ERASURE_IDS
 from expunge.data.id_lists import UserIdEntry, check_listed_ids
 from expunge.data.ids import trim_id
+from expunge.data.list_ambiguities import Ambiguity
 from expunge.data.user_id_mapping import UserIdMapping
 from expunge.errors import InvalidInputError
 
@@ -34,6 +35,9 @@ class Source(NamedTuple):
     file_name: str
     line_number: int
 
+    def format_location(self) -> str:
+        return f"{self.file_name}: line {self.line_number}" if self.file_name else f"user id {self.line_number}"
+
 
 class UserChunk(NamedTuple):
     """The distinct ids of one request."""
@@ -41,19 +45,18 @@ class UserChunk(NamedTuple):
     user_ids: list[str]
     sources: list[Source]
     verbatim_ids: bool = False
+    # The first chunk has those of all files.
+    ambiguities: Sequence[Ambiguity] = ()
 
     @contextlib.contextmanager
     def locate_errors(self, note: str = "") -> Iterator[None]:
         """Replace the index in the gateway's error with the file and line."""
-
-        def describe_source(match: re.Match[str]) -> str:
-            file_name, line_number = self.sources[int(match[1])]
-            return f"{file_name}: line {line_number}" if file_name else f"user id {line_number}"
-
         try:
             yield
         except InvalidInputError as error:
-            message = re.sub(r"^user_ids\[(\d+)\]", describe_source, str(error))
+            message = re.sub(
+                r"^user_ids\[(\d+)\]", lambda match: self.sources[int(match[1])].format_location(), str(error)
+            )
             raise InvalidInputError(f"{message} ({note})" if note else message) from None
 
 
@@ -78,13 +81,15 @@ def _read_arguments(arguments: Sequence[str], mapping: UserIdMapping) -> list[Us
 def read_user_chunks(arguments: Sequence[str], paths: Sequence[Path], mapping: UserIdMapping) -> list[UserChunk]:
     """Read every file before anything is sent, and say on standard error how each was read."""
     sources: dict[str, Source] = {}
+    ambiguities: list[Ambiguity] = []
     for user_id, position in _read_arguments(arguments, mapping):
         sources.setdefault(user_id, Source("", position))
     for path in paths:
         # The readers load Arrow, which an erasure of arguments does not need.
         from expunge.data.readers.user_ids import read_user_ids
 
-        entries, description = read_user_ids(path, mapping)
+        entries, description, file_ambiguities = read_user_ids(path, mapping)
+        ambiguities += [item._replace(message=f"{path}: {item.message}") for item in file_ambiguities]
         previous_count, file_name = len(sources), str(path)
         for user_id, line_number in entries:
             sources.setdefault(user_id, Source(file_name, line_number))
@@ -99,6 +104,7 @@ def read_user_chunks(arguments: Sequence[str], paths: Sequence[Path], mapping: U
             user_ids[start : start + MAX_ERASURE_IDS],
             source_list[start : start + MAX_ERASURE_IDS],
             mapping.verbatim_ids,
+            () if start else ambiguities,
         )
         for start in range(0, len(user_ids), MAX_ERASURE_IDS)
     ]

@@ -19,6 +19,7 @@ from expunge.cli.connection import (
     open_client,
 )
 from expunge.cli.extra_fields import check_no_extra_fields
+from expunge.cli.list_checks import check_ambiguities, check_id_types
 from expunge.cli.output import create_progress, print_result
 from expunge.cli.private_file import create_private_file
 from expunge.cli.times import parse_time
@@ -174,12 +175,13 @@ def run_erase(
     with results_context as results_path, open_client(connection) as client:
         target = describe_target(connection)
         check_error = None
-        try:
-            check_no_extra_fields(client, chunks)
-        except UnavailableError as error:
-            if dry_run:
-                raise
-            check_error = error  # An erasure needs no readable record, so the failure is reported after it.
+        for check_list in (check_id_types, check_ambiguities, check_no_extra_fields):
+            try:
+                check_list(client, chunks)
+            except UnavailableError as error:
+                if dry_run:
+                    raise
+                check_error = error  # An erasure needs no readable record, so the failure is reported after it.
         user_results: list[UserResult] = []
         if dry_run:
             user_results, record_count = preview_chunks(client, chunks)
@@ -209,7 +211,7 @@ def run_erase(
     if check_error:  # An exception inside the block would discard the results file.
         raise UnavailableError(
             f"each line was erased as one id (erasure {', '.join(info.id for info in infos)}), but the records could"
-            f" not be read ({check_error}) to confirm that no line has a second field. Check the list"
+            f" not be read ({check_error}) to confirm that no second field or skipped line names a user. Check the list"
         )
     lines = [text, f"Cluster: {target}", *([format_damaged_ids(damaged_ids)] if damaged_ids else [])]
     print_result(summary | {"cluster": target, "damaged_ids": damaged_ids}, "\n".join(lines), json)

@@ -8,6 +8,7 @@ from typing import Annotated, Literal
 from cyclopts import Parameter
 
 from expunge.cli.connection import DEFAULT_CONNECTION, ConnectionOptions, open_client
+from expunge.cli.list_checks import check_ambiguities
 from expunge.cli.output import print_result
 from expunge.cli.private_file import create_private_file
 from expunge.cli.receipt_files import INDEX_FILE_NAME, IndexRow, encode_receipt, write_receipts
@@ -85,6 +86,7 @@ def run_receipt(
             raise InvalidInputError("--file needs one --output DIRECTORY, and takes no id and no --check-version")
         chunks = read_user_chunks((), file, file_options)
         with open_client(connection) as client:
+            check_ambiguities(client, chunks)
             rows = write_receipts(client, chunks, output[0], output_format)
         print_index_summary(rows, output[0] / INDEX_FILE_NAME, json)
         return 0 if all(row.receipt for row in rows) else 1

@@ -1,7 +1,7 @@
 """Finds the columns of a file that hold each record field."""
 
 import re
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 
 from expunge.config import EnsembleConfig
 from expunge.data.readers.blocks import MARKER_PREFIX
@@ -72,9 +72,11 @@ class ColumnFinder:
             elif self._has_positions or count_known_names(names):
                 message += f" The columns are: {_format_names(names, self._has_positions)}"
             raise InvalidInputError(message)
-        columns = {}
+        columns, numeric_matches = {}, self._match_numeric_selectors(names)
         for field in self._fields:
             matches = self._match_field(names, field)
+            for index, selector in enumerate(self._selectors.get(field, ())):
+                matches[index] = numeric_matches.get(selector, matches[index])
             if any(len(indexes) > 1 for indexes in matches):
                 raise InvalidInputError(f"several columns match {field}; choose one with {_get_flag(field)}")
             if all(matches):
@@ -100,6 +102,13 @@ class ColumnFinder:
             and field not in self.partitions
             and not all(self._match_field(names, field))
         ]
+
+    def _match_numeric_selectors(self, names: Sequence[str]) -> dict[str, list[int]]:
+        if not self._has_positions:
+            return {}
+        selectors = [selector for field in self._fields for selector in self._selectors.get(field, [field])]
+        named_indexes = {index for item in selectors if not item.isdecimal() for index in _match_name(names, item)}
+        return resolve_numeric_selectors(names, list(filter(str.isdecimal, selectors)), named_indexes)
 
     def _match_field(self, names: Sequence[str], field: str) -> list[list[int]]:
         if field in self._selectors:
@@ -141,6 +150,28 @@ def match_selector(names: Sequence[str], selector: str, has_positions: bool = Tr
     if has_positions and not indexes and selector.isdecimal() and 1 <= int(selector) <= len(names):
         return [int(selector) - 1]
     return indexes
+
+
+def resolve_numeric_selectors(
+    names: Sequence[str], selectors: Sequence[str], used_indexes: Collection[int] = ()
+) -> dict[str, list[int]]:
+    """Return the columns that match each of the decimal `selectors`, which are all headings or all positions.
+
+    A position is not one of `used_indexes`. If only a mixture fits, each selector must have one reading.
+    """
+    by_name = {item: indexes for item in selectors if (indexes := match_selector(names, item, has_positions=False))}
+    free_indexes = set(range(len(names))).difference(used_indexes)
+    by_position = {item: [int(item) - 1] for item in selectors if int(item) - 1 in free_indexes}
+    complete_readings = [reading for reading in (by_name, by_position) if reading.keys() == set(selectors)]
+    if len(complete_readings) == 1:
+        return complete_readings[0]
+    for selector, indexes in by_name.items():
+        if by_position.get(selector, indexes) != indexes:
+            raise InvalidInputError(
+                f"{selector} is both a position and the heading of column {indexes[0] + 1}. Give each position with a"
+                f" leading zero, as in 0{selector} or 0{indexes[0] + 1}, or add --no-header if the file has no header"
+            )
+    return by_position | by_name
 
 
 def _get_flag(field: str) -> str:

@@ -5,8 +5,9 @@ A total's label can be in any language, so a row is recognized by its structure 
 
 import re
 from collections.abc import Callable, Sequence
-from typing import NamedTuple
 
+from expunge.data.id_forms import STRUCTURED_TEXT, compute_form
+from expunge.data.list_ambiguities import Row
 from expunge.data.readers.columns import SIMILAR_NAMES, normalize_name
 from expunge.errors import InvalidInputError
 
@@ -17,8 +18,6 @@ TOTAL_LABEL = re.compile(
     r"|[合总總総小][计計]|합계|총계)(?:[ :].*)?\W*",
     re.IGNORECASE,
 )
-# What a ticket number, a date or an address has, and a total's label lacks.
-_STRUCTURED_CELL = re.compile(r"[\d@]")
 _NUMBER = re.compile(r"[0-9]{1,30}")
 _BINARY_LABELS = ({"0", "1"}, {"false", "true"}, {"f", "t"}, {"ham", "spam"})
 # A property is usual for a column if this share of the other rows has it. Below 1, so that subtotals cannot hide it.
@@ -29,11 +28,6 @@ _MIN_SIGN_COUNT = 2
 _MIN_SUMMED_ID_COUNT = 4
 _MAX_SUBTOTAL_CANDIDATES = 8
 _MIN_REPEAT_COUNT = 20
-
-
-class Row(NamedTuple):
-    cells: list[str]
-    line_number: int
 
 
 def check_not_records(names: Sequence[str], rows: Sequence[Row], id_index: int) -> None:
@@ -103,14 +97,41 @@ def _is_total(rows: Sequence[Row], row_index: int, id_index: int) -> bool:
     if (has_total_label and is_last) or (len(numbers) >= _MIN_SUMMED_ID_COUNT and number == sum(numbers)):
         return True
     has_empty_cell = any(not cell and is_usual(index, bool) for index, cell in other_cells.items())
-    structured_cells = [cell for index, cell in other_cells.items() if is_usual(index, _STRUCTURED_CELL.search)]
-    has_label = has_total_label or any(cell and not _STRUCTURED_CELL.search(cell) for cell in structured_cells)
-    if structured_cells and not (has_empty_cell or has_label):
-        return False  # The row has a ticket number or a date wherever the others do.
+    structured_cells = [cell for index, cell in other_cells.items() if is_usual(index, STRUCTURED_TEXT.search)]
+    has_label = has_total_label or any(cell and not STRUCTURED_TEXT.search(cell) for cell in structured_cells)
     adjacent_ids = other_ids[max(row_index - 1, 0) : row_index + 1]
     continues_sequence = str(number - 1) in adjacent_ids or str(number + 1) in adjacent_ids
-    is_count = number in (len(other_ids), len(set(other_ids)), row_index) and number > 1 and not continues_sequence
+    counts = (len(other_ids), len(set(other_ids)), row_index)
+    is_count = number in counts and number > 1 and not continues_sequence
+    is_aggregate = is_count or (is_last and (number in counts or (len(numbers) > 1 and number == sum(numbers))))
+    ends_sequence = [abs(item - number) for item in numbers[-2:]] in ([1], [2, 1])
+    is_final_count = is_last and number in counts and not ends_sequence
+    if is_aggregate and _has_possible_label(rows, row_index, id_index, is_final_count=is_final_count):
+        return True
+    if structured_cells and not (has_empty_cell or has_label):
+        return False  # The row has a ticket number or a date wherever the others do.
     has_unique_length = all(len(other_id) != len(user_id) for other_id in other_ids)
     sign_count = is_count + has_unique_length + has_empty_cell + has_label
     # Totals are rare above the last row, so those rows need a sign that is specific to a total.
     return sign_count >= _MIN_SIGN_COUNT and (is_last or is_count or has_total_label)
+
+
+def _has_possible_label(rows: Sequence[Row], row_index: int, id_index: int, *, is_final_count: bool) -> bool:
+    """Return whether a cell of the row, whose id equals a count or the sum of the others, may be a total's label.
+
+    With `is_final_count`, any words that no other row has may be one. Otherwise the equality is often a coincidence,
+    so a label must also precede the number, and differ in form from its column.
+    """
+    other_rows = [row.cells for index, row in enumerate(rows) if index != row_index]
+    # The rows with a small number may be subtotals with the same label.
+    small_numbers = set(map(str, range(len(rows))))
+    requests = [cells for cells in other_rows if cells[id_index].strip() not in small_numbers] or other_rows
+    for index, cell in enumerate(rows[row_index].cells):
+        column = {cells[index] for cells in requests}
+        if cell in column or not any(map(str.isalpha, cell)):
+            continue
+        if is_final_count and not STRUCTURED_TEXT.search(cell):
+            return True
+        if (is_final_count or index < id_index) and compute_form(cell) not in map(compute_form, column):
+            return True
+    return False

@@ -9,21 +9,29 @@ import csv
 import io
 import re
 import sys
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from itertools import islice
 from pathlib import Path
 from typing import NamedTuple
 
+from expunge.data.id_forms import STRUCTURED_TEXT, compute_coarse_form, sample_by_form
 from expunge.data.id_lists import HEADING, SUBJECT_PATTERN, UserIdEntry, check_listed_ids
 from expunge.data.ids import trim_id
-from expunge.data.readers.columns import match_selector
+from expunge.data.list_ambiguities import (
+    DELIMITERS,
+    REQUEST_ADVICE,
+    Ambiguity,
+    Row,
+    check_skipped_rows,
+    find_column_changes,
+)
+from expunge.data.readers.columns import match_selector, normalize_name, resolve_numeric_selectors
 from expunge.data.readers.formats import get_format_suffix
-from expunge.data.readers.request_tables import Row, check_no_total, check_not_records
+from expunge.data.readers.request_tables import check_no_total, check_not_records
 from expunge.data.readers.text_files import ENCODING_ADVICE, open_text_file
 from expunge.data.user_id_mapping import UserIdMapping
 from expunge.errors import InvalidInputError
 
-_DELIMITERS = ",\t;|"
 _TABLE_SUFFIXES = (".csv", ".tsv", ".tab")
 _JSON_SUFFIXES = (".json", ".jsonl", ".ndjson")
 _MAX_TITLE_ROWS = 50
@@ -42,6 +50,7 @@ class UserIdFile(NamedTuple):
     entries: list[UserIdEntry]
     # Which lines and which column were read, for the person who runs the command.
     description: str
+    ambiguities: Sequence[Ambiguity] = ()
 
 
 def read_user_ids(path: Path, mapping: UserIdMapping) -> UserIdFile:
@@ -94,13 +103,15 @@ def _iterate_rows(text: str, delimiter: str, is_strict: bool) -> Iterator[Row]:
 
 def _find_header(text: str, mapping: UserIdMapping) -> tuple[str, int, list[int]] | None:
     """Return the delimiter, the index of the first row that has the id column, and the columns that match."""
-    delimiters = _DELIMITERS if mapping.delimiter is None else mapping.delimiter.replace(r"\t", "\t")
+    delimiters = DELIMITERS if mapping.delimiter is None else mapping.delimiter.replace(r"\t", "\t")
     if mapping.delimiter is not None and (len(delimiters) != 1 or delimiters in '"\r\n'):
         raise InvalidInputError("--delimiter must be one character other than a quote or a line break")
     candidates = []
     for delimiter in delimiters:
-        rows = list(islice(_iterate_rows(text, delimiter, is_strict=False), _MAX_TITLE_ROWS))
-        for row_index, row in enumerate(rows[:1] if mapping.no_header else rows):
+        first_rows = enumerate(islice(_iterate_rows(text, delimiter, is_strict=False), _MAX_TITLE_ROWS))
+        # An empty row has content under every other delimiter.
+        rows = [(index, row) for index, row in first_rows if "".join(row.cells).strip(DELIMITERS)]
+        for row_index, row in rows[:1] if mapping.no_header else rows:
             if mapping.no_header:
                 indexes = match_selector([""] * len(row.cells), mapping.user_id_column or "1")
             else:
@@ -124,7 +135,8 @@ def _read_table(text: str, mapping: UserIdMapping, is_required: bool) -> UserIdF
     delimiter, header_index, (column_index, *other_indexes) = header
     rows = list(_iterate_rows(text, delimiter, is_strict=True))
     column_count = len(rows[header_index].cells)
-    _check_no_joined_rows(text, rows, header_index + (not mapping.no_header), column_index, delimiter)
+    if not mapping.multiline_quotes:
+        _check_no_joined_rows(text, rows, header_index + (not mapping.no_header), column_index, delimiter)
     if other_indexes or (mapping.no_header and column_count > 1 and mapping.user_id_column is None):
         raise InvalidInputError("several columns may hold the user ids; give --user-id-column with a position from 1")
     for row in rows[:header_index]:
@@ -136,20 +148,122 @@ def _read_table(text: str, mapping: UserIdMapping, is_required: bool) -> UserIdF
             raise InvalidInputError(f"row at line {line_number}: has {len(cells)} fields, expected {column_count}")
         if not cells[column_index].strip():
             raise InvalidInputError(f"row at line {line_number}: the user id is empty; fill it in, or delete the row")
-        is_heading = names and cells[column_index] == names[column_index] and not cells[column_index].isdecimal()
-        if is_heading and not mapping.verbatim_ids:
-            raise InvalidInputError(f"line {line_number} looks like a heading or a total; delete it")
         entries.append(_create_entry(cells[column_index], line_number, mapping))
+    if not entries:
+        return UserIdFile([], "")
+    ambiguities = check_skipped_rows(rows[:header_index], request_rows, column_index)
+    if (mapping.user_id_column or "").isdecimal():
+        if names:
+            ambiguities += _check_unnamed_header(rows[header_index], request_rows, column_index, mapping)
+        if mapping.delimiter is None and column_count > 1:
+            ambiguities += _compare_delimiters(text, delimiter, request_rows, column_index, mapping)
+    ambiguities += _check_no_second_header(names, request_rows, column_index)
+    if column_count > 1:
+        ambiguities += find_column_changes(request_rows, column_index)
     check_not_records(names, request_rows, column_index)
     _check_requests(entries, request_rows, column_index, mapping, is_table=True)
     header_text = "no header" if mapping.no_header else f"below the header at line {rows[header_index].line_number}"
-    return UserIdFile(entries, f"column {column_index + 1}, {header_text}")
+    return UserIdFile(entries, f"column {column_index + 1}, {header_text}", ambiguities)
+
+
+def _check_unnamed_header(header: Row, requests: list[Row], id_index: int, mapping: UserIdMapping) -> list[Ambiguity]:
+    """Refuse a `header` that may be a request or a title. A number as --user-id-column matches any row."""
+    selector, heading = mapping.user_id_column or "", trim_id(header.cells[id_index])
+    resolve_numeric_selectors(header.cells, [selector])
+    if _is_numbering(header.cells) and (selector != str(id_index + 1) or not header.cells[0]):
+        return []
+    message = (
+        f"line {header.line_number} may be a request, not a header. If it is a request, add --no-header. If it is the"
+        " header, give --user-id-column with its text, or rename the column to user_id"
+    )
+    entries = [UserIdEntry(trim_id(cells[id_index]), line_number) for cells, line_number in requests]
+    if not _is_heading(heading, entries) or (STRUCTURED_TEXT.search(heading) and not _is_heading(heading, [])):
+        raise InvalidInputError(message)
+    is_only_header = (
+        all(header.cells[1:])
+        and len({compute_coarse_form(entry.user_id) for entry in entries}) == 1
+        and not any(_is_numbering(row.cells) for row in requests)
+    )
+    if not (is_only_header or _is_heading(heading, [])):
+        raise InvalidInputError(
+            f"line {header.line_number} may be a title above the header; give --user-id-column with the heading's text"
+        )
+    return [Ambiguity(message, [heading])]
+
+
+def _is_numbering(cells: list[str]) -> bool:
+    """Return whether `cells` are their own indexes, after an empty cell if the table has an index column."""
+    return all(cell == str(index) for index, cell in enumerate(cells if cells[0] else cells[1:]))
+
+
+def _compare_delimiters(
+    text: str, delimiter: str, requests: list[Row], id_index: int, mapping: UserIdMapping
+) -> list[Ambiguity]:
+    """Return the readings under the other delimiters of a table whose `delimiter` no heading or flag confirms."""
+    message = (
+        f"line {requests[0].line_number} fits several field separators, or {delimiter!r} may be part of its id."
+        " Give --delimiter with the separator or, if each whole line is an id, with a character that no line has"
+    )
+
+    def sample_ids(rows: list[Row]) -> list[str]:
+        return [item for sample in sample_by_form(trim_id(row.cells[id_index]) for row in rows) for item in sample]
+
+    ambiguities, readings = [], [requests]
+    for other_delimiter in DELIMITERS.replace(delimiter, ""):
+        rows = list(_iterate_rows(text, other_delimiter, is_strict=False))
+        column_counts = {len(row.cells) for row in rows}
+        rows = [row for row in rows if row.line_number >= requests[0].line_number]
+        is_one_column = column_counts == {1}
+        if len(column_counts) != 1 or min(column_counts) <= id_index or rows in readings:
+            continue
+        if is_one_column and not mapping.no_header:
+            continue  # The header has `delimiter` too.
+        readings.append(rows)
+        ambiguities.append(Ambiguity(message, sample_ids(rows)))
+        # Only the vertical bar is common within ids.
+        if delimiter == "|" or not is_one_column:
+            ambiguities.append(Ambiguity(message, None, sample_ids(requests)))
+    return ambiguities
+
+
+def _check_no_second_header(names: list[str], requests: list[Row], id_index: int) -> list[Ambiguity]:
+    """Refuse a row of `requests` that repeats one of the headings `names`, in any column order."""
+    headings = [normalize_name(name) for name in names]
+    id_headings = {"userid", *headings[id_index : id_index + 1]} - {""}
+    sorted_names, ambiguities = sorted(names), []
+    for index, (cells, line_number) in enumerate(requests):
+        user_id = cells[id_index].strip()
+        if STRUCTURED_TEXT.search(user_id) and user_id not in names:
+            continue
+        message = (
+            f"line {line_number} looks like a heading or a total; delete it, or give each table as a file of its own if"
+            f" their columns differ. {REQUEST_ADVICE}"
+        )
+        other_cells = {column_index: cell for column_index, cell in enumerate(cells) if column_index != id_index}
+        if user_id.isdecimal():
+            is_header = sorted(cells) == sorted_names
+        else:
+            # With --no-header, the first id is no heading.
+            row_names = map(normalize_name, cells if names or index else other_cells.values())
+            is_header = normalize_name(user_id) in headings or not id_headings.isdisjoint(row_names)
+        if is_header:
+            raise InvalidInputError(message)
+        next_ids = [
+            row.cells[column_index].strip()
+            for row in requests[index + 1 : index + 2]
+            for column_index, cell in other_cells.items()
+            if _is_heading(cell, [])
+        ]
+        if next_ids:
+            ambiguities.append(Ambiguity(message, next_ids, [user_id]))
+    return ambiguities
 
 
 def _check_no_joined_rows(text: str, rows: list[Row], first_request: int, id_index: int, delimiter: str) -> None:
     """Refuse a row of several lines if, with quotes as ordinary text, one of them has another id in the id column.
 
-    Two stray quotes would otherwise hide the requests between them inside one cell.
+    Two stray quotes would otherwise hide the requests between them inside one cell. Each of them is in a request, so a
+    row whose first and last lines name no other user may have prose between them, such as `12, High Street`.
     """
     ids = [row.cells[id_index].strip() for row in rows[first_request:] if id_index < len(row.cells)]
     shapes = [shape for shape in _ID_SHAPES if all(map(shape.search, ids))]
@@ -160,7 +274,9 @@ def _check_no_joined_rows(text: str, rows: list[Row], first_request: int, id_ind
         break_count = len(_LINE_BREAK.findall(delimiter.join(cells)))
         if not break_count or id_index >= len(cells):
             continue
-        for line in lines[line_number - 1 : line_number + break_count]:
+        for line_index, line in enumerate(lines[line_number - 1 : line_number + break_count]):
+            if 0 < line_index < break_count and line.count(delimiter) == line.count(f"{delimiter} "):
+                continue
             fields = [field.strip() for field in line.split(delimiter)]
             # An unpaired quote opens or closes the text, so its field is no id.
             fields = ["" if field.count('"') % 2 else field.strip('"') for field in fields]
@@ -173,7 +289,7 @@ def _check_no_joined_rows(text: str, rows: list[Row], first_request: int, id_ind
             ):
                 raise InvalidInputError(
                     f"row at line {line_number}: a quoted field spans {break_count + 1} lines, of which one looks like"
-                    " another request; delete the stray quotes, or the line breaks if these lines are one text"
+                    " another request; delete the stray quotes, or give --multiline-quotes if these lines are one text"
                 )
 
 

@@ -1,0 +1,78 @@
+"""The checks of a list of users that need the cluster: its type of id, and which users it knows."""
+
+from collections.abc import Collection, Sequence
+
+from expunge.api import MAX_ERASURE_IDS
+from expunge.cli.user_lists import UserChunk
+from expunge.client.sync_client import Client
+from expunge.config import IdType
+from expunge.data.ids import normalize_id
+from expunge.errors import InvalidInputError, RequestTooLargeError, UnavailableError
+
+# Every id of type `auto` is also one of type `string`.
+_ID_TYPES: tuple[IdType, ...] = ("auto", "integer", "uuid")
+
+
+def _is_valid_id(text: str, id_type: IdType, is_verbatim: bool = True) -> bool:
+    try:
+        normalize_id(text, id_type, is_verbatim=is_verbatim)
+    except InvalidInputError:
+        return False
+    return True
+
+
+def find_known_users(client: Client, texts: Collection[str]) -> dict[str, int]:
+    """Return the record count of each of `texts` that names a stored or erased user. A text need not be a valid id."""
+    # The erase token cannot read `user_id_type`, but the gateway refuses the ids of any other type.
+    for id_type in _ID_TYPES:
+        user_ids = [text for text in texts if _is_valid_id(text, id_type)]
+        record_counts = {}
+        try:
+            for start in range(0, len(user_ids), MAX_ERASURE_IDS):
+                chunk_ids = user_ids[start : start + MAX_ERASURE_IDS]
+                matches = client.preview_erasure(chunk_ids, verbatim_ids=True)
+                results = zip(chunk_ids, matches.matched_records, matches.is_already_erased, strict=True)
+                record_counts.update({user_id: count for user_id, count, is_erased in results if count or is_erased})
+        except RequestTooLargeError:
+            raise
+        except InvalidInputError:
+            continue
+        if user_ids:
+            return record_counts
+    return {}
+
+
+def check_ambiguities(client: Client, chunks: Sequence[UserChunk]) -> None:
+    """Raise InvalidInputError if the cluster's users do not rule out another reading of a file.
+
+    UnavailableError means that every id of `chunks` is listed, but that a skipped line may name another user.
+    """
+    ambiguities = [ambiguity for chunk in chunks for ambiguity in chunk.ambiguities]
+    texts = {text for item in ambiguities for text in (*(item.other_ids or ()), *item.confirming_ids)}
+    try:
+        known_ids = find_known_users(client, texts).keys()
+    except UnavailableError as error:
+        if message := next((item.message for item in ambiguities if item.confirming_ids), None):
+            raise InvalidInputError(f"{message} (the records could not be read to decide this: {error})") from None
+        raise
+    unlisted_ids = known_ids - {user_id for chunk in chunks for user_id in chunk.user_ids}
+    for message, other_ids, confirming_ids in ambiguities:
+        if known_ids.isdisjoint(confirming_ids) and (other_ids is None or not unlisted_ids.isdisjoint(other_ids)):
+            raise InvalidInputError(message)
+
+
+def check_id_types(client: Client, chunks: Sequence[UserChunk]) -> None:
+    """Raise the InvalidInputError with which the gateway would refuse a chunk after it has erased the first one."""
+    for id_type in _ID_TYPES if len(chunks) > 1 else ():
+        if _find_invalid_id(chunks[0], id_type) is not None:
+            continue  # A cluster of this type refuses the first chunk.
+        for chunk in chunks[1:]:
+            if (index := _find_invalid_id(chunk, id_type)) is not None:
+                with UserChunk([chunk.user_ids[index]], [chunk.sources[index]]).locate_errors():
+                    client.preview_erasure([chunk.user_ids[index]], verbatim_ids=chunk.verbatim_ids)
+                break
+
+
+def _find_invalid_id(chunk: UserChunk, id_type: IdType) -> int | None:
+    ids = enumerate(chunk.user_ids)
+    return next((index for index, user_id in ids if not _is_valid_id(user_id, id_type, chunk.verbatim_ids)), None)

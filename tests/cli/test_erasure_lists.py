@@ -1,0 +1,286 @@
+"""`erase` erases exactly the listed users, or none. The command runs in this process, against a set of stored users."""
+
+import contextlib
+import csv
+import io
+import os
+import uuid
+from datetime import UTC, datetime
+from types import SimpleNamespace
+
+import pytest
+from hypothesis import HealthCheck, given, note, settings
+from hypothesis import strategies as st
+
+from expunge.api import MAX_ERASURE_IDS, ErasureInfo
+from expunge.cli.commands import erase, receipt
+from expunge.cli.user_lists import UserFileOptions
+from expunge.errors import InvalidInputError, UnavailableError
+from expunge.privacy.bodies import UserMatches
+from expunge.services.gateway.erasure_requests import normalize_json_ids
+
+seeded = settings(
+    max_examples=int(os.environ.get("EXPUNGE_FUZZ_EXAMPLES", 1000)),
+    derandomize=True,
+    database=None,
+    deadline=None,
+    suppress_health_check=list(HealthCheck),
+)
+NAMES = ["Ann", "Bob", "Cem", "Dan", "Eva", "Fay", "Gus", "Hal", "Ida", "Jon", "Kim", "Lea", "Zoë"]
+ID_GENERATORS = [
+    lambda random: str(random.randrange(10_000, 100_000)),
+    lambda random: f"u{random.randrange(1000)}",
+    lambda random: f"{random.choice(NAMES)}{random.choice(['', '.'])}{random.choice(NAMES)}@example.com".lower(),
+    lambda random: f"{random.choice(['auth0', 'google-oauth2'])}|{random.getrandbits(48):x}",
+    lambda random: str(uuid.UUID(int=random.getrandbits(128))),
+    lambda random: "".join(random.choices(NAMES, k=2)).lower(),
+    lambda random: " ".join(random.choices(NAMES, k=2)),
+]
+TITLES = [["Erasure requests"], ["Requests of week 12, 2026"], ["Exported:", "2026-03-31 18:00"], ["GDPR (Art. 17)"]]
+
+
+class InMemoryClient:
+    def __init__(self):
+        self.stored_ids, self.erased_ids, self.id_type, self.is_readable = set(), set(), "auto", True
+
+    def preview_erasure(self, user_ids, verbatim_ids):
+        user_ids = normalize_json_ids(user_ids, self.id_type, "user_ids[{}]", verbatim_ids)
+        if not self.is_readable:
+            raise UnavailableError("no store answers")
+        counts = [int(user_id in self.stored_ids and user_id not in self.erased_ids) for user_id in user_ids]
+        return UserMatches(counts, [user_id in self.erased_ids for user_id in user_ids], sum(counts))
+
+    def erase(self, user_ids, verbatim_ids, **options):
+        self.erased_ids.update(normalize_json_ids(user_ids, self.id_type, "user_ids[{}]", verbatim_ids))
+        info = ErasureInfo("e1", "queued", datetime.now(UTC), *[None] * 6)
+        return SimpleNamespace(info=info, wait_until=lambda state: None)
+
+    def find_damaged_ids(self, user_ids):
+        return []
+
+
+@pytest.fixture
+def client(monkeypatch):
+    client = InMemoryClient()
+    for module in (erase, receipt):
+        monkeypatch.setattr(module, "open_client", lambda connection: contextlib.nullcontext(client))
+    monkeypatch.setattr(erase, "describe_target", lambda connection: "the cluster")
+    return client
+
+
+@pytest.fixture
+def erase_list(client, tmp_path):
+    def erase_list(text, stored_ids=(), name="list.csv", **options):
+        client.stored_ids, client.erased_ids = set(stored_ids), set()
+        (tmp_path / name).write_bytes(text.encode())
+        assert erase.run_erase(file=[tmp_path / name], yes=True, file_options=UserFileOptions(**options)) == 0
+        return client.erased_ids
+
+    return erase_list
+
+
+def generate_table(random):
+    """Return the headings, a dict for each request, and the stored users. `agent` holds the ids of unlisted users."""
+    generate_id, row_count, user_ids = random.choice(ID_GENERATORS), random.randint(1, 8), {}
+    while len(user_ids) < 2 * row_count:
+        user_ids[generate_id(random)] = None
+    listed_ids, other_ids = list(user_ids)[:row_count], list(user_ids)[row_count:]
+    names = ["user_id", *random.sample(["agent", "name", "note", "date"], random.randint(0, 3))]
+    random.shuffle(names)
+    requests = [
+        {
+            "user_id": user_id,
+            "agent": other_id,
+            "name": random.choice(NAMES),
+            "note": random.choice(["", "", "gdpr", "by letter", "asked twice, by phone"]),
+            "date": f"2026-03-{random.randint(10, 31)}",
+        }
+        for user_id, other_id in zip(listed_ids, other_ids, strict=True)
+    ]
+    stored_ids = [*random.sample(listed_ids, random.randint(0, row_count)), *other_ids, *map(str, range(100)), "2026"]
+    return names, requests, stored_ids
+
+
+def format_rows(random, rows, delimiter):
+    output = io.StringIO()
+    writer = csv.writer(output, delimiter=delimiter, lineterminator=random.choice(["\n", "\r\n"]))
+    column_count = max(map(len, rows)) * random.randint(0, 1)  # A spreadsheet pads every row.
+    for row in rows:
+        writer.writerows([[""] * column_count] * (random.random() < 0.1))
+        writer.writerow(row + [""] * (column_count - len(row)))
+    return output.getvalue()
+
+
+def generate_titles(random, column_count):
+    return [title[:column_count] for title in random.sample(TITLES, random.choice([0, 0, 1, 2]))]
+
+
+@seeded
+@given(random=st.randoms(use_true_random=True))
+def test_any_list_erases_exactly_its_users_or_none(client, erase_list, random):
+    names, requests, stored_ids = generate_table(random)
+    id_index = names.index("user_id")
+    translations = {"user_id": "Kunde", "agent": "Bearbeiter", "name": "Vorname", "note": "Grund", "date": "Datum"}
+    numbers = {name: str(index) for index, name in enumerate(names)}
+    header = random.choice([{name: name for name in names}] * 2 + [translations, numbers, None])
+    rows = [[request[name] for name in names] for request in requests]
+    mistake, split_index = random.choice(["", "late header", "second table", "total"]), random.randrange(len(rows))
+    if mistake == "second table" and header:
+        other_names = random.sample(names, len(names))
+        is_translated = split_index and other_names.index("user_id") != id_index and random.random() < 0.5
+        second_header = translations if is_translated else header
+        rows[split_index:] = [[row[name] for name in other_names] for row in (second_header, *requests[split_index:])]
+    if mistake == "total" and len(names) > 1:
+        total = dict.fromkeys(names, "") | {"user_id": str(len(rows)), "date": random.choice(["", "2026-04-01"])}
+        total[random.choice(names[:id_index] + names[id_index + 1 :])] = random.choice(
+            ["Number of requests", "Samtals"]
+        )
+        rows.append([total[name] for name in names])
+    if header:
+        header_index = split_index * (mistake == "late header")
+        if random.random() < 0.5:
+            rows[:header_index] = [[row[id_index]] for row in rows[:header_index]]
+        rows.insert(header_index, [header[name] for name in names])
+        rows[:0] = generate_titles(random, len(names))
+    delimiter = random.choice(",;\t|")
+    # Any flag may be absent, but none is false.
+    options = {
+        "name": random.choice(["list.csv", "list.txt"]) if header and header["user_id"] == "user_id" else "list.csv",
+        "user_id_column": random.choice([None, str(id_index + 1), f"0{id_index + 1}", header and header["user_id"]]),
+        "no_header": header is None and random.random() < 0.7,
+        "delimiter": random.choice([None, delimiter]),
+        **{flag: random.random() < 0.2 for flag in ("trim_ids", "verbatim_ids", "multiline_quotes")},
+    }
+    text = format_rows(random, rows, delimiter)
+    note(f"{text=}, {options=}")
+    try:
+        assert erase_list(text, stored_ids, **options) == {request["user_id"] for request in requests}
+    except InvalidInputError:
+        assert client.erased_ids == set()
+
+
+@seeded
+@given(random=st.randoms(use_true_random=True))
+def test_ordinary_list_needs_no_flag(erase_list, random):
+    names, requests, stored_ids = generate_table(random)
+    rows = [*generate_titles(random, len(names)), names, *([request[name] for name in names] for request in requests)]
+    note(repr(text := format_rows(random, rows, random.choice(",;\t|"))))
+    assert erase_list(text, stored_ids) == {request["user_id"] for request in requests}
+
+
+NAMED_REQUESTS = "Ann,31\nBob,7\nCem,105\nDan,58\n"
+POSITION = {"user_id_column": "1"}
+NO_HEADER = POSITION | {"no_header": True}
+
+
+@pytest.mark.parametrize(
+    ("text", "stored_ids", "options", "expected_message"),
+    [
+        ("user_id,ticket\n2811,7501\nticket,user_id\n7502,2907\n", [], {}, "line 3 looks like a heading"),
+        ("user_id,ticket\n2811,7501\nVorgang,Kunde\n7502,2907\n", [], {}, "line 3 may start a table"),
+        ("user_id,note\n2811,gdpr\nby letter,2907\n", ["2907"], {}, "line 3 may start a table"),
+        ("user_id,agent\nann,bob\nhandler,username\nbob,kim\n", ["kim"], {}, "line 3 looks like a heading"),
+        (f"name,user_id\n{NAMED_REQUESTS}Number of requests,4\n", [], {}, "line 6 looks like a total"),
+        (f"name,user_id\n{NAMED_REQUESTS}Samtals,4\n", [], {}, "line 6 looks like a total"),
+        (f"name,user_id\n{NAMED_REQUESTS}Requests in May,4\nEva,9\n", [], {}, "line 6 looks like a total"),
+        ("u1\nuser_id,reason\nu4,gdpr\n", [], {}, "line 1 is above the header"),
+        ("Ann Lee\nuser_id\nCy Ng\n", [], {}, "line 1 is above the header"),
+        ("ann,\nuser_id,reason\n2907,gdpr\n", ["ann"], {}, "line 1 is above the header"),
+        ("2811 by letter\nuser_id,reason\n2907,gdpr\n", ["2811"], {}, "line 1 is above the header"),
+        ("gdpr;2811\nuser_id,reason\n2907,gdpr\n", ["2811"], {}, "line 1 is above the header"),
+        ("ann,gdpr\n2907,gdpr\n", ["ann"], POSITION, "line 1 may be a request"),
+        ('user_id,note\n11,"asked\n12, by mail\n13, screen of 15"\n', [], {}, "looks like another request"),
+        ("user_id\nauth0|1\nauth0|2\n2811 gdpr\n", ["auth0|1", "auth0|2", "2811"], {}, "line 4 has several fields"),
+        ("user_id\n2811\n2907;3054\n", [], {}, "line 3 has several fields"),
+    ],
+)
+def test_ambiguous_list_erases_nobody(client, erase_list, text, stored_ids, options, expected_message):
+    with pytest.raises(InvalidInputError, match=expected_message):
+        erase_list(text, stored_ids, **options)
+    assert client.erased_ids == set()
+
+
+@pytest.mark.parametrize(
+    ("text", "options", "expected_advice", "advised_options", "expected_ids"),
+    [
+        ("2811 gdpr\n2907 gdpr\n", POSITION | {"delimiter": " "}, "--no-header", NO_HEADER, {"2811", "2907"}),
+        ("0,1\n2811,501\n", POSITION, "as in 01 or 02", {"user_id_column": "01"}, {"2811"}),
+        ("0,1\n2811,501\n", POSITION, "as in 01 or 02", {"user_id_column": "02"}, {"501"}),
+        ("Our requests\nKunde\n2811\n", POSITION, "may be a title", {"user_id_column": "Kunde"}, {"2811"}),
+        ("auth0|5f\nokta|61\n", NO_HEADER, "--delimiter", {"delimiter": ","}, {"auth0|5f", "okta|61"}),
+        ("2811|gdpr\n2907|gdpr\n", NO_HEADER, "--delimiter", {"delimiter": "|"}, {"2811", "2907"}),
+        ("2811;Lee, Ann\n2907;Ng, Cy\n", NO_HEADER, "--delimiter", {"delimiter": ";"}, {"2811", "2907"}),
+        (
+            'user_id,note\n147,"Reply:\n12, High Street"\n',
+            {},
+            "--multiline-quotes",
+            {"multiline_quotes": True},
+            {"147"},
+        ),
+    ],
+)
+def test_advice_of_a_refusal_erases_the_list(erase_list, text, options, expected_advice, advised_options, expected_ids):
+    with pytest.raises(InvalidInputError, match=expected_advice):
+        erase_list(text, **options)
+    assert erase_list(text, **options | advised_options) == expected_ids
+
+
+@pytest.mark.parametrize(
+    ("text", "options"),
+    [
+        ('user_id,note\n31,"Reply by post:\n12, High Street\nLeeds"\n47,by phone\n', {}),
+        ("Requests of March 3, 2026\nNumber of requests,2\nuser_id,note\n31,\n47,gdpr\n", {}),
+        ("Requests\nWeek:,12\nuser_id,note\n31,\n47,gdpr\n", {}),
+        ("31|gdpr\n47|gdpr\n", NO_HEADER),
+        ("Kunde|Grund\n31|gdpr\n47|gdpr\n", POSITION),
+        ("0,1\n31,5\n47,6\n", {"user_id_column": "0"}),
+    ],
+)
+@pytest.mark.parametrize("id_type", ["auto", "integer"])
+def test_unambiguous_list_of_stored_users_is_erased(client, erase_list, text, options, id_type):
+    client.id_type = id_type
+    assert erase_list(text, map(str, range(3000)), **options) == {"31", "47"}
+
+
+def test_skipped_user_is_found_among_texts_that_the_id_type_refuses(client, erase_list):
+    client.id_type = "integer"
+    with pytest.raises(InvalidInputError, match="line 2 is above the header"):
+        erase_list("Erasure requests\n31 urgent\nuser_id\n47\n", ["31"])
+
+
+def test_unreadable_records_decide_no_separator(client, erase_list):
+    client.is_readable = False
+    with pytest.raises(InvalidInputError, match="--delimiter"):
+        erase_list("auth0|5f\n", **NO_HEADER)
+    assert client.erased_ids == set()
+    with pytest.raises(UnavailableError, match="skipped line"):
+        erase_list("Erasure requests\nuser_id\n47\n")
+    assert client.erased_ids == {"47"}
+
+
+def test_receipts_of_a_list_skip_no_known_user(client, tmp_path):
+    client.erased_ids = {"ann", "2907"}
+    (tmp_path / "list.csv").write_text("ann,\nuser_id,reason\n2907,gdpr\n")
+    with pytest.raises(InvalidInputError, match="line 1 is above the header"):
+        receipt.run_receipt(file=[tmp_path / "list.csv"], output=[tmp_path / "receipts"])
+
+
+@pytest.mark.parametrize(
+    ("argument", "stored_ids"), [("ann@example.com bob@example.com", []), ("u1 u2", []), ("ann bob cem dan", ["cem"])]
+)
+def test_argument_with_several_ids_is_refused(client, argument, stored_ids):
+    client.stored_ids = {"Ann Lee", *stored_ids}
+    with pytest.raises(InvalidInputError, match="user id 2 has several fields"):
+        erase.run_erase("Ann Lee", argument, yes=True)
+    assert client.erased_ids == set()
+    assert erase.run_erase(argument, yes=True, file_options=UserFileOptions(verbatim_ids=True)) == 0
+    assert client.erased_ids == {argument}
+
+
+@pytest.mark.parametrize(("id_type", "id_format"), [("integer", "{}"), ("uuid", "a{:031x}")])
+def test_invalid_id_in_a_later_chunk_erases_nobody(client, erase_list, id_type, id_format):
+    client.id_type = id_type
+    lines = [*map(id_format.format, range(MAX_ERASURE_IDS + 1)), "12x4"]
+    with pytest.raises(InvalidInputError, match=f"line {len(lines)}: an id of type {id_type}"):
+        erase_list("\n".join(lines), name="list.txt")
+    assert len(client.erased_ids) == 0
