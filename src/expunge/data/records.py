@@ -3,6 +3,7 @@
 A validated table has the record schema, followed by REVISION_FIELD if it may have a revision above 0.
 """
 
+import re
 from collections.abc import Iterable
 from datetime import UTC, datetime, timedelta
 from typing import NamedTuple
@@ -25,6 +26,10 @@ REVISION_FIELD = pa.field("revision", pa.int64())
 # pandas writes a column of integers with missing values as floats, which are exact only below this.
 _MAX_EXACT_FLOAT = 2**53
 _REVISION_PATTERN = r"^(\d{1,19}|\d{1,15}\.0+)$"
+_ISO_TIMESTAMP = re.compile(
+    r"\d{4}-?(?:\d\d-?\d\d|W\d\d-?\d)"
+    r"(?:[^\d+-]\d\d(?::?\d\d(?::?\d\d(?:[.,]\d+)?)?)? ?(?:Z|[+-]\d\d(?::?\d\d){0,2})?)?"
+)
 _EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
 _MICROSECOND = timedelta(microseconds=1)
 _MIN_MICROSECONDS = (datetime.min.replace(tzinfo=UTC) - _EPOCH) // _MICROSECOND
@@ -113,9 +118,19 @@ def concatenate_records(tables: Iterable[pa.Table]) -> pa.Table:
     return pa.concat_tables(map(add_revision_column, tables) if has_revisions else tables)
 
 
+def parse_iso_timestamp(text: str) -> datetime:
+    """Return the time of the upper-case ISO 8601 `text`, or raise ValueError.
+
+    `fromisoformat` alone accepts a digit or a sign between the date and the time, and ignores text after a fraction.
+    """
+    if not _ISO_TIMESTAMP.fullmatch(text):
+        raise ValueError("not an ISO 8601 timestamp")
+    return datetime.fromisoformat(text)
+
+
 def _parse_timestamp(text: str) -> int:
     try:
-        value = datetime.fromisoformat(text.upper())
+        value = parse_iso_timestamp(text.upper())
     except ValueError:
         reason = (
             "is a database's zero date; leave it out" if text.startswith("0000-") else "must be an RFC 3339 timestamp"

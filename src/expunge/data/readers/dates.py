@@ -12,7 +12,7 @@ import pyarrow.compute as pc
 
 from expunge.data.readers.values import NULL_SPELLINGS
 from expunge.data.record_mapping import RecordMapping
-from expunge.data.records import TIMESTAMP_TYPE
+from expunge.data.records import TIMESTAMP_TYPE, parse_iso_timestamp
 
 _EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
 _ISO_PATTERN = r"^\d{4}-\d\d-\d\d([T ]\d\d:\d\d(:\d\d(\.\d{1,6})?)?%s)%s$"
@@ -27,6 +27,8 @@ _EXPONENT_NOTATION = re.compile(r"\d(?:\.\d+)?[eE]\+?0?\d\d?")
 _ROUNDED_NUMBER = re.compile(r"\d(?:\.\d{1,5})?E\+\d\d")
 # Digits before the point -> microseconds per unit. Each unit covers at least the years 2001 to 2286.
 _UNIX_TIME_UNITS = {9: "1e6", 10: "1e6", 12: "1e3", 13: "1e3", 16: "1", 19: "1e-3"}
+# A number that would be an earlier Unix time is more likely a date without separators, such as 260105093000.
+_MIN_UNIX_TIME_YEAR = 2001
 _TIME_SUFFIX = re.compile(
     r"(?:,? (?:AT )?|T)(?P<hour>\d\d?)(?P<rest>:\d\d(?::\d\d(?:[.,]\d+)?)?) ?(?P<half>[AP]M)? ?"
     r"(?P<offset>Z|[+-]\d\d(?::?\d\d)?)?(?: ?(?:UTC|GMT))?$"
@@ -78,12 +80,13 @@ def _parse_date(text: str, mapping: RecordMapping) -> datetime:
     if (number := re.fullmatch(r"(\d+)(\.\d+)?", text)) and (len(text) != 8 or number[2]):
         if len(number[1]) not in _UNIX_TIME_UNITS or _is_compact_date(text):
             raise ValueError("not a Unix time")
-        return _EPOCH + timedelta(microseconds=int(Decimal(text) * Decimal(_UNIX_TIME_UNITS[len(number[1])])))
+        value = _EPOCH + timedelta(microseconds=int(Decimal(text) * Decimal(_UNIX_TIME_UNITS[len(number[1])])))
+        if value.year < _MIN_UNIX_TIME_YEAR:
+            raise ValueError("not a Unix time")
+        return value
     text = " ".join(text.upper().split())
-    if re.match(r"\d{4}-?\d\d-?\d\d[+-]", text):
-        raise ValueError("fromisoformat would read the offset of a date as its time")
     with suppress(ValueError):
-        return datetime.fromisoformat(text)
+        return parse_iso_timestamp(text)
     # RFC 2822, and the dates of Twitter's API.
     if re.fullmatch(r"[A-Z]{3},? .* (GMT|UTC|[+-]\d{4})( \d{4})?", text):
         # This parser takes the word after the time for the zone, so it would ignore both "PM" and the offset.
@@ -101,10 +104,8 @@ def _parse_date(text: str, mapping: RecordMapping) -> datetime:
 
 
 def _is_compact_date(text: str) -> bool:
-    """Recognize 202402011305 and 2024020113, which as Unix times would lie in 1976 and in the future."""
-    if re.fullmatch(r"20\d{8}", text):
-        return int(text) > datetime.now(UTC).timestamp()
-    return re.fullmatch(r"20\d{10}", text) is not None
+    """Recognize 2024020113, which as a Unix time would lie in the future."""
+    return re.fullmatch(r"20\d{8}", text) is not None and int(text) > datetime.now(UTC).timestamp()
 
 
 @lru_cache(maxsize=4096)
