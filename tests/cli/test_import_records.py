@@ -67,6 +67,30 @@ def test_invalid_row_in_the_last_file_sends_nothing(client: RecordingClient, cap
     assert client.tables == []
 
 
+def test_each_file_of_a_directory_is_imported_or_reported(client, capsys):
+    record_names = ["_ann_.csv", "_kim/2024.csv", "bob.csv"]
+    skipped_names = ["._bob.csv", ".staging/part-0.csv", "_spark_metadata/0"]
+    for name in [*record_names, *skipped_names, "_SUCCESS", ".bob.csv.crc"]:
+        Path(".users", name).parent.mkdir(exist_ok=True)
+        Path(".users", name).write_text(f"{HEADER}{name},hello,0\n")
+    assert run_command(["import", ".users", "--json"]) == 0
+    assert pa.concat_tables(client.tables)["user_id"].to_pylist() == record_names
+    assert json.loads(capsys.readouterr().out)["skipped_files"] == [f".users/{name}" for name in skipped_names]
+    assert run_command(["import", ".users", "--dry-run"]) == 0
+    assert "Skipped 3 hidden or marker files: '.users/._bob.csv'" in capsys.readouterr().out
+
+
+def test_first_record_is_not_taken_for_the_header_of_column_positions(client, capsys):
+    arguments = ["import", "records.csv", "--user-id-column", "1", "--text-column", "2", "--label-column", "3"]
+    Path("records.csv").write_text("ann,hello,0\nbob,free money,1\n")
+    assert run_command(arguments) == 1
+    assert "--no-header" in capsys.readouterr().err
+    assert run_command([*arguments, "--no-header"]) == 0
+    Path("records.csv").write_text("user,message,y\nkim,hello,0\n")
+    assert run_command(arguments) == 0
+    assert pa.concat_tables(client.tables)["user_id"].to_pylist() == ["ann", "bob", "kim"]
+
+
 def test_dry_run_counts_and_sends_nothing(client: RecordingClient, capsys: pytest.CaptureFixture) -> None:
     assert run_command(["import", "valid.csv", "--dry-run", "--wait", "--json"]) == 0
     result = json.loads(capsys.readouterr().out)

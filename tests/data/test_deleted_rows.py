@@ -52,6 +52,9 @@ def count_records(path, **options):
         ("_fivetran_deleted", [False, None, True]),
         ("IsDeleted", [0, 0, 1]),
         ("Deleted", [0, 0, -1]),
+        ("removed_at", [None, None, "2025-01-01"]),
+        ("isErased", [0, 0, 1]),
+        ("discarded_at", [None, None, "2025-01-01"]),
         ("DEL_FLG", ["N", "N", "Y"]),
         ("_ab_cdc_deleted_at", [None, None, datetime(2025, 1, 1, tzinfo=UTC)]),
         ("deletedAt", ["0001-01-01T00:00:00Z", "NULL", "2025-01-01"]),
@@ -83,6 +86,7 @@ def test_deleted_row_is_found_without_a_header_and_in_a_partition(tmp_path):
         ("op", ["ann", "bo", "d"]),
         ("is_op", [True, False, True]),
         ("deleted_count", [0, 3, 1]),
+        ("removed_count", [0, 3, 1]),
         ("num_deleted", [0, 3, 1]),
         ("can_delete", [True] * 3),
         ("isNotDeleted", [1] * 3),
@@ -102,6 +106,12 @@ def test_column_with_another_meaning_is_ignored(tmp_path, suffix, name, values):
 def test_flag_may_have_a_type_of_oracle_or_mysql(tmp_path, flags):
     with pytest.raises(InvalidInputError, match="row 3: column is_deleted marks a deleted row"):
         count_records(write_file(tmp_path / "records.parquet", is_deleted=flags))
+
+
+def test_deletion_date_may_be_a_struct(tmp_path):
+    dates = [None, {"Time": "0001-01-01", "Valid": False}, {"Time": "2025-01-01", "Valid": True}]
+    with pytest.raises(InvalidInputError, match="row 3: column deleted_at marks a deleted row"):
+        count_records(write_file(tmp_path / "records.parquet", deleted_at=dates))
 
 
 def test_deletion_flag_may_be_the_label_or_nested(tmp_path):

@@ -21,11 +21,12 @@ from expunge.client.sync_client import Client
 from expunge.config import EnsembleConfig
 from expunge.data.arrow_records import VERBATIM_METADATA
 from expunge.data.readers import RecordMapping, read_blocks
-from expunge.data.readers.datasets import list_record_files
+from expunge.data.readers.datasets import list_record_files, list_skipped_files
 from expunge.data.records import concatenate_records
 from expunge.errors import ExpungeError, ForbiddenError, InvalidInputError, UnavailableError
 
 MAX_IGNORED_COLUMNS = 100
+MAX_PRINTED_FILES = 10
 # A larger import is not read again to see whether it holds only one user.
 MAX_USER_FILE_RECORDS = 10_000
 
@@ -46,6 +47,8 @@ class ImportResult(Struct):
     is_trained: bool = False
     # The columns that hold no record field, up to MAX_IGNORED_COLUMNS.
     ignored_columns: tuple[str, ...] = ()
+    # The hidden and marker files among the arguments, and under them.
+    skipped_files: tuple[str, ...] = ()
     # Only for the file of one user: its record ids that now have several records of one revision.
     conflict_count: int = 0
 
@@ -81,7 +84,8 @@ def run_import_records(
     file_states = {path: get_file_state(path) for argument in files for path in list_record_files(argument)}
     if rejects_file and rejects_file.exists() and any(map(rejects_file.samefile, file_states)):
         raise InvalidInputError(f"--rejects-file {rejects_file} is also an input file")
-    result = ImportResult(is_dry_run=dry_run)
+    skipped_files = tuple(str(path) for argument in files for path in list_skipped_files(argument))
+    result = ImportResult(is_dry_run=dry_run, skipped_files=skipped_files)
     with open_client(connection) as client, create_progress() as progress:
         ensemble = client.get_specification().ensemble
         with ExitStack() as stack:
@@ -205,6 +209,12 @@ def describe_result(result: ImportResult, rejects_file: Path | None) -> str:
         lines.append(
             f"Ignored columns: {', '.join(map(repr, result.ignored_columns))}. "
             "If one holds the ids or dates of records, give --record-id-column or --created-at-column."
+        )
+    if result.skipped_files:
+        lines.append(
+            f"Skipped {len(result.skipped_files):,} hidden or marker files: "
+            f"{', '.join(map(repr, result.skipped_files[:MAX_PRINTED_FILES]))}. "
+            "--json lists all of them. If one holds records, rename it."
         )
     if result.conflict_count:
         lines.append(

@@ -21,24 +21,47 @@ _UNFINISHED_REASON = "_temporary holds the output of a job that has not finished
 def list_record_files(path: Path) -> list[Path]:
     """Return the record files under the directory `path`, or else `path` unless it is a marker such as _SUCCESS."""
     if path.is_dir():
-        import pyarrow.dataset  # It takes about 0.1 s to import.
-
         _check_not_in_table({path.resolve()}, path)
         if any((path / "_temporary").rglob("part-*")):
             raise InvalidInputError(f"{path}: {_UNFINISHED_REASON}")
-        names = [] if path.name == "_spark_metadata" else pyarrow.dataset.dataset(path, schema=pyarrow.schema([])).files
-        files = [file for file in sorted(map(Path, names)) if file.stat().st_size]
+        files = [file for file in _list_directory(path) if not _is_skipped(file, path)]
     else:
-        is_marker = path.name.startswith(_MARKER_PREFIXES) and not has_known_format(path)
         # Spark writes an empty part file for a task without rows.
         is_empty_part = path.name.startswith("part-") and path.stat().st_size == 0
-        files = [] if (is_marker and path.exists()) or is_empty_part else [path]
+        files = [] if (_is_marker(path) and path.exists()) or is_empty_part else [path]
     # A text file in a table's directory is not part of the table.
     table_files = (file for file in files if not has_known_format(file) or get_file_format(file) == "parquet")
     _check_not_in_table({file.resolve().parent for file in table_files}, path)
     if any("_temporary" in file.absolute().parts for file in files):
         raise InvalidInputError(f"{path}: {_UNFINISHED_REASON}")
     return files
+
+
+def list_skipped_files(path: Path) -> list[Path]:
+    """Return the files that `list_record_files` omits, except empty files, checksums and _SUCCESS."""
+    if path.is_dir():
+        files = [file for file in _list_directory(path) if _is_skipped(file, path)]
+    else:
+        files = [path] if _is_marker(path) and path.stat().st_size else []
+    return [file for file in files if file.name != "_SUCCESS" and file.suffix != ".crc"]
+
+
+def _list_directory(directory: Path) -> list[Path]:
+    """Return all files under `directory` that are not empty."""
+    import pyarrow.dataset  # It takes about 0.1 s to import.
+
+    names = pyarrow.dataset.dataset(directory, schema=pyarrow.schema([]), ignore_prefixes=[]).files
+    return [file for file in sorted(map(Path, names)) if file.stat().st_size]
+
+
+def _is_marker(file: Path) -> bool:
+    return file.name.startswith(_MARKER_PREFIXES) and not has_known_format(file)
+
+
+def _is_skipped(file: Path, directory: Path) -> bool:
+    """A leading dot hides editors' copies and unfinished output. An underscore may also start a user's name."""
+    prefixes = {part[0] for part in file.absolute().parts[len(directory.absolute().parts) :]}
+    return "." in prefixes or (("_" in prefixes or directory.name == "_spark_metadata") and not has_known_format(file))
 
 
 def _check_not_in_table(directories: set[Path], argument: Path) -> None:

@@ -11,7 +11,8 @@ import pyarrow.compute as pc
 # Each pattern matches the lower-case words of a column's name, joined by spaces.
 _FLAG_NAME = re.compile(
     r"(?!.*\b(?:not|can|may|allow|num|n|count|total|times|until)\b)"  # A negation, a permission or a quantity.
-    r"(?:.* )?(?:(?:is|has|was|soft)?(?:deleted?|tombstoned?)|deletion|del(?= ?fl))"
+    r"(?:.* )?(?:(?:is|has|was|soft)?(?:deleted?|tombstoned?|removed|erased|purged|discarded|destroyed|trashed)"
+    r"|deletion|removal|erasure|del(?= ?fl))"
     r"(?: ?(?:at|on|date|datetime|time|timestamp|ts|dt|utc|flag|flg|ind|indicator|marker|yn))*"
 )
 _OPERATION_NAME = re.compile(r"(?:.*\b(?:op|oper|operation|action|change|cdc|dml|iud|crud|rowkind|row kind).*)?")
@@ -41,10 +42,14 @@ def may_mark_deletions(name: str) -> bool:
 
 def find_deleted_row(name: str, column: pa.Array) -> int | None:
     """Return the index of the first row that `column` marks as deleted."""
+    if pa.types.is_struct(column.type) and _FLAG_NAME.fullmatch(_split_words(name)):
+        # A nullable value of Go or Avro, such as {"Time": ..., "Valid": true}.
+        row_indexes = (find_deleted_row(name, child) for child in column.flatten())
+        return min((index for index in row_indexes if index is not None), default=None)
     try:
         values, words = column.unique().cast(pa.large_string()).drop_null(), _split_words(name)
     except (pa.ArrowNotImplementedError, pa.ArrowInvalid):
-        return None  # A nested or binary column is no marker.
+        return None  # Any other nested or binary column is no marker.
     if _FLAG_NAME.fullmatch(words):
         deleted_values = (value for value in values if not _UNSET_VALUE.fullmatch(value.as_py().strip().lower()))
     elif len(values) <= _MAX_OPERATION_COUNT:

@@ -132,6 +132,15 @@ def _create_reader(lines: Iterable[bytes], delimiter: str, mapping: RecordMappin
 def _check_title(lines: list[bytes], layout: _Layout) -> None:
     """Refuse a record among `lines`, which end with the header and are skipped. A sorted file may have some."""
     labels, label_indexes = LabelConverter(layout.mapping), layout.columns.get("label", [])
+    names, id_selector = layout.header.names, layout.mapping.user_id_column or ""
+    # Positions match any row. pandas numbers unnamed columns from 0.
+    is_known_header = count_known_names(names) or names == list(map(str, range(len(names))))
+    may_be_record = lines and id_selector.isdecimal() and not is_known_header
+    if may_be_record and any(labels.is_valid_label(names[index]) for index in label_indexes):
+        raise InvalidInputError(
+            f"line {len(lines)} has a valid label, but would be skipped as the header; add --no-header if it is a"
+            " record, or else give --user-id-column by name"
+        )
     for line_index in range(len(lines) - 1):
         with suppress(csv.Error):
             cells = next(_create_reader(lines[line_index:], layout.header.delimiter, layout.mapping))
