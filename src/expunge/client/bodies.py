@@ -1,5 +1,6 @@
 """Encoding of request bodies, with the checks that JSON would make impossible for the server."""
 
+import math
 import operator
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from datetime import datetime
@@ -22,8 +23,15 @@ class RecordChunk(NamedTuple):
     body: bytes
 
 
+def _is_missing_value(value: object) -> bool:
+    """Recognize None, NaN, `pandas.NaT` and `pandas.NA`."""
+    return math.isnan(value) if isinstance(value, float) else type(value).__name__ in ("NoneType", "NaTType", "NAType")
+
+
 def convert_value(value: object) -> object:
     """Convert a NumPy or pandas value to a type that JSON supports."""
+    if _is_missing_value(value):
+        return None
     if isinstance(value, datetime):
         return value.isoformat()
     if hasattr(value, "astype") and type(value).__name__ == "datetime64":
@@ -139,8 +147,8 @@ def encode_record(record: Record, index: int) -> bytes:
     check_record(record, index)
     location = f"records[{index}]"
     fields = {**record, "user_id": convert_id(record.get("user_id"), f"{location}.user_id")}
-    if fields.get("record_id") is not None:
-        fields["record_id"] = convert_id(fields["record_id"], f"{location}.record_id")
+    if (record_id := fields.get("record_id")) is not None:
+        fields["record_id"] = None if _is_missing_value(record_id) else convert_id(record_id, f"{location}.record_id")
     # JSON encoding would turn bytes into Base64 text.
     if not isinstance(fields.get("text", ""), str):
         raise InvalidInputError(f"{location}.text must be a string, not {type(fields['text']).__name__}")

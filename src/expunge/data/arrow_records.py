@@ -12,7 +12,7 @@ import pyarrow as pa
 
 from expunge.api import MAX_ARROW_BODY_BYTES
 from expunge.config import EnsembleConfig
-from expunge.data.column_types import BINARY_TYPES, UUID_BYTES_TYPE
+from expunge.data.column_types import BINARY_TYPES, UUID_BYTES_TYPE, decode_dictionary
 from expunge.data.pandas_indexes import UNNAMED_INDEX_COLUMN, list_range_index_names
 from expunge.data.records import (
     RecordChecks,
@@ -114,7 +114,7 @@ def _read_record_columns(body: bytes, ensemble: EnsembleConfig) -> pa.Table:
             decoded_bytes += sum(map(_count_string_bytes, batch.columns))
         if decoded_bytes > MAX_DECODED_BYTES:
             raise RequestTooLargeError(f"the records of the Arrow stream exceed {MAX_DECODED_BYTES} bytes when decoded")
-        batches.append(batch.cast(schema))
+        batches.append(pa.record_batch(list(map(decode_dictionary, batch.columns)), schema=schema))
     return pa.Table.from_batches(batches, schema)
 
 

@@ -10,6 +10,8 @@ from expunge.data.columns import get_hashes
 _MAX_DECIMAL_DIGITS = 76
 BINARY_TYPES = (pa.binary(), pa.large_binary(), pa.binary_view())
 UUID_BYTES_TYPE = pa.binary(16)
+# One entry of a string view's second buffer.
+_VIEW_TYPE = pa.binary(16)
 
 
 class UuidLayoutError(ValueError):
@@ -22,8 +24,7 @@ def decode_column(column: pa.Array, *, holds_ids: bool = False) -> pa.Array:
     Raise pa.ArrowInvalid for a decimal with a fraction, and for bytes that are not UTF-8. With `holds_ids`, values of
     16 bytes that are not text are UUIDs, or raise UuidLayoutError.
     """
-    if pa.types.is_dictionary(column.type):
-        column = column.dictionary_decode()
+    column = decode_dictionary(column)
     # A stream can declare any scale, and Arrow's table of powers of ten ends at the maximum precision.
     if pa.types.is_decimal(column.type) and 0 <= column.type.scale <= column.type.precision:
         return column.cast(pa.decimal256(_MAX_DECIMAL_DIGITS, 0)).cast(pa.large_string())
@@ -40,6 +41,19 @@ def decode_column(column: pa.Array, *, holds_ids: bool = False) -> pa.Array:
             raise
     _check_uuid_layout(column.drop_null().cast(UUID_BYTES_TYPE))
     return _format_uuids(column)
+
+
+def decode_dictionary(column: pa.Array) -> pa.Array:
+    """Return the values of a dictionary. Any other `column` is unchanged."""
+    if not pa.types.is_dictionary(column.type):
+        return column
+    values = column.dictionary
+    if values.type not in (pa.string_view(), pa.binary_view()):
+        return column.dictionary_decode()
+    # Polars writes this type, for which Arrow has no `take`. A cast would also expand the values that no row uses.
+    validity, views, *data_buffers = values.buffers()
+    all_views = pa.Array.from_buffers(_VIEW_TYPE, len(values), [validity, views], offset=values.offset)
+    return pa.Array.from_buffers(values.type, len(column), [*all_views.take(column.indices).buffers(), *data_buffers])
 
 
 def _format_uuids(column: pa.Array) -> pa.Array:

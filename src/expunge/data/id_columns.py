@@ -83,7 +83,7 @@ def find_null_words(ids: pa.ChunkedArray) -> list[int]:
     if not is_null_word.any():
         return []
     # The ids may not be valid UTF-8.
-    are_generated = pc.all(pc.match_substring_regex(ids.cast(pa.large_binary()).filter(~is_null_word), "[0-9@]"))
+    are_generated = pc.all(pc.match_substring_regex(ids.cast(pa.large_binary()).filter(~is_null_word), "[0-9@]|^$"))
     return np.flatnonzero(is_null_word).tolist() if are_generated.as_py() else []
 
 

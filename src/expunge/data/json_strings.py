@@ -9,12 +9,14 @@ import msgspec
 
 Value = TypeVar("Value")
 
-# Group 1 matches what stays: an escaped backslash, or a complete pair.
+# Group 1 matches what stays: a complete pair, any other escape, or text without escapes.
 _SURROGATE_ESCAPE = re.compile(
-    rb"(\\\\|\\ud[89ab][0-9a-f]{2}\\ud[c-f][0-9a-f]{2})++|\\ud[89a-f][0-9a-f]{2}", re.IGNORECASE
+    rb"(\\ud[89ab][0-9a-f]{2}\\ud[c-f][0-9a-f]{2}|\\[^u]|\\u[^d]|\\ud[0-7]|[^\\]+)++|\\ud[89a-f][0-9a-f]{2}",
+    re.IGNORECASE,
 )
-# Each match calls Python, so this bounds the time that an invalid body holds the event loop.
-_MAX_MATCH_COUNT = 65_536
+# Each match calls Python, so this bounds the time that an invalid body holds the event loop. A lone surrogate takes up
+# to two matches.
+_MAX_MATCH_COUNT = 2 * 65_536
 
 
 def decode_replacing_surrogates(decode: Callable[[bytes | bytearray], Value], data: bytes | bytearray) -> Value:

@@ -217,6 +217,8 @@ class _Converter:
         if not (is_string_column(array) or pa.types.is_integer(array.type)):
             raise self._create_type_error(field, "a string or an integer", array)
         texts = array.cast(pa.large_string())
+        if not is_required and (is_empty := pc.equal(texts, "")).true_count:
+            texts = pc.if_else(is_empty, None, texts)
         ids, refused_rows = normalize_id_column(texts, id_type, is_verbatim=self._checks.verbatim_ids)
         self.violations += [(rows, field, reason) for reason, rows in refused_rows.items()]
         if not self._checks.verbatim_ids and (rounded_rows := find_rounded_ids(texts)):

@@ -87,7 +87,7 @@ def read_blocks(
             column_check.check_column()
     except UnicodeError:
         raise InvalidInputError(f"{path}: the text is not in --encoding {mapping.encoding}") from None
-    except (InvalidInputError, OSError, pa.ArrowInvalid, pa.ArrowNotImplementedError) as error:
+    except (InvalidInputError, OSError, pa.ArrowException) as error:
         raise InvalidInputError(f"{path}: {error}") from error
 
 
@@ -198,8 +198,6 @@ def _convert_columns(
                 array, reasons = convert_dates(array, mapping)
             elif field == "features":
                 array = convert_features(columns)
-            elif field == "record_id" and is_string_column(array):
-                array = _replace_with_null(array, pc.equal(pc.binary_length(array.cast(pa.large_string())), 0))
             elif field == "revision" and is_string_column(array):
                 array = _replace_with_null(
                     array, pc.is_in(pc.ascii_lower(array.cast(pa.large_string())), pa.array(NULL_SPELLINGS))
