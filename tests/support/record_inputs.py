@@ -26,12 +26,12 @@ def decode_records(entry_point, records, directory, verbatim_ids=False):
     if entry_point == "sdk":
         (chunk,) = encode_record_chunks(records, verbatim_ids)
         return decode_json_records(chunk.body, ensemble)
-    table = pa.Table.from_pylist(records, metadata=VERBATIM_METADATA if verbatim_ids else None)
     if entry_point == "arrow":
+        table = pa.Table.from_pylist(records, metadata=VERBATIM_METADATA if verbatim_ids else None)
         return decode_arrow_records(encode_stream(table), ensemble)
     path = directory / f"records.{entry_point}"
     if entry_point == "jsonl":
         path.write_text("\n".join(map(json.dumps, records)))
     else:
-        (pq.write_table if entry_point == "parquet" else pyarrow.csv.write_csv)(table, path)
+        (pq.write_table if entry_point == "parquet" else pyarrow.csv.write_csv)(pa.Table.from_pylist(records), path)
     return pa.concat_tables(read_records(path, ensemble, RecordMapping(verbatim_ids=verbatim_ids)))

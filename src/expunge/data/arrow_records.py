@@ -6,6 +6,8 @@ can repeat one value, and a column of nulls has no buffer. So the decoded size i
 
 import re
 import struct
+from collections.abc import Iterator
+from contextlib import contextmanager
 
 import numpy as np
 import pyarrow as pa
@@ -22,7 +24,7 @@ from expunge.data.records import (
     get_unused_input_field,
     validate_records,
 )
-from expunge.errors import InvalidInputError, RequestTooLargeError
+from expunge.errors import InvalidInputError, OverloadedError, RequestTooLargeError
 
 MAX_DECODED_BYTES = 2 * MAX_ARROW_BODY_BYTES
 MAX_MESSAGE_COUNT = 64 * 1024
@@ -51,15 +53,39 @@ def encode_arrow_records(table: pa.Table) -> memoryview:
 
 def decode_arrow_records(body: bytes, ensemble: EnsembleConfig) -> pa.Table:
     """Return the validated records of an uncompressed Arrow IPC stream, or raise InvalidInputError."""
+    return ArrowBody(body, ensemble).decode_records()
+
+
+class ArrowBody:
+    """A parsed stream. Nothing is expanded before `decode_records`, so the caller can reserve `decoded_bytes` first."""
+
+    def __init__(self, body: bytes, ensemble: EnsembleConfig) -> None:
+        self._ensemble = ensemble
+        with _translate_arrow_errors():
+            _check_messages(body)
+            self._schema, self._batches, self.decoded_bytes = _read_record_columns(body, ensemble)
+            self.metadata: dict[bytes, bytes] = pa.ipc.open_stream(body).schema.metadata or {}
+
+    def decode_records(self) -> pa.Table:
+        checks = RecordChecks(VERBATIM_METADATA.items() <= self.metadata.items(), refuses_future_dates=True)
+        with _translate_arrow_errors():
+            batches = [
+                pa.record_batch(list(map(decode_dictionary, batch.columns)), schema=self._schema)
+                for batch in self._batches
+            ]
+            table = pa.Table.from_batches(batches, self._schema)
+            return concatenate_records(
+                validate_records(table.slice(row, _VALIDATION_ROW_COUNT), self._ensemble, row, checks)
+                for row in range(0, max(table.num_rows, 1), _VALIDATION_ROW_COUNT)
+            )
+
+
+@contextmanager
+def _translate_arrow_errors() -> Iterator[None]:
     try:
-        _check_messages(body)
-        table = _read_record_columns(body, ensemble)
-        metadata = pa.ipc.open_stream(body).schema.metadata or {}
-        checks = RecordChecks(VERBATIM_METADATA.items() <= metadata.items(), refuses_future_dates=True)
-        first_rows = range(0, max(table.num_rows, 1), _VALIDATION_ROW_COUNT)
-        return concatenate_records(
-            validate_records(table.slice(row, _VALIDATION_ROW_COUNT), ensemble, row, checks) for row in first_rows
-        )
+        yield
+    except MemoryError as error:
+        raise OverloadedError("the gateway has too little memory to decode the Arrow stream") from error
     except (pa.ArrowException, OSError, UnicodeDecodeError, struct.error) as error:
         raise InvalidInputError("the body is not a valid Arrow IPC stream") from error
 
@@ -93,8 +119,8 @@ def _has_table(flatbuffer: bytes, field_indexes: tuple[int, ...]) -> bool:
     return True
 
 
-def _read_record_columns(body: bytes, ensemble: EnsembleConfig) -> pa.Table:
-    """Return the columns that records have, without dictionaries."""
+def _read_record_columns(body: bytes, ensemble: EnsembleConfig) -> tuple[pa.Schema, list[pa.RecordBatch], int]:
+    """Return the decoded schema of the columns that records have, their undecoded batches, and their decoded size."""
     reader, names = pa.ipc.open_stream(body), [*get_record_schema(ensemble).names, "revision"]
     indexes = [index for index, name in enumerate(reader.schema.names) if name in names]
     schema = pa.schema([_get_decoded_field(reader.schema.field(index)) for index in indexes])
@@ -114,8 +140,8 @@ def _read_record_columns(body: bytes, ensemble: EnsembleConfig) -> pa.Table:
             decoded_bytes += sum(map(_count_string_bytes, batch.columns))
         if decoded_bytes > MAX_DECODED_BYTES:
             raise RequestTooLargeError(f"the records of the Arrow stream exceed {MAX_DECODED_BYTES} bytes when decoded")
-        batches.append(pa.record_batch(list(map(decode_dictionary, batch.columns)), schema=schema))
-    return pa.Table.from_batches(batches, schema)
+        batches.append(batch)
+    return schema, batches, decoded_bytes
 
 
 def _check_column_names(schema: pa.Schema, field_names: list[str], ensemble: EnsembleConfig) -> None:

@@ -2,13 +2,14 @@
 
 import asyncio
 import contextlib
+from collections.abc import Awaitable, Callable
 
 import pyarrow as pa
 
 from expunge.api import IngestResult
 from expunge.catalog import FOUNDING_ENSEMBLE_ID, get_layouts
 from expunge.control.ingest import MAX_BATCH_USER_COUNT
-from expunge.data.arrow_records import decode_arrow_records
+from expunge.data.arrow_records import ArrowBody
 from expunge.data.batches import EncodedBatch, encode_batch
 from expunge.data.json_records import decode_json_bodies, decode_json_records
 from expunge.data.records import concatenate_records
@@ -26,6 +27,8 @@ REQUEST_OVERHEAD_BYTES = 8192
 # A smaller body is decoded on the event loop.
 MIN_THREAD_BYTES = 64 * 1024
 MAX_ATTEMPTS = 3
+# Up to this ratio of decoded size to body size, the reservation of an Arrow body also covers its records.
+MAX_UNRESERVED_EXPANSION = 2
 
 
 class Ingestor:
@@ -60,8 +63,12 @@ class Ingestor:
         except Exception:  # A foreign exception must fail only its own request, not the queue's task.
             return [None] * len(bodies)
 
-    async def ingest_arrow(self, body: bytes) -> IngestResult:
-        table = await asyncio.to_thread(decode_arrow_records, body, self._context.ensemble)
+    async def ingest_arrow(self, body: bytes, reserve_bytes: Callable[[int], Awaitable[object]]) -> IngestResult:
+        """`reserve_bytes` gets the decoded size of a `body` that expands, before it is decoded."""
+        stream = await asyncio.to_thread(ArrowBody, body, self._context.ensemble)
+        if stream.decoded_bytes > max(MIN_THREAD_BYTES, MAX_UNRESERVED_EXPANSION * len(body)):
+            await reserve_bytes(stream.decoded_bytes)
+        table = await asyncio.to_thread(stream.decode_records)
         (result,) = await self._ingest_tables([await self._corrections.complete_dates(table)], is_bulk=True)
         return result
 

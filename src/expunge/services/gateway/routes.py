@@ -148,12 +148,15 @@ class CoreRoutes:
         """Store records durably, from JSON or from an Arrow IPC stream."""
         is_arrow = request.headers.get("content-type", "").lower().startswith(api.ARROW_CONTENT_TYPE)
         async with contextlib.AsyncExitStack() as reservations:
-            body = await read_body(
-                request,
-                api.MAX_ARROW_BODY_BYTES if is_arrow else api.MAX_JSON_BODY_BYTES,
-                lambda byte_count: reservations.enter_async_context(self._ingest_budget.reserve_bytes(byte_count)),
-            )
-            result = await (self.ingestor.ingest_arrow(body) if is_arrow else self.ingestor.ingest_json(body))
+
+            async def reserve_bytes(byte_count: int) -> None:
+                # Requests that kept an earlier reservation while they wait would block each other.
+                await reservations.aclose()
+                await reservations.enter_async_context(self._ingest_budget.reserve_bytes(byte_count))
+
+            max_bytes = api.MAX_ARROW_BODY_BYTES if is_arrow else api.MAX_JSON_BODY_BYTES
+            body, ingestor = await read_body(request, max_bytes, reserve_bytes), self.ingestor
+            result = await (ingestor.ingest_arrow(body, reserve_bytes) if is_arrow else ingestor.ingest_json(body))
         return create_json_response(result)
 
     async def get_specification(self, request: Request) -> Response:
