@@ -152,7 +152,12 @@ iteration, individual erasure and ingest job.
 ## Fixed bugs
 
 - [A word for a missing record id lets one correction remove other records](bug-import-null-record-ids-supersede.md)
+- [Under retention, an import that passed its validation stops partway](bug-import-retention-refuses-after-validation.md)
+- [`import` skips record files without a word, and stores rows that are marked as removed](bug-import-skips-files-and-keeps-removed-rows.md)
 - [Arrow ingest drops later streams and unknown columns](bug-ingest-arrow-drops-streams-and-columns.md)
+- [Repeated values exhaust the memory of `import` and of a gateway](bug-ingest-dictionaries-exhaust-memory.md)
+- [A date of only digits is read as 1978 or 1799, and retention removes its record](bug-ingest-misreads-numeric-dates.md)
+- [Ingest refuses values that data frames and common tools write](bug-ingest-refuses-ordinary-values.md)
 - [Rounded ids are stored, so an erasure of the real id misses them](bug-ingest-stores-rounded-ids.md)
 - [An argument with two ids erased neither](bug-lists-argument-with-two-ids.md)
 - [`erase --file` skipped listed users](bug-lists-listed-users-are-skipped.md)

@@ -69,6 +69,16 @@ class RecordKey(Struct, frozen=True, forbid_unknown_fields=True):
     record_id: str | int
 
 
+class CorrectionCheckBody(Struct, frozen=True, forbid_unknown_fields=True):
+    records: Annotated[tuple[RecordKey, ...], Meta(max_length=MAX_INGEST_RECORDS)]
+
+
+class CorrectionCheck(Struct, frozen=True):
+    has_retention: bool
+    # The indexes of the request's records whose correction needs a date, because they are neither stored nor erased.
+    missing_indexes: list[int]
+
+
 class ErasureBody(Struct, frozen=True, forbid_unknown_fields=True):
     # Go and Java write null for a field that is not set.
     user_ids: tuple[str | int, ...] | None = None

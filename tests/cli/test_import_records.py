@@ -91,6 +91,12 @@ def test_first_record_is_not_taken_for_the_header_of_column_positions(client, ca
     assert pa.concat_tables(client.tables)["user_id"].to_pylist() == ["ann", "bob", "kim"]
 
 
+def test_import_fails_unless_the_gateways_count_every_record(client, capsys):
+    client.ingest_arrow = lambda data: IngestResult(accepted=1, suppressed=0, undated=0, batch_number=1)
+    assert run_command(["import", "valid.csv"]) == 1
+    assert "1 of 2 records" in capsys.readouterr().err
+
+
 def test_dry_run_counts_and_sends_nothing(client: RecordingClient, capsys: pytest.CaptureFixture) -> None:
     assert run_command(["import", "valid.csv", "--dry-run", "--wait", "--json"]) == 0
     result = json.loads(capsys.readouterr().out)

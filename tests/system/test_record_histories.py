@@ -274,4 +274,55 @@ def test_correction_without_a_date_keeps_the_date_of_its_record_under_retention(
             cluster.start()
         with cluster.create_client() as client, pytest.raises(InvalidInputError, match="may have expired"):
             client.ingest([create_correction("expired")])
-    assert list_stored_records() == {("dated", 2, dates["dated"]), ("undated", 1, None), ("new", 3, now)}
+    expected_records = {("dated", 2, dates["dated"]), ("undated", 1, None), ("new", 3, now)}
+    assert list_stored_records() == expected_records
+
+    # A new cluster has no original of the undated correction. Only a Parquet file says that it is an export.
+    get_json_output("export", "--user-id", "u1", "--output", path, *connection)
+    cluster.stop()
+    connection = "--data-directory", start_cluster(create_retention_config(100), node_count=1).data_directory
+    (tmp_path / "other.csv").write_text("user_id,record_id,text,label\nu2,plain,hello,0\n")
+    get_json_output("import", tmp_path / "export.parquet", tmp_path / "other.csv", *connection)
+    expected_records.add(("plain", 0, None))
+    assert list_stored_records() == expected_records
+    path.write_text(path.read_text().replace('"undated"', '"other"'))
+    assert "--keep-undated" in get_json_output("import", path, *connection, expected_status=1)["error"]
+    get_json_output("import", path, "--keep-undated", *connection)
+    assert list_stored_records() == expected_records | {("other", 1, None)}
+
+
+def test_import_finds_the_rows_that_retention_refuses_before_it_sends_any(start_cluster, tmp_path):
+    cluster, now = start_cluster(create_retention_config(100), node_count=1), datetime.now(UTC)
+    connection, path = ("--data-directory", cluster.data_directory), tmp_path / "records.csv"
+    with cluster.create_client() as client:
+        client.ingest([create_correction("stored", 0, created_at=now)])
+        client.erase(records=[{"user_id": "u1", "record_id": "erased"}])
+
+    def write_rows(rows):
+        path.write_text(
+            "user_id,text,label,record_id,revision,created_at\n" + "".join(f"u1,a,0,{row}\n" for row in rows)
+        )
+
+    def list_stored_records():
+        get_json_output("export", "--output", tmp_path / "export.parquet", *connection)
+        rows = pq.read_table(tmp_path / "export.parquet").to_pylist()
+        return {(row["record_id"], row["revision"], row["created_at"]) for row in rows}
+
+    valid_rows = [f"{record_id},1," for record_id in ("stored", "erased", "dated", "undated", "expired")]
+    valid_rows += [f"dated,0,{now}", "undated,0,", f"expired,0,{now - timedelta(200)}"]
+    refusals = {"unset,0,1970-01-01 00:00:00": "is before 1970-01-02", "unset,1,": "is required under retention"}
+    for row, reason in refusals.items():
+        write_rows([*valid_rows, row])
+        for flags in (["--dry-run"], []):
+            error = get_json_output("import", path, *flags, *connection, expected_status=1)["error"]
+            assert f"records.csv: row at line 10, field created_at: {reason}" in error
+    assert list_stored_records() == {("stored", 0, now)}
+
+    write_rows([*refusals, *valid_rows])
+    result = get_json_output("import", path, "--rejects-file", tmp_path / "rejects.csv", *connection)
+    assert [result[key] for key in ("record_count", "accepted", "suppressed", "expired", "rejected")] == [8, 5, 1, 2, 2]
+    assert [line.split(",")[1].strip('"') for line in (tmp_path / "rejects.csv").read_text().splitlines()[1:]] == [
+        "2",
+        "3",
+    ]
+    assert list_stored_records() == {("stored", 1, now), ("dated", 1, now), ("undated", 1, None)}

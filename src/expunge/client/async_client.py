@@ -14,6 +14,7 @@ from expunge.api import (
     ARROW_CONTENT_TYPE,
     AuditResult,
     ClusterStatus,
+    CorrectionCheck,
     EnsembleList,
     EnsembleStatus,
     ErasureInfo,
@@ -21,6 +22,7 @@ from expunge.api import (
     Prediction,
     Promotion,
     QuorumStatus,
+    RecordKey,
     RecoveryAcceptance,
     RecoveryReport,
     RetentionStatus,
@@ -211,8 +213,13 @@ class AsyncClient:
 
     async def ingest_arrow(self, data: bytes) -> IngestResult:
         """Store the records of one uncompressed Arrow IPC stream of up to 256 MiB."""
-        request = HttpRequest("POST", "/v1/records", data, {"Content-Type": ARROW_CONTENT_TYPE})
+        request = HttpRequest("POST", "/v1/records", bytes(data), {"Content-Type": ARROW_CONTENT_TYPE})
         return decode_reply(await self._gateways.call_long_running(request), IngestResult)
+
+    async def check_corrections(self, records: Sequence[RecordKey]) -> CorrectionCheck:
+        """Return whether retention applies, and which of `records` it would not let a correction leave undated."""
+        request = HttpRequest("POST", "/v1/correction-checks", encode_json({"records": records}, "records"))
+        return decode_reply(await self._gateways.call_long_running(request), CorrectionCheck)
 
     async def erase(
         self,

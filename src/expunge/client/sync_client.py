@@ -213,6 +213,7 @@ class Client:
         return self._get_results_encoded(erasure_id, encode_user_ids(user_ids, verbatim_ids))
 
     ingest_arrow = create_blocking_method(AsyncClient.ingest_arrow)
+    check_corrections = create_blocking_method(AsyncClient.check_corrections)
     find_damaged_ids = create_blocking_method(AsyncClient.find_damaged_ids)
     get_receipt = create_blocking_method(AsyncClient.get_receipt)
     get_user_receipts = create_blocking_method(AsyncClient.get_user_receipts)

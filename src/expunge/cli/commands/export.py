@@ -19,6 +19,7 @@ from expunge.client.sync_client import Client
 from expunge.data.parallel import map_in_threads
 from expunge.data.readers.formats import get_compression, get_file_format, has_known_format
 from expunge.data.records import REVISION_FIELD, add_revision_column, get_record_schema
+from expunge.data.retention_dates import KEEP_UNDATED_METADATA
 from expunge.data.spreadsheet_cells import APOSTROPHE_ESCAPE, ESCAPE_COLUMN
 from expunge.errors import InvalidInputError
 
@@ -63,7 +64,7 @@ def write_user_records(table: pa.Table, path: Path, suffix: str) -> None:
         rows = ([*row.values(), APOSTROPHE_ESCAPE] for row in table.to_pylist())
         write_csv(path, [*table.column_names, ESCAPE_COLUMN], rows)
     else:
-        pq.write_table(table, path)
+        pq.write_table(table.replace_schema_metadata(KEEP_UNDATED_METADATA), path)
 
 
 def export_shards(client: Client, path: Path, temporary_directory: Path) -> int:
@@ -71,7 +72,7 @@ def export_shards(client: Client, path: Path, temporary_directory: Path) -> int:
     ensemble, record_count = client.get_specification().ensemble, 0
     download = functools.partial(download_shard, client, temporary_directory)
     shard_files = map_in_threads(download, range(ensemble.shard_count), DOWNLOAD_THREAD_COUNT)
-    schema = get_record_schema(ensemble).append(REVISION_FIELD)
+    schema = get_record_schema(ensemble).append(REVISION_FIELD).with_metadata(KEEP_UNDATED_METADATA)
     # One thread encodes the file, so compression nearly doubles the export time (journal/backup-and-restore.md).
     writer = pq.ParquetWriter(path, schema, use_dictionary=["label"], compression="none", write_statistics=False)
     with writer, create_progress() as progress:

@@ -1,8 +1,9 @@
 """`expunge import`. It reads every file twice: nothing is sent until the first pass has validated all rows."""
 
 import io
+import itertools
 import stat
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 from contextlib import ExitStack
 from pathlib import Path
 
@@ -14,13 +15,11 @@ from rich.progress import Progress
 from expunge.cli.bulk_ingest import send_tables
 from expunge.cli.connection import DEFAULT_CONNECTION, ConnectionOptions, open_client
 from expunge.cli.file_options import FileOptions
+from expunge.cli.import_source import ImportSource
 from expunge.cli.output import create_progress, print_result
 from expunge.cli.private_file import create_private_file
 from expunge.cli.rejects_file import RejectsWriter
 from expunge.client.sync_client import Client
-from expunge.config import EnsembleConfig
-from expunge.data.arrow_records import VERBATIM_METADATA
-from expunge.data.readers import RecordMapping, read_blocks
 from expunge.data.readers.datasets import list_record_files, list_skipped_files
 from expunge.data.records import concatenate_records
 from expunge.errors import ExpungeError, ForbiddenError, InvalidInputError, UnavailableError
@@ -60,6 +59,7 @@ def run_import_records(
     wait: bool = False,
     dry_run: bool = False,
     rejects_file: Path | None = None,
+    keep_undated: bool = False,
     file_options: FileOptions | None = None,
     connection: ConnectionOptions = DEFAULT_CONNECTION,
     json: bool = False,
@@ -77,6 +77,8 @@ def run_import_records(
         Validate and count the records, and send nothing.
     rejects_file
         Write invalid rows to this CSV file, and load the valid ones. Erasures do not reach this file.
+    keep_undated
+        Under retention, load corrections that have neither a date nor an original, as a Parquet export does by itself.
     json
         Print the result as JSON.
     """
@@ -85,23 +87,31 @@ def run_import_records(
     if rejects_file and rejects_file.exists() and any(map(rejects_file.samefile, file_states)):
         raise InvalidInputError(f"--rejects-file {rejects_file} is also an input file")
     skipped_files = tuple(str(path) for argument in files for path in list_skipped_files(argument))
-    result = ImportResult(is_dry_run=dry_run, skipped_files=skipped_files)
     with open_client(connection) as client, create_progress() as progress:
-        ensemble = client.get_specification().ensemble
-        with ExitStack() as stack:
-            rejects = None
-            if rejects_file:
-                temporary_path = stack.enter_context(create_private_file(rejects_file))
-                rejects = RejectsWriter(stack.enter_context(temporary_path.open("w", encoding="utf-8-sig", newline="")))
-            validate_files(list(file_states), ensemble, mapping, rejects, result, progress)
+        source = ImportSource(client, list(file_states), client.get_specification().ensemble, mapping, keep_undated)
+
+        def validate_source() -> ImportResult:
+            result = ImportResult(is_dry_run=dry_run, skipped_files=skipped_files)
+            with ExitStack() as stack:
+                rejects = None
+                if rejects_file:
+                    path = stack.enter_context(create_private_file(rejects_file))
+                    rejects = RejectsWriter(stack.enter_context(path.open("w", encoding="utf-8-sig", newline="")))
+                validate_files(source, rejects, result, progress)
+            return result
+
+        result = validate_source()
+        if not source.search_originals():
+            # Only now is it known which corrections are invalid.
+            result = validate_source()
         if not result.record_count:
             advice = f"; all {result.rejected:,} rows are in {rejects_file}" if result.rejected else ""
             raise InvalidInputError(f"the files hold no valid record{advice}")
         if not dry_run:
             check_files_unchanged(file_states)
-            send_records(client, read_valid_records(file_states, ensemble, mapping), result, progress)
+            send_records(client, source, file_states, result, progress)
             if result.record_count <= MAX_USER_FILE_RECORDS:
-                result.conflict_count = count_conflicts(client, read_valid_records(file_states, ensemble, mapping))
+                result.conflict_count = count_conflicts(client, source.read_records())
         if wait and not dry_run:
             task = progress.add_task("Training", total=None)
             client.wait_until_trained(result.batch_number)
@@ -125,17 +135,12 @@ def check_files_unchanged(file_states: dict[Path, tuple[int, int]]) -> None:
 
 
 def validate_files(
-    paths: Sequence[Path],
-    ensemble: EnsembleConfig,
-    mapping: RecordMapping,
-    rejects: RejectsWriter | None,
-    result: ImportResult,
-    progress: Progress,
+    source: ImportSource, rejects: RejectsWriter | None, result: ImportResult, progress: Progress
 ) -> None:
-    """Count the rows of `paths` into `result`. Without `rejects`, the first invalid row is an error."""
+    """Count the rows of `source` into `result`. Without `rejects`, the first invalid row is an error."""
     task = progress.add_task("Validating", total=None)
-    for path in paths:
-        for block in read_blocks(path, ensemble, mapping, refuses_future_dates=True):
+    for path in source.paths:
+        for block in source.read_blocks(path):
             if rejects:
                 rejects.write_rows(path, block.rejected_rows)
             elif block.rejected_rows:
@@ -143,9 +148,10 @@ def validate_files(
                     f"{path}: {block.describe_rejection(block.rejected_rows[0])}. Nothing was imported. "
                     "To list all invalid rows and import the others, give --rejects-file FILE."
                 )
+            source.check_corrections(path, block.records)
             result.record_count += len(block.records)
             result.positive_count += pc.sum(block.records["label"], min_count=0).as_py()
-            if not ensemble.feature_count:
+            if not source.ensemble.feature_count:
                 result.empty_text_count += pc.sum(pc.equal(block.records["text"], ""), min_count=0).as_py()
             ignored_columns = dict.fromkeys([*result.ignored_columns, *block.ignored_columns])
             result.ignored_columns = tuple(ignored_columns)[:MAX_IGNORED_COLUMNS]
@@ -155,25 +161,29 @@ def validate_files(
     progress.update(task, total=1, completed=1)
 
 
-def read_valid_records(
-    file_states: dict[Path, tuple[int, int]], ensemble: EnsembleConfig, mapping: RecordMapping
-) -> Iterator[pa.Table]:
-    for path in file_states:
-        for block in read_blocks(path, ensemble, mapping, refuses_future_dates=True):
-            # The ids are checked. A gateway sees other groups of rows, and must not refuse one after a partial load.
-            yield block.records.replace_schema_metadata(VERBATIM_METADATA)
-    check_files_unchanged(file_states)
+def send_records(
+    client: Client,
+    source: ImportSource,
+    file_states: dict[Path, tuple[int, int]],
+    result: ImportResult,
+    progress: Progress,
+) -> None:
+    def read_valid_records(keeps_undated: bool) -> Iterator[pa.Table]:
+        yield from source.read_request_tables(keeps_undated=keeps_undated)
+        check_files_unchanged(file_states)
 
-
-def send_records(client: Client, tables: Iterator[pa.Table], result: ImportResult, progress: Progress) -> None:
     task = progress.add_task("Sending", total=result.record_count)
+    # Schema metadata applies to a whole request, so the two kinds of records share none.
+    reply_streams = (send_tables(client, read_valid_records(keeps_undated)) for keeps_undated in (False, True))
     try:
-        for reply in send_tables(client, tables):
+        for reply in itertools.chain.from_iterable(reply_streams):
             result.accepted += reply.accepted
             result.suppressed += reply.suppressed
             result.expired += reply.expired
             result.batch_number = max(result.batch_number, reply.batch_number)
             progress.advance(task, reply.accepted + reply.suppressed + reply.expired)
+        if (sent_count := result.accepted + result.suppressed + result.expired) != result.record_count:
+            raise ExpungeError(f"the gateways have counted {sent_count:,} records")
     except ExpungeError as error:
         raise type(error)(
             f"{error}. At least {result.accepted:,} of {result.record_count:,} records are stored. "

@@ -15,6 +15,8 @@ MARKER_PREFIX = "marker:"
 
 # The index of a row in its block -> (field, reason).
 RowErrors = dict[int, tuple[str, str]]
+# Returns the rows of a table of validated records that its caller refuses. Several threads call it at once.
+RowCheck = Callable[[pa.Table], RowErrors]
 
 
 class RejectedRow(NamedTuple):

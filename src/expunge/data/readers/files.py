@@ -15,7 +15,15 @@ from expunge.data.column_types import UuidLayoutError, decode_column
 from expunge.data.columns import is_string_column
 from expunge.data.id_columns import NULL_WORD_REASON, find_null_words
 from expunge.data.parallel import map_in_threads
-from expunge.data.readers.blocks import MARKER_PREFIX, BlockParser, ParsedBlock, RecordBlock, RejectedRow, RowErrors
+from expunge.data.readers.blocks import (
+    MARKER_PREFIX,
+    BlockParser,
+    ParsedBlock,
+    RecordBlock,
+    RejectedRow,
+    RowCheck,
+    RowErrors,
+)
 from expunge.data.readers.columns import ESCAPE_MARKER, ColumnFinder, get_marker_key
 from expunge.data.readers.datasets import list_record_files, read_partition_values
 from expunge.data.readers.dates import convert_dates
@@ -53,7 +61,12 @@ def read_records(path: Path, ensemble: EnsembleConfig, mapping: RecordMapping | 
 
 
 def read_blocks(
-    path: Path, ensemble: EnsembleConfig, mapping: RecordMapping, *, refuses_future_dates: bool = False
+    path: Path,
+    ensemble: EnsembleConfig,
+    mapping: RecordMapping,
+    *,
+    refuses_future_dates: bool = False,
+    check_rows: RowCheck = lambda records: {},
 ) -> Iterator[RecordBlock]:
     """Yield the valid and the invalid rows of `path`. Only a fault of the whole file raises InvalidInputError."""
     checks = RecordChecks(mapping.verbatim_ids, refuses_future_dates)
@@ -80,7 +93,9 @@ def read_blocks(
             block = parse()
             for column_check in column_checks:
                 column_check.add_block(block)
-            return _validate_block(_add_partitions(block, finder, partition_values), ensemble, mapping, labels, checks)
+            return _validate_block(
+                _add_partitions(block, finder, partition_values), ensemble, mapping, labels, checks, check_rows
+            )
 
         yield from map_in_threads(read_block, parsers)
         for column_check in column_checks:
@@ -120,7 +135,12 @@ def _apply_markers(block: ParsedBlock) -> RowErrors:
 
 
 def _validate_block(
-    block: ParsedBlock, ensemble: EnsembleConfig, mapping: RecordMapping, labels: LabelConverter, checks: RecordChecks
+    block: ParsedBlock,
+    ensemble: EnsembleConfig,
+    mapping: RecordMapping,
+    labels: LabelConverter,
+    checks: RecordChecks,
+    check_rows: RowCheck,
 ) -> RecordBlock:
     errors, position_unit = _apply_markers(block), block.position_unit
     table = _convert_columns(block, get_record_schema(ensemble), mapping, labels, errors)
@@ -129,20 +149,28 @@ def _validate_block(
     for field in () if mapping.verbatim_ids else ID_FIELDS:
         if is_string_column(table[field]):
             errors |= dict.fromkeys(find_null_words(table[field]), (field, NULL_WORD_REASON))
+    records, valid_indexes = None, np.arange(len(table))
     if not errors:
         # find_invalid_rows reports this row along with all others.
         with suppress(InvalidRecordError):
             records = validate_records(table, ensemble, checks=checks)
-            return RecordBlock(records, sorted(block.malformed_rows), position_unit, block.ignored_columns)
-    try:
-        errors = find_invalid_rows(table, ensemble, checks) | errors
-    except InvalidRecordError as error:
-        raise InvalidInputError(f"row {block.positions[0]}, field {error.field}: {error.reason}") from None
+    if records is None:
+        try:
+            errors = find_invalid_rows(table, ensemble, checks) | errors
+        except InvalidRecordError as error:
+            raise InvalidInputError(f"row {block.positions[0]}, field {error.field}: {error.reason}") from None
+        valid_indexes = np.delete(valid_indexes, list(errors))
+        # These ids have passed as part of the whole block.
+        records = validate_records(table.take(valid_indexes), ensemble, checks=checks._replace(verbatim_ids=True))
+    if refusals := check_rows(records):
+        errors |= {int(valid_indexes[index]): error for index, error in refusals.items()}
+        records = records.take(np.delete(np.arange(len(records)), list(refusals)))
+    if not errors:
+        return RecordBlock(records, sorted(block.malformed_rows), position_unit, block.ignored_columns)
     rejected_rows = [
         _create_rejected_row(int(block.positions[index]), *error, cells)
         for (index, error), cells in zip(errors.items(), _get_source_cells(block, list(errors)), strict=True)
     ]
-    records = validate_records(table.take(np.delete(np.arange(len(table)), list(errors))), ensemble, checks=checks)
     return RecordBlock(records, sorted(block.malformed_rows + rejected_rows), position_unit, block.ignored_columns)
 
 

@@ -13,6 +13,7 @@ from expunge.data.arrow_records import ArrowBody
 from expunge.data.batches import EncodedBatch, encode_batch
 from expunge.data.json_records import decode_json_bodies, decode_json_records
 from expunge.data.records import concatenate_records
+from expunge.data.retention_dates import KEEP_UNDATED_METADATA
 from expunge.errors import AttemptClosedError, ExpungeError, UnavailableError
 from expunge.formats import BATCH_GROUP, BatchObject, create_object_key
 from expunge.protocol import CommitBatch, IngestAttempt, OpenIngest
@@ -38,14 +39,14 @@ class Ingestor:
         self.decoding_queue = GroupQueue(self._decode_bodies, MIN_THREAD_BYTES, MAX_QUEUED_BYTES)
         self._decoding_lock = asyncio.Lock()
         self._placement = BatchPlacement()
-        self._corrections = CorrectionDater(context)
+        self.corrections = CorrectionDater(context)
 
     async def ingest_json(self, body: bytes) -> IngestResult:
         if len(body) < MIN_THREAD_BYTES:
             table = await self._decode_small_body(body)
         else:
             table = await asyncio.to_thread(decode_json_records, body, self._context.ensemble)
-        table = await self._corrections.complete_dates(table)
+        table = await self.corrections.complete_dates(table)
         return await self.queue.submit_item(table, len(body) + REQUEST_OVERHEAD_BYTES)
 
     async def _decode_small_body(self, body: bytes) -> pa.Table:
@@ -69,7 +70,8 @@ class Ingestor:
         if stream.decoded_bytes > max(MIN_THREAD_BYTES, MAX_UNRESERVED_EXPANSION * len(body)):
             await reserve_bytes(stream.decoded_bytes)
         table = await asyncio.to_thread(stream.decode_records)
-        (result,) = await self._ingest_tables([await self._corrections.complete_dates(table)], is_bulk=True)
+        table = await self.corrections.complete_dates(table, KEEP_UNDATED_METADATA.items() <= stream.metadata.items())
+        (result,) = await self._ingest_tables([table], is_bulk=True)
         return result
 
     async def _ingest_tables(self, tables: list[pa.Table], is_bulk: bool = False) -> list[IngestResult]:

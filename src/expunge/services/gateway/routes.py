@@ -26,7 +26,14 @@ from expunge.services.gateway.ensemble_routes import (
 )
 from expunge.services.gateway.erasure_requests import ErasureTargets, normalize_targets
 from expunge.services.gateway.erasures import ErasureService
-from expunge.services.gateway.http import Endpoint, create_json_response, decode_body, decode_query, read_body
+from expunge.services.gateway.http import (
+    LARGE_BODY_BYTES,
+    Endpoint,
+    create_json_response,
+    decode_body,
+    decode_query,
+    read_body,
+)
 from expunge.services.gateway.ingest import MIN_THREAD_BYTES, Ingestor
 from expunge.services.gateway.ingest_budget import IngestBudget
 from expunge.services.gateway.privacy_routes import PrivacyRoutes
@@ -72,6 +79,13 @@ class CoreRoutes:
                 "GET", "/v1/erasures/{id}", "erase", self.get_erasure, Contract(api.ErasureInfo, query=ErasureQuery)
             ),
             Endpoint("POST", "/v1/records", "ingest", self.ingest_records, _INGEST_CONTRACT),
+            Endpoint(
+                "POST",
+                "/v1/correction-checks",
+                "ingest",
+                self.check_corrections,
+                Contract(api.CorrectionCheck, [api.CorrectionCheckBody]),
+            ),
             Endpoint(
                 "GET",
                 "/v1/specification",
@@ -158,6 +172,11 @@ class CoreRoutes:
             body, ingestor = await read_body(request, max_bytes, reserve_bytes), self.ingestor
             result = await (ingestor.ingest_arrow(body, reserve_bytes) if is_arrow else ingestor.ingest_json(body))
         return create_json_response(result)
+
+    async def check_corrections(self, request: Request) -> Response:
+        """List the records whose undated correction retention would refuse. Nothing is stored."""
+        body = decode_body(await read_body(request, LARGE_BODY_BYTES), api.CorrectionCheckBody)
+        return create_json_response(await self.ingestor.corrections.check_corrections(body.records))
 
     async def get_specification(self, request: Request) -> Response:
         """Return the training specification of an ensemble. Without a leader, the last known catalog applies."""
