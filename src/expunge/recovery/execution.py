@@ -57,5 +57,4 @@ class PlanExecutor:
         print_report(evidence, plan)
         if plan.record.state == "new":
             changes = Changes({RECOVERY_KEY: msgpack.encode(replace(plan.record, state="printed"))}, {})
-            # `log` still holds the old state, which a compaction would write again.
-            await CommitLog(self.log.store, self.log.position).commit(changes)
+            await self.log.commit(changes)

@@ -7,6 +7,9 @@ transaction has advanced the commit number.
 A compaction adds a few of the state's unchanged keys to each commit. Once every key has been written again, the entries
 from before the compaction are deleted. No commit therefore grows with the state, and replaying the log from its first
 entry always gives the whole state.
+
+The stores delete whatever the state does not reference, and neither etcd nor SQLite verifies the values that it reads.
+So each entry has a checksum, and LAST_ENTRY_KEY has one of the whole state, which reveals a missing entry too.
 """
 
 import asyncio
@@ -14,15 +17,18 @@ import itertools
 import logging
 import time
 import uuid
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
 
 import msgspec
+import xxhash
 
 from expunge.control.grantor import compute_retention_seconds
+from expunge.control.quorum import compute_majority_size
 from expunge.control.state import OLD_REGISTRATION_PREFIX
 from expunge.control.write_batch import Changes
-from expunge.errors import ExpungeError, InvariantError, UnavailableError
+from expunge.data.checksums import CHECKSUM_BYTES, compute_checksum
+from expunge.errors import ExpungeError, RolledBackError, UnavailableError
 from expunge.storage.metadata import MetadataStore
 
 logger = logging.getLogger(__name__)
@@ -31,6 +37,8 @@ LEADER_KEY = "control/leader"
 COMMIT_NUMBER_KEY = "control/commit"
 # Changes with each part of a large entry, so that the standbys see that its writer is alive.
 LAST_PART_KEY = "control/last-part"
+# The commit number of the last entry, and the checksum of the state after it. Releases before 0.4.0 did not write it.
+LAST_ENTRY_KEY = "control/last-entry"
 LOG_START_KEY = "control/log/"
 LOG_END_KEY = "control/log0"
 SERVING_KEY_RANGE = ("serving/", "serving0")
@@ -46,12 +54,19 @@ ENTRY_OVERHEAD_BYTES = 256
 RESOLVE_TIMEOUT_SECONDS = 10
 RETRY_DELAY_SECONDS = 0.02
 
+# MessagePack never uses this byte, so it starts no entry of a release before 0.4.0, which has no checksum.
+_CHECKSUM_TAG = b"\xc1"
+_INTEGER_BYTES = 8
 _EMPTY_ENTRY = msgspec.msgpack.encode({})
 _entry_decoder = msgspec.msgpack.Decoder(dict[str, bytes | None])
 
 
 class LeadershipLostError(ExpungeError):
     """Another controller leads, or a commit could not be resolved. Discard the state and stand by."""
+
+
+class _CorruptLogError(Exception):
+    """One replica's copy of the log is invalid. Read another."""
 
 
 @dataclass(frozen=True)
@@ -85,6 +100,24 @@ def _get_entry_key(commit_number: int, part_index: int = 0) -> str:
     return f"{LOG_START_KEY}{commit_number:016x}/{part_index:04x}"
 
 
+def _add_checksum(first_key: str, data: bytes) -> bytes:
+    """Return the stored form of the entry `data`, whose first part has `first_key`."""
+    return _CHECKSUM_TAG + compute_checksum([first_key.encode(), data]) + data
+
+
+def _remove_checksum(first_key: str, stored: bytes) -> bytes:
+    if not stored.startswith(_CHECKSUM_TAG):
+        return stored
+    data = stored[len(_CHECKSUM_TAG) + CHECKSUM_BYTES :]
+    if _add_checksum(first_key, data) != stored:
+        raise _CorruptLogError(f"the entry {first_key} does not match its checksum")
+    return data
+
+
+def _hash_item(key: str, value: bytes) -> int:
+    return xxhash.xxh3_64_intdigest(value, seed=xxhash.xxh3_64_intdigest(key.encode()))
+
+
 class CommitLog:
     def __init__(self, store: MetadataStore, position: Position) -> None:
         self.store = store
@@ -92,6 +125,12 @@ class CommitLog:
         self._state_bytes = 0
         self.position = position
         self.state: dict[str, bytes] = {}
+        # The XOR of the hashes of the items of `state`.
+        self._state_checksum = 0
+        # The keys that `read_state` has discarded, and has yet to return as deleted.
+        self._discarded_keys: dict[str, bytes | None] = {}
+        # A compaction replaces every entry, on every replica.
+        self._has_corrupt_replica = False
         # The position of the last `read_state`, and the key and value of the last part that it has applied.
         self._read_position: Position | None = None
         self._last_read_part: tuple[str, bytes] | None = None
@@ -107,7 +146,7 @@ class CommitLog:
         number = self.position.commit_number + 1
         # The previous leader may have left the first parts of an entry that it never committed.
         deleted_ranges = [(_get_entry_key(number, 1), LOG_END_KEY)]
-        await self._write({_get_entry_key(number): _EMPTY_ENTRY}, deleted_ranges, Position(leader_id, number))
+        await self._write(await self._write_parts(number, _EMPTY_ENTRY), deleted_ranges, Position(leader_id, number))
 
     async def _retire_old_predictors(self) -> None:
         """A predictor of an earlier release that still runs would apply versions that no grantor knows (P3)."""
@@ -121,19 +160,65 @@ class CommitLog:
 
         A later call reads only the new entries. `state` is exact only if the store is still at `position`. Otherwise a
         compaction may have moved keys to later entries, which the next call applies.
+
+        Raises RolledBackError if no replica of the store has a valid log.
         """
-        self._read_position, end_key = None, _get_entry_key(self.position.commit_number + 1)
-        items = await self.store.read_range(self._last_read_part[0], end_key) if self._last_read_part else []
+        self._read_position = None
+        try:
+            changes = await self._read_entries(self.store)
+        except _CorruptLogError as error:
+            logger.error("a copy of the control log is corrupt, so each replica is read: %s", error)
+            self._has_corrupt_replica = True
+            changes = await self._read_valid_replica()
+        deletions, self._discarded_keys, self._read_position = self._discarded_keys, {}, self.position
+        return [deletions, *changes]
+
+    async def _read_entries(self, store: MetadataStore) -> list[dict[str, bytes | None]]:
+        end_key = _get_entry_key(self.position.commit_number + 1)
+        items = await store.read_range(self._last_read_part[0], end_key) if self._last_read_part else []
         if items and items[0] == self._last_read_part:
-            # Only the start of the log is ever deleted, so no entry after that part is missing.
-            changes = self._apply_entries(items[1:])
+            del items[0]  # Only the start of the log is ever deleted, so no entry after that part is missing.
         else:
-            items = await self.store.read_range(LOG_START_KEY, end_key)
-            deletions: dict[str, bytes | None] = dict.fromkeys(self.state)
-            self.state, self._state_bytes, self._log_bytes, self._last_read_part = {}, 0, 0, None
-            changes = [deletions, *self._apply_entries(items)]
-        self._read_position = self.position
+            self._discard_state()
+            items = await store.read_range(LOG_START_KEY, end_key)
+        # This is read last, so if it names no later entry than `position`, no compaction has changed `items`.
+        (last_entry,) = await store.read([LAST_ENTRY_KEY])
+        changes: list[dict[str, bytes | None]] = []
+        try:
+            changes.extend(self._apply_entries(items))  # After an error, it has the entries that were applied.
+            if last_entry is not None:
+                number = int.from_bytes(last_entry[:_INTEGER_BYTES])
+                if number <= self.position.commit_number and last_entry != self._encode_last_entry(number):
+                    raise _CorruptLogError(f"the state of commit {number} does not match its checksum")
+        except _CorruptLogError:
+            self._discarded_keys |= dict.fromkeys(itertools.chain(*changes))
+            self._discard_state()
+            raise
         return changes
+
+    async def _read_valid_replica(self) -> list[dict[str, bytes | None]]:
+        errors = []
+        async with self.store.open_replicas() as replicas:
+            for replica in replicas:
+                try:
+                    return await self._read_entries(replica)
+                except _CorruptLogError as error:
+                    errors.append(error)
+                except UnavailableError as error:
+                    logger.warning("cannot read a replica of the control log: %s", error)
+        if len(errors) < compute_majority_size(len(replicas)):
+            raise UnavailableError("no replica of the metadata store that answers has a valid control log")
+        raise RolledBackError(
+            f"the metadata store is corrupt: {errors[0]}. Stop the cluster and run `expunge restore --from-disks`."
+        )
+
+    def _discard_state(self) -> None:
+        self._discarded_keys |= dict.fromkeys(self.state)
+        self.state, self._last_read_part = {}, None
+        self._state_bytes = self._state_checksum = self._log_bytes = 0
+
+    def _encode_last_entry(self, commit_number: int) -> bytes:
+        return commit_number.to_bytes(_INTEGER_BYTES) + self._state_checksum.to_bytes(_INTEGER_BYTES)
 
     async def stop_serving(self) -> None:
         """Depose the leader, and remove the version, so that no predictor that starts can load it.
@@ -145,25 +230,26 @@ class CommitLog:
 
     async def replace_state(self, commit_number: int, changes: Changes) -> None:
         """Make `changes` the whole state, as commit `commit_number`. Call `stop_serving` first."""
+        self._discard_state()
+        self._apply_changes(changes.state)
         entry = await self._write_parts(commit_number, msgspec.msgpack.encode(changes.state))
         deleted_ranges = [(LOG_START_KEY, _get_entry_key(commit_number))]
         await self._write(changes.serving | entry, deleted_ranges, Position(None, commit_number))
 
-    def _apply_entries(self, items: list[tuple[str, bytes]]) -> list[dict[str, bytes | None]]:
-        entries = []
+    def _apply_entries(self, items: list[tuple[str, bytes]]) -> Iterator[dict[str, bytes | None]]:
         for _, group in itertools.groupby(items, key=lambda item: item[0].rpartition("/")[0]):
             parts = list(group)
-            data = b"".join(value for _, value in parts)
+            data = _remove_checksum(parts[0][0], b"".join(value for _, value in parts))
             try:
-                entries.append(_entry_decoder.decode(data))
-            except msgspec.DecodeError as error:
-                raise InvariantError(f"the control state is corrupt: {error}") from error
-            self._apply_changes(entries[-1])
+                changes = _entry_decoder.decode(data)
+            except (msgspec.DecodeError, UnicodeDecodeError) as error:
+                raise _CorruptLogError(f"the entry {parts[0][0]} cannot be decoded: {error}") from error
+            self._apply_changes(changes)
             self._log_bytes += len(data) + ENTRY_OVERHEAD_BYTES
             # A takeover's entry is the same in every history, so it could not reveal that the store was rolled back.
             if data != _EMPTY_ENTRY:
                 self._last_read_part = parts[-1]
-        return entries
+            yield changes
 
     async def commit(self, changes: Changes) -> None:
         """Apply `changes` atomically. Without changes, the commit proves that this controller still leads.
@@ -177,7 +263,8 @@ class CommitLog:
             self._apply_changes(changes.state)
             data = msgspec.msgpack.encode(changes.state)
             is_log_large = self._log_bytes > MIN_LOG_BYTES + MAX_LOG_STATE_RATIO * self._state_bytes
-            if self._compaction_start is None and is_log_large:
+            if self._compaction_start is None and (is_log_large or self._has_corrupt_replica):
+                self._has_corrupt_replica = False
                 self._compaction_start, self._uncompacted_keys, self._log_bytes = number, list(reversed(self.state)), 0
             if self._compaction_start is not None:
                 copied_values = self._take_uncompacted_values(max(MIN_COMPACTION_STEP_BYTES, len(data)))
@@ -203,20 +290,23 @@ class CommitLog:
         await self.store.compare_and_write({LEADER_KEY: self.position.leader_id}, {LEADER_KEY: None})
 
     async def _write_parts(self, commit_number: int, data: bytes, has_timeout: bool = True) -> dict[str, bytes]:
-        """Write all parts of an entry but the last, and return the write of that one."""
+        """Write all parts of an entry but the last, and return the remaining writes. `state` includes the entry."""
+        data = _add_checksum(_get_entry_key(commit_number), data)
         *parts, last_part = (data[start : start + MAX_PART_BYTES] for start in range(0, len(data), MAX_PART_BYTES))
         for part_index, part in enumerate(parts):
             key = _get_entry_key(commit_number, part_index)
             await self._write({key: part, LAST_PART_KEY: key.encode()}, [], self.position, has_timeout)
-        return {_get_entry_key(commit_number, len(parts)): last_part}
+        return {_get_entry_key(commit_number, len(parts)): last_part, LAST_ENTRY_KEY: self._encode_last_entry(commit_number)}
 
     def _apply_changes(self, changes: Mapping[str, bytes | None]) -> None:
         for key, value in changes.items():
             if (old_value := self.state.pop(key, None)) is not None:
                 self._state_bytes -= len(key) + len(old_value)
+                self._state_checksum ^= _hash_item(key, old_value)
             if value is not None:
                 self.state[key] = value
                 self._state_bytes += len(key) + len(value)
+                self._state_checksum ^= _hash_item(key, value)
 
     async def _write(
         self,

@@ -95,6 +95,10 @@ class EtcdConnection:
         self._mean_latency_seconds = 0.0
         self._preferred_probe: asyncio.Task[None] | None = None
 
+    def connect_to_member(self, url: str) -> "EtcdConnection":
+        """Return a lazy connection that calls only the member at `url`."""
+        return EtcdConnection(lambda: [url], self._credentials, self._read_request.key)
+
     async def call_hedged(self, call: EtcdCall) -> Any:
         """Return the first reply to the idempotent `call`, which is repeated on the next member while none arrives."""
         deadline = time.monotonic() + HEDGED_TIMEOUT_SECONDS

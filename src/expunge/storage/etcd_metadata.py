@@ -1,6 +1,7 @@
 """The metadata store on etcd. Every key lies under one prefix, so a cluster can be shared."""
 
-from collections.abc import Mapping, Sequence
+import contextlib
+from collections.abc import AsyncIterator, Mapping, Sequence
 from typing import Any
 
 from aetcd import rpc
@@ -43,7 +44,7 @@ class EtcdMetadataStore:
             request = rpc.RangeRequest(key=start_key, range_end=end_key, limit=page_size, revision=revision)
             reply = await self._connection.call_hedged(create_consensus_read([request]))
             page = reply.responses[0].response_range
-            entries += [(entry.key[len(self._prefix) :].decode(), entry.value) for entry in page.kvs]
+            entries += [(entry.key[len(self._prefix) :].decode(errors="replace"), entry.value) for entry in page.kvs]
             if not page.more:
                 return entries
             start_key, revision = page.kvs[-1].key + b"\0", revision or reply.header.revision
@@ -68,6 +69,15 @@ class EtcdMetadataStore:
         if reply.succeeded and any(value is not None for value in writes.values()):
             self._written_revision = reply.header.revision
         return bool(reply.succeeded)
+
+    @contextlib.asynccontextmanager
+    async def open_replicas(self) -> AsyncIterator[list["EtcdMetadataStore"]]:
+        connections = list(map(self._connection.connect_to_member, self._connection.list_urls()))
+        try:
+            yield [EtcdMetadataStore(connection, self._prefix.decode(), is_managed=False) for connection in connections]
+        finally:
+            for connection in connections:
+                await connection.close()
 
     async def compact(self) -> None:
         """Discard the history that preceded the previous call, so that a range read in progress keeps its revision."""

@@ -1,6 +1,7 @@
 """The interface of the metadata store: a small, strongly consistent key-value store without watches or leases."""
 
 from collections.abc import Mapping, Sequence
+from contextlib import AbstractAsyncContextManager
 from typing import Protocol
 
 MAX_TRANSACTION_OPERATIONS = 128
@@ -32,6 +33,9 @@ class MetadataStore(MetadataReader, Protocol):
         None means an absent key in `expected` and a deletion in `writes`. No written key may lie in a deleted range.
         False means that a comparison failed. After UnavailableError the transaction may have landed, or may land later.
         """
+
+    def open_replicas(self) -> AbstractAsyncContextManager[Sequence["MetadataStore"]]:
+        """Return one store for each copy of the data, which reads only that copy."""
 
     async def compact(self) -> None:
         """Release the space of overwritten values. The leader calls this every few seconds."""

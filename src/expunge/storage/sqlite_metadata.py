@@ -4,6 +4,7 @@ In WAL mode a reader sees every commit that preceded it and never waits for the 
 """
 
 import asyncio
+import contextlib
 import sqlite3
 from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -100,6 +101,9 @@ class SqliteMetadataStore:
             return True
 
         return await self._writer.run_operation(apply_transaction)
+
+    def open_replicas(self) -> contextlib.AbstractAsyncContextManager[list["SqliteMetadataStore"]]:
+        return contextlib.nullcontext([self])
 
     async def compact(self) -> None:
         """Do nothing: SQLite keeps no history and reuses free pages."""
