@@ -286,17 +286,36 @@ class ShardReferences(Message, frozen=True):
     model: ObjectReference | None
 
 
-class UnreadData(Message, frozen=True):
-    """The segments and batches that a restore could not read. They may be the only copy of their records.
+class SkippedAttempts(Message, frozen=True):
+    """An inclusive range of ids that the state has never issued. See `control/skipped_attempts.py`."""
 
-    A store keeps them, and confirms no sweep while it does, until another restore merges or discards them.
+    first_attempt_id: int
+    last_attempt_id: int
+    # The disks that a restore has read since.
+    read_disk_ids: frozenset[str] = frozenset()
+
+
+class UnreadData(Message, frozen=True):
+    """The segments and batches that no restore has read, and that the state does not know.
+
+    They may be the only copy of their records. A store keeps them, and confirms no sweep while it does, until a restore
+    merges or discards them.
     """
 
-    # They have lower attempt ids than this.
+    # Of the objects with lower attempt ids, the last restore has read only those on `read_disk_ids`.
     epoch_start: int
-    # On any other disk, the restore has read nothing.
     read_disk_ids: frozenset[str]
     damaged_keys: frozenset[str]
+    skipped: tuple[SkippedAttempts, ...] = ()
+
+    def list_attempt_ranges(self, disk_id: str | None) -> list[range]:
+        """Return the ids of the unread objects on `disk_id`. None is the bucket, which every restore reads."""
+        ranges = [range(self.epoch_start)] if disk_id is not None and disk_id not in self.read_disk_ids else []
+        return ranges + [
+            range(item.first_attempt_id, item.last_attempt_id + 1)
+            for item in self.skipped
+            if not (item.read_disk_ids if disk_id is None else disk_id in item.read_disk_ids)
+        ]
 
 
 class SweepDelta(Message, frozen=True):
@@ -351,6 +370,10 @@ class PollSweep(Request[SweepView], frozen=True):
     may_hold_objects: bool = False
     # The store keeps objects of `SweepView.unread_data`.
     has_unread_data: bool = False
+    # The store keeps records from before its start, because it has yet to read some referenced manifest.
+    awaits_manifests: bool = False
+    # The highest attempt id that the store has seen on its disk, in the bucket or in a view.
+    last_attempt_id: int = 0
     # The conformance check that the plug-in failed on this node.
     model_error: str = ""
     # A view that the store holds, from which the reply may be a delta.

@@ -5,10 +5,11 @@ from msgspec.structs import replace
 
 from expunge import protocol
 from expunge.config import Config, TrainingConfig
-from expunge.control.machine import RESERVED_ATTEMPT_COUNT, ControlMachine
+from expunge.control.machine import ControlMachine
 from expunge.control.scheduler import MIN_INGEST_INTERVAL_SECONDS
 from expunge.control.versions import find_voters
 from expunge.errors import AttemptClosedError, ForbiddenError, NotFoundError
+from expunge.recovery.evidence import OldState
 from tests.support.control import NODES, ControlDriver
 
 
@@ -110,18 +111,16 @@ def test_history_lists_the_voters_of_earlier_versions_after_a_change_of_leader()
     assert find_voters(history, version + 3) is None
 
 
-def test_attempts_start_without_a_commit_and_no_leader_repeats_an_id():
-    stored, attempt_ids, commit_count = {}, [], 0
+def test_each_attempt_id_is_committed_and_no_leader_repeats_one():
+    stored, attempt_ids = {}, []
     for leader_term in (1, 2):
         machine = ControlMachine(Config(), stored, leader_term, 0, 0)
-        for _ in range(RESERVED_ATTEMPT_COUNT + 1):
+        for _ in range(1025):
             attempt_ids.append(machine.handle_request(protocol.OpenIngest()).attempt_id)
             machine.ingest.close_attempt(attempt_ids[-1])
-            changes = machine.write_batch.take_changes()
-            stored |= changes.state
-            commit_count += bool(changes)
+            stored |= machine.write_batch.take_changes().state
+            assert OldState(Config(), stored, 0).header.reserved_attempt_id == attempt_ids[-1]
     assert attempt_ids == sorted(set(attempt_ids))
-    assert commit_count == 4
 
 
 def test_pin_requires_a_commit():

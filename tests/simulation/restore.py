@@ -32,7 +32,7 @@ def check_restore(cluster, backup_state):
     plan = plan_recovery(evidence)
     machine = ControlMachine(cluster.config, create_recovery_commit(evidence, plan).state, plan.first_number + 1, 0, 0)
 
-    if min(machine.versions.header.version, machine.last_attempt_id) <= checker.commit_number:
+    if min(machine.versions.header.version, machine.header.reserved_attempt_id) <= checker.commit_number:
         raise ViolationError("I9", f"the restore reuses versions or attempt ids: {plan.first_number=}")
     if not plan.history.ledger.has_head(checker.ledger_head):
         raise ViolationError("I9", f"the restored chain lacks the committed {checker.ledger_head}")

@@ -1,5 +1,6 @@
 """Models of the metadata store and of the contents of objects. A record is a pair of a user and a serial."""
 
+import contextlib
 from dataclasses import dataclass, field
 
 from expunge.errors import ExpungeError, UnavailableError
@@ -61,6 +62,10 @@ class MetadataClient:
 
     async def read_range(self, start, end):
         return _raise_error(await self._process.call(self._server.read_range, (start, end), CALL_TIMEOUT_SECONDS))
+
+    def open_replicas(self):
+        assert self._process.cluster.checker.is_rolled_back, "only a rollback between two reads fails a checksum"
+        return contextlib.nullcontext([self])
 
     async def compare_and_write(self, expected, writes, deleted_ranges=()):
         if self.is_cancelled:

@@ -33,6 +33,14 @@ async def write_log(store):
     return store
 
 
+@contextlib.asynccontextmanager
+async def open_etcd_store(cluster):
+    try:
+        yield (store := cluster.open_store())
+    finally:
+        await store.close()
+
+
 def iterate_corrupt_copies(values):
     """Yield `values` without each key of the log, and with each bit of that key or of its value flipped."""
     for key in values.keys() - {LEADER_KEY, COMMIT_NUMBER_KEY}:
@@ -87,7 +95,7 @@ async def test_entry_of_an_earlier_release_is_read_and_is_verified_after_a_takeo
 
 async def test_flipped_bit_in_the_file_of_an_etcd_member_is_not_used(tmp_path):
     with EtcdCluster(tmp_path) as cluster:
-        async with contextlib.aclosing(cluster.open_store()) as store:
+        async with open_etcd_store(cluster) as store:
             await write_with_retries(store, {"key": b"1"})
             await write_log(store)
         await cluster.read_status(0)
@@ -99,7 +107,7 @@ async def test_flipped_bit_in_the_file_of_an_etcd_member_is_not_used(tmp_path):
         await cluster.read_status(0)
         # A new store prefers member 0, but its reads are hedged.
         for _ in range(10):
-            async with contextlib.aclosing(cluster.open_store()) as store:
+            async with open_etcd_store(cluster) as store:
                 log = CommitLog(store, await read_position(store))
                 await log.read_state()
                 assert log.state == EXPECTED_STATE

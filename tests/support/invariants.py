@@ -104,5 +104,8 @@ def _check_attempts(machine: ControlMachine) -> None:
     running_jobs = {(item.trainer_id, item.job.attempt_id) for item in open_attempts if item.result is None}
     if assigned_jobs != running_jobs:
         raise InvariantError(f"the trainers have {assigned_jobs=}, and the shards {running_jobs=}")
-    if machine.last_attempt_id > machine.header.reserved_attempt_id:
-        raise InvariantError(f"a later leader could issue {machine.last_attempt_id=} again")
+    last_attempt_id = max(
+        [*machine.trainers.list_open_attempt_ids(), *machine.ingest.attempts, *machine.purge.pins], default=0
+    )
+    if last_attempt_id > machine.header.reserved_attempt_id:
+        raise InvariantError(f"a later leader could issue {last_attempt_id=} again")

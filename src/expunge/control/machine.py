@@ -32,6 +32,7 @@ from expunge.control.recovery_report import RecoveryTracker
 from expunge.control.retention import RetentionManager
 from expunge.control.scheduler import get_margin_seconds
 from expunge.control.shards import ShardTransitions, create_snapshot
+from expunge.control.skipped_attempts import MAX_SKIPPED_RANGE_COUNT, add_skipped_attempts, compute_clock_attempt_id
 from expunge.control.state import HEADER_KEY, OLD_REGISTRATION_PREFIX, UNREAD_DATA_KEY, Shard
 from expunge.control.trainers import TrainerPool
 from expunge.control.versions import VersionTracker
@@ -42,8 +43,6 @@ from expunge.formats import LedgerEntry, LedgerHead
 from expunge.protocol import JobKind, ShardReferences, SweepView
 
 TIMEOUT_CHECK_INTERVAL_SECONDS = 0.05
-# One commit reserves this many attempt ids, so that most jobs and ingests start without a commit.
-RESERVED_ATTEMPT_COUNT = 1024
 
 
 class CommitWatermark(NamedTuple):
@@ -75,7 +74,7 @@ class ControlMachine:
             state = load_state(config, state, now, unix_time, tombstone_key=b"")
         stored = state.other_values
         self.header = state.header
-        self.last_attempt_id = self.header.reserved_attempt_id
+        self._must_skip_to_clock = not has_archive
         self.write_batch = state.write_batch
         self.shards = state.shards
         self.erasures = state.erasures
@@ -183,6 +182,7 @@ class ControlMachine:
             case protocol.PollSweep():
                 self.purge.record_sweep(self.membership.record_poll(request, self.now), request)
                 self._record_lost_models(request.lost_keys)
+                self._skip_attempt_ids(request.last_attempt_id)
                 if not request.known_term:  # The store has just started, and serves nothing until it has a view.
                     self.adopter.end_period()
             case protocol.ReleasePredictor():
@@ -227,7 +227,7 @@ class ControlMachine:
                 self.purge.pins.pop(request.pin_id, None)
             case protocol.RequestAudit():
                 # Attempt ids only rise, so an audit with this id or a higher one has started after the request.
-                ticket = self.last_attempt_id + 1
+                ticket = self.header.reserved_attempt_id + 1
                 self.transitions.request_audit(self.get_shard(request.shard_index), ticket)
                 return ticket
             case protocol.PollAudit():
@@ -387,6 +387,7 @@ class ControlMachine:
         self.retention.review_retention(self.now, self.unix_time)
         self.membership.remove_timed_out_draining_stores(self.now)
         self.trainers.set_storage_nodes(self.membership.list_storage_nodes())
+        self._drop_old_skipped_attempts()
         self.purge.advance_erasures(
             self.erasures, self.ingest.get_filtered_sequence(), self.archive, self.now, self.unix_time
         )
@@ -402,12 +403,29 @@ class ControlMachine:
         )
 
     def _create_attempt_id(self) -> int:
-        """A deposed leader may still issue its reserved ids. To its successor, those attempts are closed."""
-        self.last_attempt_id += 1
-        if self.last_attempt_id > self.header.reserved_attempt_id:
-            self.header.reserved_attempt_id += RESERVED_ATTEMPT_COUNT
+        """The id is committed before anyone learns it, so an object with a higher one is later than the state."""
+        if self._must_skip_to_clock:
+            self._must_skip_to_clock = False
+            self._skip_attempt_ids(compute_clock_attempt_id(self.header.reserved_attempt_id, self.unix_time))
+        self.header.reserved_attempt_id += 1
+        self._save_header()
+        return self.header.reserved_attempt_id
+
+    def _skip_attempt_ids(self, last_attempt_id: int) -> None:
+        if last_attempt_id >= (first_attempt_id := self.header.reserved_attempt_id + 1):
+            self.unread_data = add_skipped_attempts(self.unread_data, first_attempt_id, last_attempt_id)
+            self.write_batch.save(UNREAD_DATA_KEY, self.unread_data)
+            self.header.reserved_attempt_id = last_attempt_id
             self._save_header()
-        return self.last_attempt_id
+
+    def _drop_old_skipped_attempts(self) -> None:
+        """A store that keeps unread records confirms no round."""
+        unread = self.unread_data
+        if unread is None or len(unread.skipped) <= MAX_SKIPPED_RANGE_COUNT:
+            return
+        if all(member.swept_round for member in self.membership.list_required_sweepers()):
+            self.unread_data = msgspec.structs.replace(unread, skipped=unread.skipped[-MAX_SKIPPED_RANGE_COUNT:])
+            self.write_batch.save(UNREAD_DATA_KEY, self.unread_data)
 
     def _save_header(self) -> None:
         self.header.saved_at = self.unix_time
@@ -423,7 +441,7 @@ class ControlMachine:
         return SweepView(
             self.leader_term,
             self.purge.round,
-            self.last_attempt_id,
+            self.header.reserved_attempt_id,
             [*self.trainers.list_open_attempt_ids(), *self.ingest.attempts],
             [
                 ShardReferences(index, manifest, model.reference if model else None)

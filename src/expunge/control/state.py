@@ -32,7 +32,6 @@ ERASURE_PREFIX = "erasure/"
 RESULT_PREFIX = "result/"
 # Releases before 0.3.0 registered each predictor in the state.
 OLD_REGISTRATION_PREFIX = "predictor/"
-# Only a restore writes this key.
 UNREAD_DATA_KEY = "unread-data"
 
 
@@ -40,7 +39,7 @@ class HeaderRecord(Struct, array_like=True):
     # A build that does not read this version cannot lead.
     format_version: int = CONTROL_STATE_FORMAT.version
     ledger_head: LedgerHead = LedgerHead()
-    # No leader has issued a higher attempt id.
+    # The last attempt id that was issued or skipped. Releases before 0.4.0 reserved up to 1,023 more.
     reserved_attempt_id: int = 0
     last_batch_number: int = 0
     saved_at: float = 0

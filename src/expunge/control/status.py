@@ -31,7 +31,7 @@ from expunge.control.scheduler import get_job_priority, get_max_retrain_seconds,
 from expunge.control.slow_nodes import list_slow_disks
 from expunge.control.state import Shard
 from expunge.control.wave import WaveCounters
-from expunge.protocol import is_worker_name
+from expunge.protocol import PollSweep, is_worker_name
 
 # Programs that predate `problems` find these in `warnings`.
 WARNING_PROBLEM_CODES = ("audit_failed", "objects_lost")
@@ -124,6 +124,20 @@ def _list_serving_problems(machine: ControlMachine) -> Iterator[Problem]:
         )
 
 
+def _describe_kept_records(reports: list[PollSweep]) -> Iterator[str]:
+    if names := [report.node.name for report in reports if report.has_unread_data]:
+        yield (
+            f"Purges wait for records on {', '.join(names)} that a rollback or a restore has left unread. Merge them"
+            " with `expunge restore --from-disks`, or add --discard-unread."
+        )
+    if names := [report.node.name for report in reports if report.awaits_manifests]:
+        yield (
+            f"Purges wait for older records on {', '.join(names)}, because some shard's manifest has been unreadable"
+            " since the start. Start the nodes that are down. If the disks were rolled back or lost, run"
+            " `expunge restore --from-disks`."
+        )
+
+
 def _list_leader_problems(machine: ControlMachine) -> Iterator[Problem]:
     """Yield the problems that no field of the status implies."""
     yield from _list_serving_problems(machine)
@@ -149,12 +163,8 @@ def _list_leader_problems(machine: ControlMachine) -> Iterator[Problem]:
         yield create_problem("objects_lost", f"{len(lost_keys)} object(s) have no valid copy, such as {lost_keys[0]}.")
     if errors := [f"On {report.node.name}, {report.model_error}." for report in reports if report.model_error]:
         yield create_problem("model_nonconforming", errors[0])
-    if names := [report.node.name for report in reports if report.has_unread_data]:
-        yield create_problem(
-            "unread_data",
-            f"Purges wait for records on {', '.join(names)} that the last restore could not read. Merge them with"
-            " `expunge restore --from-disks`, or add --discard-unread.",
-        )
+    if messages := list(_describe_kept_records(reports)):
+        yield create_problem("unread_data", " ".join(messages))
     archive_lag_seconds = machine.archive.get_lag_seconds(machine.now)
     if machine.archive.error or archive_lag_seconds >= MAX_ACKNOWLEDGMENT_DELAY_SECONDS:
         cause = f"fails ({machine.archive.error})" if machine.archive.error else "is slow or is being back-filled"

@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 from functools import cached_property
 from typing import NamedTuple
 
-from expunge.catalog import Catalog
+from expunge.catalog import Catalog, EnsembleDefinition
 from expunge.config import Config
 from expunge.control.recovery_report import RECOVERY_KEY, RecoveryRecord
 from expunge.control.shard_table import ShardTable
@@ -121,6 +121,7 @@ class Inventory:
     # By shard index and key, the readable manifests of each shard that has any object.
     manifests: Mapping[int, Mapping[str, StoredManifest]] = field(default_factory=dict)
     catalogs: Sequence[Catalog] = ()
+    deleted_ensembles: Sequence[EnsembleDefinition] = ()
 
     # A restore adds the following as it rewrites the shards.
     copies: Mapping[int, ShardCopy] = field(default_factory=dict)

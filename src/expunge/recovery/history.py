@@ -31,6 +31,7 @@ def plan_history(evidence: Evidence) -> History:
     nodes, copies = evidence.nodes, evidence.list_ledgers()
     entries = {head: entry for copy in copies for head, entry in copy.entries.items()}
     numbers = [evidence.inventory.last_attempt_id, *(copy.commit_number for copy in copies)]
+    numbers.append(evidence.metadata.header.reserved_attempt_id)
     numbers += (entry.commit_number for entry in entries.values())
     epoch = (max(numbers) >> EPOCH_SHIFT) + 1 + SKIPPED_EPOCH_COUNT * evidence.consent.accepts_lost_ledger
     if epoch > MAX_EPOCH:

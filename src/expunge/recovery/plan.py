@@ -9,7 +9,10 @@ After the plan's commit:
 
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
 from expunge.control.recovery_report import RecoveryRecord
+from expunge.control.skipped_attempts import add_skipped_attempts
 from expunge.errors import ArchiveForkedError, LedgerRolledBackError, RolledBackError
 from expunge.formats import EPOCH_SHIFT, find_cutoff_day
 from expunge.protocol import UnreadData
@@ -124,16 +127,25 @@ def _find_later_objects(evidence: Evidence, shards: ShardPlan) -> RolledBackErro
 def _select_unread_data(evidence: Evidence, history: History, shards: ShardPlan) -> UnreadData | None:
     previous, inventory, consent = evidence.metadata.unread_data, evidence.inventory, evidence.consent
     if not consent.is_restore:
-        return previous
+        # A start reads no object, and a disk that the old state does not list may have some of the lost history.
+        return add_skipped_attempts(previous, evidence.metadata.header.reserved_attempt_id + 1, history.epoch_start)
     if consent.discards_newer_records or consent.discards_unread_data:
         return None
     if not shards.is_metadata_current or shards.missing_keys:
         return UnreadData(history.epoch_start, inventory.disk_ids, frozenset(inventory.damaged_keys))
     # The restore has merged every record of the last commit, so the other objects of that epoch are duplicates or were
-    # never acknowledged. Only what the previous restore could not read is still missing.
+    # never acknowledged. Only what was unread before is still missing.
     if previous is None:
         return None
-    damaged_keys = {key for key in inventory.damaged_keys if get_attempt_id(key) < previous.epoch_start}
+    ranges = [range(item.first_attempt_id, item.last_attempt_id + 1) for item in previous.skipped]
+    ranges.append(range(previous.epoch_start))
+    damaged_keys = {key for key in inventory.damaged_keys if any(get_attempt_id(key) in item for item in ranges)}
+    damaged_keys |= previous.damaged_keys & inventory.damaged_keys
     if not previous.read_disk_ids <= inventory.disk_ids:
         damaged_keys |= previous.damaged_keys  # They may be on a disk that is absent now.
-    return UnreadData(previous.epoch_start, previous.read_disk_ids | inventory.disk_ids, frozenset(damaged_keys))
+    return UnreadData(
+        previous.epoch_start,
+        previous.read_disk_ids | inventory.disk_ids,
+        frozenset(damaged_keys),
+        tuple(replace(item, read_disk_ids=item.read_disk_ids | inventory.disk_ids) for item in previous.skipped),
+    )

@@ -5,7 +5,6 @@ jobs, and no other ensemble does. A deleted ensemble returns only as the source 
 """
 
 import enum
-from collections.abc import Iterable
 from dataclasses import dataclass
 
 from msgspec.structs import replace
@@ -112,9 +111,10 @@ def _has_unread_objects(evidence: Evidence) -> bool:
     unread, inventory = evidence.metadata.unread_data, evidence.inventory
     if unread is None:
         return False
-    if inventory.disk_ids <= unread.read_disk_ids:
-        return not unread.damaged_keys.isdisjoint(inventory.readable_keys)
-    return any(get_attempt_id(key) < unread.epoch_start for key in inventory.readable_keys)
+    ranges = {item for disk_id in (None, *inventory.disk_ids) for item in unread.list_attempt_ranges(disk_id)}
+    attempt_ids = set(map(get_attempt_id, inventory.readable_keys))
+    is_in_range = any(attempt_id in item for item in ranges for attempt_id in attempt_ids)
+    return is_in_range or not unread.damaged_keys.isdisjoint(inventory.readable_keys)
 
 
 class _ShardAssessor:
@@ -200,18 +200,21 @@ class _ShardAssessor:
         return shard is None or shard.record.record_count > 0 or bool(self._evidence.metadata.batches)
 
 
-def _add_deleted_sources(newest: Catalog, catalogs: Iterable[Catalog], evidence: Evidence) -> Catalog:
-    """Add the promoted ensemble of each of `catalogs` that has records, and none of whose ensembles remains."""
-    shard_indexes = [copy.shard_index for copy in evidence.backup.shards] if evidence.backup else []
-    shard_indexes += () if evidence.consent.discards_newer_records else evidence.inventory.manifests
-    stored_ids = set(map(get_ensemble_id, shard_indexes))
-    ensembles = {ensemble.id: ensemble for ensemble in newest.ensembles}
-    for catalog in catalogs:
-        is_covered = any(ensemble.is_ready and ensemble.id in ensembles for ensemble in catalog.ensembles)
-        if not is_covered and catalog.promoted_id in stored_ids:
-            ensemble = replace(catalog.get_ensemble(None), was_deleted=True)
-            is_name_taken = any(other.name == ensemble.name for other in ensembles.values())
-            ensembles[ensemble.id] = replace(ensemble, name=f"restored-{ensemble.id}") if is_name_taken else ensemble
+def _add_deleted_sources(newest: Catalog, catalogs: list[Catalog], evidence: Evidence) -> Catalog:
+    """Add the backup's promoted ensemble if none of its ensembles remains, and each one that is still on a disk."""
+    ensembles, sources = {ensemble.id: ensemble for ensemble in newest.ensembles}, []
+    if (backup := evidence.backup) and not any(
+        ensemble.is_ready and ensemble.id in ensembles for ensemble in backup.catalog.ensembles
+    ):
+        sources.append(backup.catalog.get_ensemble(None))
+    if not evidence.consent.discards_newer_records:
+        stored_ids = set(map(get_ensemble_id, evidence.inventory.manifests))
+        known = [*(item for catalog in catalogs for item in catalog.ensembles), *evidence.inventory.deleted_ensembles]
+        sources += (ensemble for ensemble in known if ensemble.id in stored_ids)
+    for source in sources:
+        is_name_taken = any(other.name == source.name for other in ensembles.values())
+        name = f"restored-{source.id}" if is_name_taken else source.name
+        ensembles.setdefault(source.id, replace(source, name=name, was_deleted=True))
     return replace(newest, ensembles=tuple(ensembles.values()))
 
 
@@ -223,7 +226,7 @@ def _renumber_catalog(catalog: Catalog, catalogs: list[Catalog], first_number: i
     )
     # The new revision supersedes every copy of an earlier catalog. The founding catalog keeps revision 0.
     revision = first_number if catalog.revision else 0
-    last_id = max(item.last_id for item in catalogs)
+    last_id = max(*(item.last_id for item in catalogs), *(item.id for item in catalog.ensembles))
     return replace(catalog, revision=revision, last_id=last_id, ensembles=tuple(ensembles))
 
 

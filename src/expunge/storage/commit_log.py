@@ -296,7 +296,10 @@ class CommitLog:
         for part_index, part in enumerate(parts):
             key = _get_entry_key(commit_number, part_index)
             await self._write({key: part, LAST_PART_KEY: key.encode()}, [], self.position, has_timeout)
-        return {_get_entry_key(commit_number, len(parts)): last_part, LAST_ENTRY_KEY: self._encode_last_entry(commit_number)}
+        return {
+            _get_entry_key(commit_number, len(parts)): last_part,
+            LAST_ENTRY_KEY: self._encode_last_entry(commit_number),
+        }
 
     def _apply_changes(self, changes: Mapping[str, bytes | None]) -> None:
         for key, value in changes.items():
@@ -310,14 +313,14 @@ class CommitLog:
 
     async def _write(
         self,
-        writes: dict[str, bytes | None],
+        writes: Mapping[str, bytes | None],
         deleted_ranges: Sequence[tuple[str, str]],
         next_position: Position,
         has_timeout: bool = True,
     ) -> None:
         """Repeat one transaction until its outcome is known. At most one of the copies can advance the position."""
         expected_values = self.position.get_expected_values()
-        writes = writes | next_position.get_expected_values()
+        writes = {**writes, **next_position.get_expected_values()}
         deadline = time.monotonic() + RESOLVE_TIMEOUT_SECONDS
         while True:
             try:

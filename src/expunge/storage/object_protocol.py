@@ -2,7 +2,7 @@
 
 from typing import TypeAlias
 
-from expunge.catalog import Catalog
+from expunge.catalog import Catalog, EnsembleDefinition
 from expunge.config import TrainingSpecification
 from expunge.formats import Message, ObjectReference
 from expunge.protocol import Request
@@ -101,6 +101,7 @@ class DiskDescription(Message, frozen=True):
     # The groups that have an object on this disk.
     groups: list[str]
     catalog: Catalog | None = None
+    deleted_ensembles: tuple[EnsembleDefinition, ...] = ()
 
 
 class DescribeDisk(Request[DiskDescription], frozen=True):

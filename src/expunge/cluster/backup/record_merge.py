@@ -66,7 +66,8 @@ class RecordMerge:
         batches = [batch for batch in stored_batches.values() if batch]
         merged_keys = {batch.reference.key for batch in batches}
         damaged_keys = {*inventory.damaged_keys, *(stored_batches.keys() - merged_keys)}
-        damaged_keys.update(disks.list_unknown_segments(catalog) if disks else ())
+        has_complete_ensemble = len(plan.shards.find_incomplete_ids()) < len(catalog.ensembles)
+        damaged_keys.update(disks.list_unknown_segments(catalog, has_complete_ensemble) if disks else ())
         unrouted_tables = disks.read_unrouted_records(catalog, batches) if disks else {}
 
         def restore_shard(shard_index: int) -> RestoredShard:

@@ -81,9 +81,14 @@ class SurvivingDisks:
         manifests = map_in_threads(lambda shard_index: read_stored_manifests(self, shard_index), shard_indexes)
         self.manifests = await asyncio.to_thread(dict, zip(shard_indexes, manifests, strict=True))
 
-    def list_unknown_segments(self, catalog: Catalog) -> list[str]:
-        """Return the keys of the segments whose ensemble is newer than `catalog`."""
-        groups = [get_shard_group(index) for index in self.manifests if get_ensemble_id(index) > catalog.last_id]
+    def list_unknown_segments(self, catalog: Catalog, has_complete_ensemble: bool) -> list[str]:
+        """Return the keys of the segments outside `catalog`. Only a complete ensemble supersedes a deleted one."""
+        first_id = catalog.last_id + 1 if has_complete_ensemble else 0
+        groups = [
+            get_shard_group(index)
+            for index in self.manifests
+            if get_ensemble_id(index) >= first_id and not catalog.find_ensemble(get_ensemble_id(index))
+        ]
         return [key for group in groups for key in self.list_keys(group) if get_object_kind(key).holds_records]
 
     def create_inventory(self) -> Inventory:
@@ -102,6 +107,7 @@ class SurvivingDisks:
             disk_ids=frozenset(description.disk_id for description in self.descriptions.values()),
             manifests=manifests,
             catalogs=self.catalogs,
+            deleted_ensembles=[item for disk in self.descriptions.values() for item in disk.deleted_ensembles],
         )
 
     def verify_batches(self, catalog: Catalog) -> dict[str, BatchObject | None]:

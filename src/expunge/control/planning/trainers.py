@@ -97,14 +97,14 @@ class SimulatedTrainers:
         open_shards = machine.trainers.open_shards
         for attempt_id in sorted(self.running_jobs.keys() - open_shards.keys()):
             self._cancel_job(attempt_id, machine.now)
-        if machine.last_attempt_id == self._last_attempt_id:
+        if machine.header.reserved_attempt_id == self._last_attempt_id:
             return
-        for attempt_id in range(self._last_attempt_id + 1, machine.last_attempt_id + 1):
+        for attempt_id in range(self._last_attempt_id + 1, machine.header.reserved_attempt_id + 1):
             attempt = open_shards[attempt_id].attempt if attempt_id in open_shards else None
             if attempt is not None and attempt.trainer_id in self.polls:
                 self.running_jobs[attempt_id] = RunningJob(attempt.job, attempt.trainer_id, machine.now)
                 heapq.heappush(self._finish_times, (machine.now + self._start_job(attempt.job), attempt_id))
-        self._last_attempt_id = machine.last_attempt_id
+        self._last_attempt_id = machine.header.reserved_attempt_id
 
     def kill_trainer(self, trainer_id: str, now: float) -> None:
         del self.polls[trainer_id]

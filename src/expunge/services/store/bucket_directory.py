@@ -19,6 +19,7 @@ from expunge.services.store.references import References, get_group
 from expunge.storage.bucket import Bucket
 from expunge.storage.durability import sync_path
 from expunge.storage.object_files import KEY_PATTERN
+from expunge.storage.object_inventory import find_last_attempt_id
 from expunge.storage.object_protocol import UploadObject
 from expunge.storage.objects import check_digest
 
@@ -35,6 +36,7 @@ class BucketDirectory:
         self.sizes: dict[str, dict[str, int]] = defaultdict(dict)
         self.change_counts: Counter[str] = Counter()
         self.late_uploads = LateUploads(delay_seconds)
+        self.last_listed_attempt_id = 0
         self._bucket = bucket
         self._references = references
         self._is_swept = is_swept
@@ -89,8 +91,10 @@ class BucketDirectory:
         self._may_follow_crash = False
         start_time = time.monotonic()
         if node_names != self._listed_node_names or self.late_uploads.is_listing_due(start_time):
-            for key in filter(KEY_PATTERN.fullmatch, await self._bucket.list_keys()):
+            keys = list(filter(KEY_PATTERN.fullmatch, await self._bucket.list_keys()))
+            for key in keys:
                 self._add_key(key)
+            self.last_listed_attempt_id = find_last_attempt_id(keys)
             self._listed_node_names = node_names
             self.late_uploads.record_listing(start_time, time.monotonic(), (view.leader_term, view.round))
 

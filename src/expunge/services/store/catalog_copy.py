@@ -1,18 +1,19 @@
 """A copy of the catalog beside the objects, so that a restore without the metadata knows their ensembles.
 
 A store saves the catalog of a sweep view before it sweeps by that view. So once the objects of a deleted ensemble are
-gone, the copy names the ensemble that has the records.
+gone, the copy names the ensemble that has the records. A store may have to keep those objects (`sweep_guard.py`), and
+no restore can read them without their specification, so a second file has every ensemble that has left the copy.
 """
 
 import asyncio
 import contextlib
 import logging
 from pathlib import Path
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, TypeVar
 
 import msgspec
 
-from expunge.catalog import Catalog
+from expunge.catalog import Catalog, EnsembleDefinition
 from expunge.errors import ExpungeError, NotFoundError
 from expunge.storage.durability import replace_file
 
@@ -22,11 +23,14 @@ if TYPE_CHECKING:
 logger = logging.getLogger(__name__)
 
 CATALOG_FILE_NAME = "ensembles.json"
+DELETED_ENSEMBLES_FILE_NAME = "deleted-ensembles.json"
+
+Value = TypeVar("Value")
 
 
 class CatalogWriter:
     def __init__(self, node_directory: str, bucket: "Bucket | None") -> None:
-        self._path = str(Path(node_directory, CATALOG_FILE_NAME))
+        self._node_directory = node_directory
         self._bucket = bucket
         self._saved_catalog: Catalog | None = None
 
@@ -36,7 +40,7 @@ class CatalogWriter:
             return
         data = msgspec.json.encode(catalog)
         try:
-            await asyncio.to_thread(replace_file, self._path, data, should_sync=True)
+            await asyncio.to_thread(self._write_files, catalog, data)
             if self._bucket is not None:
                 # A late PUT is harmless, because the catalog holds no records.
                 await self._bucket.write(CATALOG_FILE_NAME, memoryview(data), report_unknown_outcome=lambda: None)
@@ -45,22 +49,37 @@ class CatalogWriter:
         else:
             self._saved_catalog = catalog
 
+    def _write_files(self, catalog: Catalog, data: bytes) -> None:
+        directory = self._node_directory
+        previous = read_disk_catalog(directory) or catalog
+        if deleted := [ensemble for ensemble in previous.ensembles if not catalog.find_ensemble(ensemble.id)]:
+            deleted_data = msgspec.json.encode([*read_deleted_ensembles(directory), *deleted])
+            replace_file(str(Path(directory, DELETED_ENSEMBLES_FILE_NAME)), deleted_data, should_sync=True)
+        replace_file(str(Path(directory, CATALOG_FILE_NAME)), data, should_sync=True)
+
 
 def read_disk_catalog(node_directory: str) -> Catalog | None:
     with contextlib.suppress(FileNotFoundError):
-        return _decode_catalog(Path(node_directory, CATALOG_FILE_NAME).read_bytes())
+        return _decode_file(CATALOG_FILE_NAME, Path(node_directory, CATALOG_FILE_NAME).read_bytes(), Catalog)
     return None
+
+
+def read_deleted_ensembles(node_directory: str) -> tuple[EnsembleDefinition, ...]:
+    with contextlib.suppress(FileNotFoundError):
+        data = Path(node_directory, DELETED_ENSEMBLES_FILE_NAME).read_bytes()
+        return _decode_file(DELETED_ENSEMBLES_FILE_NAME, data, tuple[EnsembleDefinition, ...]) or ()
+    return ()
 
 
 async def read_bucket_catalog(bucket: "Bucket") -> Catalog | None:
     with contextlib.suppress(NotFoundError):
-        return _decode_catalog(await bucket.read(CATALOG_FILE_NAME, 0, 1024**2))
+        return _decode_file(CATALOG_FILE_NAME, await bucket.read(CATALOG_FILE_NAME, 0, 1024**2), Catalog)
     return None
 
 
-def _decode_catalog(data: bytes | memoryview) -> Catalog | None:
+def _decode_file(file_name: str, data: bytes | memoryview, value_type: type[Value]) -> Value | None:
     try:
-        return msgspec.json.decode(data, type=Catalog)
+        return msgspec.json.decode(data, type=value_type)
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
-        logger.warning("ignoring a damaged %s: %s", CATALOG_FILE_NAME, error)
+        logger.warning("ignoring a damaged %s: %s", file_name, error)
         return None

@@ -8,7 +8,7 @@ from expunge.config import ProcessSettings
 from expunge.errors import NotFoundError
 from expunge.protocol import Request
 from expunge.services.readiness import Readiness
-from expunge.services.store.catalog_copy import read_disk_catalog
+from expunge.services.store.catalog_copy import read_deleted_ensembles, read_disk_catalog
 from expunge.services.store.directory import ObjectDirectory
 from expunge.storage.object_files import get_object_path, get_objects_directory
 from expunge.storage.object_protocol import DescribeDisk, DiskDescription, ListObjects, ReadUnverifiedObject
@@ -22,7 +22,11 @@ def create_restore_handlers(
         await is_open.wait()
         groups = [group for group, sizes in directory.sizes.items() if sizes]
         return DiskDescription(
-            disk_id, settings.config.get_specification(), groups, read_disk_catalog(settings.node_directory)
+            disk_id,
+            settings.config.get_specification(),
+            groups,
+            read_disk_catalog(settings.node_directory),
+            read_deleted_ensembles(settings.node_directory),
         )
 
     async def list_objects(request: ListObjects) -> list[str]:

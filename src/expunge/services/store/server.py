@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import logging
 from collections.abc import Awaitable, Callable
 from pathlib import Path
@@ -29,6 +30,7 @@ from expunge.services.sums.protocol import ClusterLayout, GetClusterLayout
 from expunge.services.worker.relay import WorkerRelay, list_relay_tokens
 from expunge.storage.object_backends import open_bucket, open_object_store
 from expunge.storage.object_files import get_objects_directory
+from expunge.storage.object_inventory import find_last_attempt_id
 from expunge.storage.object_protocol import UploadObject
 from expunge.transport.rpc import Handler, RpcPool, RpcServer
 
@@ -66,6 +68,7 @@ class Store:
         self._repair_task: asyncio.Task[None] | None = None
         self._is_draining = False
         self._swept_position = (0, 0)
+        self._initial_attempt_id = 0
         handlers = self._service.get_handlers() | {GetClusterLayout: self._get_cluster_layout}
         if settings.is_restoring:
             handlers |= create_restore_handlers(settings, self._disk_id, self._directory, self._service.is_swept)
@@ -118,6 +121,7 @@ class Store:
         if self._settings.is_restoring:
             self._service.is_swept.set()
             return
+        self._initial_attempt_id = find_last_attempt_id(itertools.chain(*self._directory.sizes.values()))
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._write_behind.run())
             while True:
@@ -181,6 +185,8 @@ class Store:
     async def _send_heartbeat(self) -> SweepView | None:
         config, roles = self._settings.config, self._settings.node_roles
         known_view = self._references.view
+        sweepers = [self._sweeper, self._bucket[1]] if self._bucket else [self._sweeper]
+        listed_attempt_id = self._bucket[0].last_listed_attempt_id if self._bucket else 0
         request = PollSweep(
             self._settings.node,
             self._disk_id,
@@ -199,7 +205,9 @@ class Store:
             deleted_directories=self._list_deleted_directories(),
             may_hold_objects=not self._is_drained(),
             is_disk_full=self._directory.is_full(),
-            has_unread_data=self._sweeper.has_unread_data or bool(self._bucket and self._bucket[1].has_unread_data),
+            has_unread_data=any(sweeper.has_unread_data for sweeper in sweepers),
+            awaits_manifests=any(sweeper.awaits_manifests for sweeper in sweepers),
+            last_attempt_id=max(self._initial_attempt_id, listed_attempt_id, known_view.last_attempt_id),
         )
         try:
             return apply_view_delta(known_view, await self._poll_leader(request))

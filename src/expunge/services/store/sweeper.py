@@ -6,21 +6,24 @@ were already in progress, so after a complete sweep none of the view's garbage i
 
 import asyncio
 import contextlib
+import itertools
 import logging
 
-from expunge.data.object_kinds import get_object_kind
 from expunge.errors import UnavailableError
-from expunge.formats import BATCH_GROUP, is_model_key, parse_object_key
+from expunge.formats import is_model_key
 from expunge.services.store.bucket_directory import BucketDirectory
 from expunge.services.store.concurrency import run_for_each
 from expunge.services.store.directory import ObjectDirectory
 from expunge.services.store.references import GroupReferences, References
+from expunge.services.store.sweep_guard import SweepGuard
 from expunge.storage.objects import ObjectStore
 
 logger = logging.getLogger(__name__)
 
 _WORKER_COUNT = 16
 _MANIFEST_TIMEOUT_SECONDS = 3
+# A store that starts awaits manifests for a few sweeps, which is no health problem.
+_MIN_REPORTED_SWEEP_COUNT = 10
 
 
 class Sweeper:
@@ -33,7 +36,10 @@ class Sweeper:
     ) -> None:
         """`disk_id` is None for a bucket, without which no restore succeeds."""
         self._disk_id = disk_id
+        self._guard: SweepGuard | None = None
         self.has_unread_data = False
+        # The consecutive sweeps in which the guard has kept a key because of `SweepGuard.awaits_manifests`.
+        self._waiting_sweep_count = 0
         self._directory = directory
         self._references = references
         self._objects = objects
@@ -42,6 +48,10 @@ class Sweeper:
         # The leader term and the round of the last sweep, and of the last complete one of each group that it missed.
         self._position = (0, 0)
         self._blocked_positions: dict[str, tuple[int, int]] = {}
+
+    @property
+    def awaits_manifests(self) -> bool:
+        return self._waiting_sweep_count >= _MIN_REPORTED_SWEEP_COUNT
 
     async def sweep(self) -> tuple[int, int]:
         """Sweep the current view, which must not change meanwhile.
@@ -52,33 +62,30 @@ class Sweeper:
         await self._directory.wait_for_operations(lambda key: not self._references.is_known_live(key))
         groups = [group for group in self._directory.sizes if self._clean_states.get(group) != self._get_state(group)]
         garbage_keys = {group: keys for group in groups if (keys := self._find_garbage_keys(group))}
-        unread_groups = {group for group, keys in garbage_keys.items() if any(map(self._is_unread, keys))}
-        self.has_unread_data = bool(unread_groups)
-        if unread_groups - self._blocked_positions.keys():
-            logger.error(
-                "keeping records that a restore could not read, in %s: run `expunge restore --from-disks`",
-                sorted(unread_groups)[:10],
-            )
         # A node caches the models of all shards, and reads the manifests only of those for which it holds more.
         groups = [group for group, keys in garbage_keys.items() if not all(map(is_model_key, keys))]
         groups.sort(key=lambda group: self._blocked_positions.get(group, self._position))
+        if self._guard is None:
+            # No store serves before its first sweep, so that one must not wait for the manifests of other nodes.
+            self._guard = SweepGuard(self._references, self._disk_id, itertools.chain(*self._directory.sizes.values()))
+            required_groups = groups
+        else:
+            required_groups = list(dict.fromkeys(groups + self._guard.list_unverified_groups()))
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(_MANIFEST_TIMEOUT_SECONDS):
-                await run_for_each(self._read_manifests, groups, _WORKER_COUNT)
+                await run_for_each(self._read_manifests, required_groups, _WORKER_COUNT)
         blocked_groups = {group for group in groups if self._references.get_group(group).unread_manifests}
-        # A manifest that this process has never read may be missing because the disks are older than the metadata.
-        # An unreferenced batch then has the only copy of its records, which a restore merges.
-        may_be_rolled_back = any(
-            self._blocked_positions.get(group, self._position) == (0, 0) for group in blocked_groups
-        )
-        if may_be_rolled_back and BATCH_GROUP in garbage_keys:
-            del garbage_keys[BATCH_GROUP]
-            blocked_groups.add(BATCH_GROUP)
-        blocked_groups |= unread_groups
+        guard, unread_keys, waiting_keys = self._guard, set[str](), set[str]()
+        guard.record_read_manifests()
 
         async def delete_garbage(group: str) -> None:
             try:
-                keys = [key for key in self._find_garbage_keys(group) if not self._is_unread(key)]
+                keys = self._find_garbage_keys(group)
+                unread_keys.update(filter(guard.is_unread, keys))
+                waiting_keys.update(filter(guard.awaits_manifests, keys))
+                if kept_keys := unread_keys.intersection(keys) | waiting_keys.intersection(keys):
+                    blocked_groups.add(group)
+                    keys = [key for key in keys if key not in kept_keys]
                 if self._references.get_group(group).unread_manifests:
                     keys = list(filter(is_model_key, keys))
                 if keys:
@@ -88,6 +95,10 @@ class Sweeper:
                 blocked_groups.add(group)
 
         await run_for_each(delete_garbage, garbage_keys, _WORKER_COUNT)
+        if unread_keys and not self.has_unread_data:
+            logger.error("keeping unread records, such as %s: run `expunge restore --from-disks`", min(unread_keys))
+        self.has_unread_data = bool(unread_keys)
+        self._waiting_sweep_count = self._waiting_sweep_count + 1 if waiting_keys else 0
         if newly_blocked_groups := blocked_groups - self._blocked_positions.keys():
             logger.warning("the sweep is incomplete, and will be retried: %s", sorted(newly_blocked_groups)[:10])
         self._blocked_positions = {
@@ -105,20 +116,6 @@ class Sweeper:
         if not unreferenced_keys:
             self._clean_states[group] = self._get_state(group)
         return [key for key in unreferenced_keys if not self._references.is_known_live(key)]
-
-    def _is_unread(self, key: str) -> bool:
-        """Return whether `key` holds records that the last restore could not read."""
-        if (unread := self._references.view.unread_data) is None:
-            return False
-        if self._references.view.is_draining and self._disk_id is not None:
-            return False  # `remove-node` has discarded this disk.
-        _, attempt_id = parse_object_key(key)
-        is_disk_unread = self._disk_id is not None and self._disk_id not in unread.read_disk_ids
-        return (
-            attempt_id < unread.epoch_start
-            and (is_disk_unread or key in unread.damaged_keys)
-            and get_object_kind(key).holds_records
-        )
 
     async def _read_manifests(self, group: str) -> None:
         try:

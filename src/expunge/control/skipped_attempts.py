@@ -1,0 +1,34 @@
+"""The attempt ids that this state has never issued. Their objects belong to a history that a rollback has lost.
+
+Every id is committed before it is used, so an unreferenced object with an issued id is superseded, erased or was never
+acknowledged. Nothing is known of any other, so the stores keep its records (`services/store/sweep_guard.py`).
+
+Ids are skipped by an automatic recovery, by a leader to which a store reports a higher id than its own, and by each
+leader of a cluster without a ledger archive.
+"""
+
+from msgspec.structs import replace
+
+from expunge.formats import EPOCH_SHIFT
+from expunge.protocol import SkippedAttempts, UnreadData
+
+# Each sweep view lists the ranges, so older ones are dropped once no disk holds an object of theirs.
+MAX_SKIPPED_RANGE_COUNT = 32
+# From this Unix time on and at this rate, the ids below the limit last until the year 2054.
+_CLOCK_START_SECONDS = 1_700_000_000
+_CLOCK_IDS_PER_SECOND = 1000
+_MAX_CLOCK_ID = 7 << (EPOCH_SHIFT - 3)
+
+
+def add_skipped_attempts(unread: UnreadData | None, first_attempt_id: int, last_attempt_id: int) -> UnreadData:
+    unread = unread or UnreadData(0, frozenset(), frozenset())
+    return replace(unread, skipped=(*unread.skipped, SkippedAttempts(first_attempt_id, last_attempt_id)))
+
+
+def compute_clock_attempt_id(last_attempt_id: int, unix_time: float) -> int:
+    """Return an id in the epoch of `last_attempt_id` that an earlier history is unlikely to have reached.
+
+    Without an archive, a leader cannot tell that its state was rolled back, and the disk that shows it may start late.
+    """
+    clock_id = int((unix_time - _CLOCK_START_SECONDS) * _CLOCK_IDS_PER_SECOND)
+    return (last_attempt_id >> EPOCH_SHIFT << EPOCH_SHIFT) + min(clock_id, _MAX_CLOCK_ID)

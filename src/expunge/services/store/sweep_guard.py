@@ -1,0 +1,56 @@
+"""A store deletes records only on positive evidence that they are superseded or erased.
+
+That a view does not reference an object is such evidence only if the view's state knew the object, and its successor
+exists. The guard therefore keeps an object with records in two cases, in both of which purges wait:
+- The state has never read it (`UnreadData`).
+- It predates this process, and some referenced manifest has not been readable since. The disks may then be older than
+  the metadata. Later manifests prove nothing more, and a busy node nearly always has one that it has yet to read.
+"""
+
+from collections.abc import Iterable
+
+from expunge.data.object_kinds import ObjectKind, get_object_kind
+from expunge.formats import parse_object_key
+from expunge.services.store.references import References
+
+
+def _holds_records(key: str) -> bool:
+    """A restore merges the partial copies of a lost batch."""
+    kind = get_object_kind(key)
+    return kind.holds_records or kind is ObjectKind.PARTIAL_COPY
+
+
+class SweepGuard:
+    def __init__(self, references: References, disk_id: str | None, initial_keys: Iterable[str]) -> None:
+        """`disk_id` is None for a bucket. `initial_keys` are the stored keys at the first sweep."""
+        self._references = references
+        self._disk_id = disk_id
+        self._initial_keys = set(filter(_holds_records, initial_keys))
+        # The groups whose manifests this process has read at least once.
+        self._verified_groups: set[str] = set()
+
+    def list_unverified_groups(self) -> list[str]:
+        """Return the groups whose manifests must be read before the records that predate this process are deleted."""
+        groups = self._references.groups.items() if self._initial_keys else ()
+        return [group for group, item in groups if item.unread_manifests and group not in self._verified_groups]
+
+    def record_read_manifests(self) -> None:
+        if self.list_unverified_groups():
+            groups = self._references.groups.items()
+            self._verified_groups.update(
+                group for group, item in groups if item.roots.manifests and not item.unread_manifests
+            )
+        else:
+            self._initial_keys.clear()
+
+    def awaits_manifests(self, key: str) -> bool:
+        return key in self._initial_keys
+
+    def is_unread(self, key: str) -> bool:
+        view = self._references.view
+        # `remove-node` has discarded a draining disk.
+        if view.unread_data is None or (view.is_draining and self._disk_id is not None) or not _holds_records(key):
+            return False
+        _, attempt_id = parse_object_key(key)
+        ranges = view.unread_data.list_attempt_ranges(self._disk_id)
+        return key in view.unread_data.damaged_keys or any(attempt_id in attempt_ids for attempt_ids in ranges)
