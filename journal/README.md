@@ -151,6 +151,7 @@ iteration, individual erasure and ingest job.
 
 ## Fixed bugs
 
+- [A backup identifies purged users without the secrets](bug-backup-identifies-purged-users.md)
 - [A word for a missing record id lets one correction remove other records](bug-import-null-record-ids-supersede.md)
 - [Under retention, an import that passed its validation stops partway](bug-import-retention-refuses-after-validation.md)
 - [`import` skips record files without a word, and stores rows that are marked as removed](bug-import-skips-files-and-keeps-removed-rows.md)
@@ -163,6 +164,7 @@ iteration, individual erasure and ingest job.
 - [`erase --file` skipped listed users](bug-lists-listed-users-are-skipped.md)
 - [`erase --file` erased users who were not listed](bug-lists-other-users-are-erased.md)
 - [A valid list with an address in a comment was refused](bug-lists-quoted-address-is-refused.md)
+- [A restarted process uses another version of the founding plug-in](bug-models-restarted-process-other-version.md)
 - [`Client.erase` of a data frame erased its column labels](bug-sdk-data-frame-erases-column-labels.md)
 - [Two tests of `erase` depended on a fallback for old gateways](bug-tests-fake-gateway-lacks-routes.md)
 - [A worker serves without TLS beyond loopback](bug-workers-plaintext-beyond-loopback.md)

@@ -84,6 +84,11 @@ def create_founding_catalog(specification: TrainingSpecification) -> Catalog:
     return Catalog(revision=0, last_id=ensemble.id, promoted_id=ensemble.id, ensembles=(ensemble,))
 
 
+def create_built_in_specification(specification: TrainingSpecification) -> TrainingSpecification:
+    """Return one with the input of `specification` and no plug-in. It loads the kernels that all models share."""
+    return Config(EnsembleConfig(feature_count=specification.ensemble.feature_count)).get_specification()
+
+
 def resolve_catalog(catalog: Catalog | None, config: Config) -> Catalog:
     return catalog or create_founding_catalog(config.get_specification())
 

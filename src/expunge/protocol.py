@@ -212,6 +212,8 @@ class PollVersion(Request["VersionUpdate"], frozen=True, kw_only=True):
     loaded_ensemble_ids: tuple[int, ...] = ()
     # The models that no reachable node had when a version last failed to load.
     unreadable_keys: tuple[str, ...] = ()
+    # The id of each ensemble whose plug-in the predictor cannot load, with the reason.
+    model_errors: tuple[tuple[int, str], ...] = ()
 
 
 class ReleasePredictor(Request[None], frozen=True):

@@ -9,6 +9,7 @@ from types import SimpleNamespace
 import pytest
 
 from expunge.catalog import resolve_catalog
+from expunge.cluster.credentials import generate_secrets
 from expunge.errors import ExpungeError
 from expunge.formats import LedgerHead, ShardCopy
 from expunge.services.gateway import backups
@@ -23,7 +24,7 @@ async def start_shard_backup(
 ) -> AsyncIterator[bytes]:
     """Return the body of a backup whose worker thread runs `copy_shard`."""
 
-    def create_copier(specification, model, tombstones, source, destination, attempt_id):
+    def create_copier(specification, model, tombstones, source, destination, attempt_id, hides_last_job):
         return SimpleNamespace(copy_shard=lambda snapshot: copy_shard(destination))
 
     async def load_index(head):
@@ -38,6 +39,7 @@ async def start_shard_backup(
     context = SimpleNamespace(
         fetch_ensemble=fetch_ensemble,
         objects=None,
+        settings=SimpleNamespace(config=create_config(), secrets=generate_secrets(), model_version=""),
         tombstones=SimpleNamespace(load_index=load_index),
     )
     response = await backups.BackupRoutes(context, shards).back_up_shard(

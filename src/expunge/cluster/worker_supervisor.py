@@ -11,21 +11,24 @@ import os
 import signal
 import socket
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from secrets import token_hex
 
 from msgspec.structs import replace
 
+from expunge.catalog import EnsembleDefinition, create_built_in_specification
 from expunge.cluster.credentials import generate_secrets
 from expunge.cluster.files import write_private_file
 from expunge.cluster.preparation import prepare_model
 from expunge.cluster.processes import RESTART_DELAY_SECONDS, TRAINER_NICENESS, SupervisedProcess
-from expunge.config import Config, EnsembleConfig, NodeConfig, ProcessSettings, TlsConfig
-from expunge.errors import ExpungeError, InvalidInputError
+from expunge.config import NodeConfig, ProcessSettings, TlsConfig
+from expunge.errors import ExpungeError
 from expunge.models.registry import load_model
 from expunge.protocol import WORKER_NAME_PREFIX
 from expunge.services.core_dumps import disable_core_dumps
+from expunge.services.ensemble_models import check_model_version
+from expunge.services.identity import create_identity
 from expunge.services.main import run_service
 from expunge.services.worker.protocol import Enrollment
 from expunge.services.worker.server import WorkerServices
@@ -57,25 +60,21 @@ def create_worker_settings(enrollment: Enrollment, directory: Path, host: str, p
     )
 
 
-def _prepare_kernels(settings: ProcessSettings) -> None:
-    """Load the kernels, or raise InvalidInputError if this machine's model differs from the cluster's."""
-    specification = settings.config.get_specification()
-    if ":" in specification.model.name:
+def _prepare_kernels(settings: ProcessSettings, ensembles: Sequence[EnsembleDefinition]) -> None:
+    """Load the kernels, or raise InvalidInputError if this machine lacks the model of one of `ensembles`."""
+    for ensemble in ensembles:
+        specification = ensemble.specification
         # A plug-in may start threads or open a GPU, neither of which survives a fork, so only the slots load it.
-        model_version = prepare_model(specification).version
-        specification = Config(EnsembleConfig(feature_count=specification.ensemble.feature_count)).get_specification()
-    else:
-        model_version = load_model(specification).version
-    if model_version != settings.model_version:
-        raise InvalidInputError(
-            f"the cluster has model version {settings.model_version!r}, and this build has {model_version!r}"
-        )
-    compile_kernels(specification)
+        model = prepare_model(specification) if ":" in specification.model.name else load_model(specification)
+        check_model_version(ensemble, create_identity(settings), model.version)
+    specification = settings.config.get_specification()
+    compile_kernels(create_built_in_specification(specification) if ":" in specification.model.name else specification)
 
 
 class WorkerSupervisor:
     def __init__(self, enrollment: Enrollment, settings: ProcessSettings) -> None:
         self._services = WorkerServices(enrollment)
+        self._ensembles = enrollment.ensembles
         self._settings = settings
         self._processes: dict[int, ProcessSettings] = {}
         # The children's standard input. It closes when this process ends, even by SIGKILL, and they then exit.
@@ -88,7 +87,7 @@ class WorkerSupervisor:
         signal.signal(signal.SIGTERM, signal.default_int_handler)
         try:
             disable_core_dumps()
-            _prepare_kernels(self._settings)
+            _prepare_kernels(self._settings, self._ensembles)
             if slot_count:
                 asyncio.run(self._services.load_tombstones(self._settings, timeout_seconds))
             # A collection in a child would otherwise write to, and so copy, the pages of every object.

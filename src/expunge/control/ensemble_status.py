@@ -13,6 +13,7 @@ def create_ensemble_status(machine: ControlMachine, ensemble: EnsembleDefinition
     copied_share = max(0, 1 - machine.shards.pending_copy_counts[ensemble.id] / len(machine.shards.promoted))
     trained_share = machine.ensembles.count_built_shards(ensemble) / len(shards)
     is_loading = bool(machine.ensembles.list_loading_nodes(ensemble))
+    model_error = _find_model_error(machine, ensemble)
     return EnsembleStatus(
         name=ensemble.name,
         id=ensemble.id,
@@ -30,14 +31,28 @@ def create_ensemble_status(machine: ControlMachine, ensemble: EnsembleDefinition
         total_shards=len(shards),
         record_count=sum(shard.record.record_count for shard in shards),
         specification=ensemble.specification,
-        error=next((shard.error for shard in shards if shard.error is not None), None),
+        error=next((shard.error for shard in shards if shard.error is not None), model_error),
     )
 
 
+def _find_model_error(machine: ControlMachine, ensemble: EnsembleDefinition) -> str | None:
+    errors = {
+        predictor.poll.node_name: error
+        for predictor in machine.predictors.list_predictors()
+        for ensemble_id, error in predictor.poll.model_errors
+        if ensemble_id == ensemble.id
+    }
+    if not errors:
+        return None
+    return f"Predictors on {', '.join(sorted(errors))} cannot load ensemble {ensemble.name}: {errors[min(errors)]}"
+
+
 def list_ensemble_problems(machine: ControlMachine) -> Iterator[Problem]:
-    """Yield the problems of the unpromoted ensembles. Purges wait for their jobs too."""
+    """Yield the models that cannot be loaded, and the problems of the unpromoted ensembles, for which purges wait."""
     for ensemble in machine.shards.catalog.ensembles:
         shards = machine.shards.by_ensemble[ensemble.id]
+        if error := _find_model_error(machine, ensemble):
+            yield create_problem("predictions_stopped" if shards[0].is_promoted else "ensemble_failing", f"{error}.")
         if shards[0].is_promoted:
             continue
         if indexes := [index for index, shard in enumerate(shards) if shard.record.has_failed_audit]:

@@ -1,17 +1,44 @@
-"""Loads the model of an ensemble that was created after this process's configuration was written."""
+"""Loads an ensemble's model, in the version with which the ensemble was created.
 
-from expunge.catalog import EnsembleDefinition
+A plug-in may be upgraded or uninstalled while its node runs, so each process compares the version that it imports.
+"""
+
+from expunge.catalog import EnsembleDefinition, create_built_in_specification, create_founding_catalog
+from expunge.config import TrainingSpecification
 from expunge.errors import InvalidInputError
+from expunge.formats import ClusterIdentity
 from expunge.models.base import Model
 from expunge.models.registry import load_model
 
 
-def load_ensemble_model(ensemble: EnsembleDefinition) -> Model:
+def load_ensemble_model(ensemble: EnsembleDefinition, identity: ClusterIdentity) -> Model:
     """Raise InvalidInputError unless this machine has the model in the version with which `ensemble` was created."""
     model = load_model(ensemble.specification)
-    if ensemble.model_version not in ("", model.version):
-        raise InvalidInputError(
-            f"ensemble {ensemble.name} has model version {ensemble.model_version!r}, and this build has"
-            f" {model.version!r}"
-        )
+    check_model_version(ensemble, identity, model.version)
     return model
+
+
+def check_model_version(ensemble: EnsembleDefinition, identity: ClusterIdentity, installed_version: str) -> None:
+    # A rebuilt founding ensemble has a new id, and still no `model_version`.
+    is_founding_model = ensemble.specification.model == identity.specification.model
+    expected_version = ensemble.model_version or (identity.model_version if is_founding_model else "")
+    if expected_version not in ("", installed_version):
+        raise InvalidInputError(
+            f"ensemble {ensemble.name} has model version {expected_version!r}, and this build has"
+            f" {installed_version!r}. Install version {expected_version!r} and restart"
+        )
+
+
+def find_founding_model(identity: ClusterIdentity) -> Model | None:
+    """Return None if this machine lacks it. Its ensemble may be deleted, so only a use of the model is an error."""
+    try:
+        return load_ensemble_model(create_founding_catalog(identity.specification).get_ensemble(None), identity)
+    except Exception:  # A plug-in's import and constructor may raise anything.
+        return None
+
+
+def select_preloaded_specification(identity: ClusterIdentity) -> TrainingSpecification:
+    """Return the specification whose kernels a process loads at its start."""
+    if find_founding_model(identity) is None:
+        return create_built_in_specification(identity.specification)
+    return identity.specification

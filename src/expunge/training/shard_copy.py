@@ -53,6 +53,9 @@ class ShardCopier(ObjectAccess):
     source: ObjectSource
     destination: ObjectDestination
     attempt_id: int
+    # A backup is read without the secrets. If it showed which shards, of several layouts, had their last job at the
+    # same sequence or batch, their indexes would identify the user whose erasure caused those jobs.
+    hides_last_job: bool = False
 
     def start_get(self, reference: ObjectReference) -> Future[Data]:
         return self.source.start_get(reference)
@@ -70,6 +73,7 @@ class ShardCopier(ObjectAccess):
         """Compact the batches of `snapshot`, apply its tombstones, and copy the result.
 
         The new manifest keeps the `erasure_sequence` of the old one, so the next train job reports the later erasures.
+        With `hides_last_job` it gets that of `snapshot` if there is nothing to report.
         """
         context = JobContext(
             job=Job(self.attempt_id, "rewrite", snapshot),
@@ -101,19 +105,24 @@ class ShardCopier(ObjectAccess):
         slices, new_manifest = update.manifest.slices, self._copy_records(writes, update.manifest)
         chain = CheckpointChain(context, update.manifest, CheckpointWriter(context))
         chain.copy_checkpoints()
-        new_manifest = replace(
-            new_manifest, erasure_sequence=manifest.erasure_sequence, checkpoints=chain.wait_for_entries()
-        )
         results = self.tombstones.create_results(
             snapshot.shard_index, manifest.erasure_sequence, snapshot.erasure_sequence, update.matches, b""
         )
+        trained_sequence, record_count = manifest.erasure_sequence, sum(entry.record_count for entry in slices)
+        if self.hides_last_job and not results and not update.has_new_tombstones:
+            # A train job on `snapshot` would have the same effect.
+            trained_sequence = snapshot.erasure_sequence
+            if model:
+                batch_number = snapshot.batch_number if model.record_count == record_count else model.batch_number
+                model = replace(model, erasure_sequence=trained_sequence, batch_number=batch_number)
+        new_manifest = replace(new_manifest, erasure_sequence=trained_sequence, checkpoints=chain.wait_for_entries())
         return ShardCopy(
             snapshot.shard_index,
             manifest=writes.write_manifest("manifest", new_manifest),
             model=model,
-            trained_sequence=manifest.erasure_sequence,
+            trained_sequence=trained_sequence,
             ledger_head=snapshot.ledger_head,
-            record_count=sum(entry.record_count for entry in slices),
+            record_count=record_count,
             slice_count=len(slices),
             results=list(results),
             undated_count=count_undated_records(new_manifest),

@@ -16,9 +16,9 @@ from expunge.control.replicas import ReplicaLayout, get_layout
 from expunge.data.parallel import DEFAULT_THREAD_COUNT, map_in_threads
 from expunge.data.tombstones import TombstoneIndex
 from expunge.formats import ShardCopy, get_shard_group
+from expunge.models.registry import load_model
 from expunge.recovery.evidence import Inventory
 from expunge.recovery.plan import RecoveryPlan
-from expunge.services.ensemble_models import load_ensemble_model
 from expunge.services.object_access import BlockingObjectAccess
 from expunge.training.shard_restore import BackupShard, DiskShard, RestoredShard, ShardRestorer
 
@@ -52,7 +52,7 @@ class RecordMerge:
         restorers = {
             ensemble.id: ShardRestorer(
                 ensemble.specification,
-                load_ensemble_model(ensemble),
+                load_model(ensemble.specification),  # `Restoration` has compared its version.
                 tombstones,
                 plan.history.ledger.head,
                 finished_sequence=plan.find_finished_sequence(),

@@ -162,7 +162,7 @@ class Restoration:
         self._check_metadata_owner(evidence.metadata)
         plan = _create_plan(evidence)
         for ensemble in plan.shards.catalog.ensembles:
-            load_ensemble_model(ensemble)  # A missing plug-in must fail before anything has changed.
+            load_ensemble_model(ensemble, self._identity)  # A missing plug-in must fail before anything has changed.
 
         # An empty cluster that was founded only to be restored may have recorded other defaults than the backup's.
         await store.compare_and_write({}, {IDENTITY_KEY: msgspec.json.encode(self._identity)})

@@ -105,11 +105,14 @@ class BackupRoutes:
     async def _copy_shard(
         self, ensemble: EnsembleDefinition, shard_index: int, writer: ArchiveWriter, objects: BlockingObjectAccess
     ) -> ShardCopy:
-        model = self._models.get(ensemble.id) or await asyncio.to_thread(load_ensemble_model, ensemble)
+        identity = create_identity(self._context.settings)
+        model = self._models.get(ensemble.id) or await asyncio.to_thread(load_ensemble_model, ensemble, identity)
         self._models = {ensemble.id: model}
         async with self._shards.pin_shard(shard_index) as pin:
             tombstones = await self._context.tombstones.load_index(pin.snapshot.ledger_head)
-            copier = ShardCopier(ensemble.specification, model, tombstones, objects, writer, attempt_id=pin.id)
+            copier = ShardCopier(
+                ensemble.specification, model, tombstones, objects, writer, attempt_id=pin.id, hides_last_job=True
+            )
             loop = asyncio.get_running_loop()
             try:
                 return await loop.run_in_executor(self._executor, copier.copy_shard, pin.snapshot)

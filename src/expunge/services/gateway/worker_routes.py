@@ -1,5 +1,6 @@
 """Enrolls workers, and lists the predictors of nodes and workers."""
 
+import contextlib
 import functools
 
 from msgspec.structs import replace
@@ -9,7 +10,7 @@ from starlette.responses import Response
 from expunge.api import PredictorList
 from expunge.config import ClusterConfig
 from expunge.data.keys import derive_key, derive_training_keys
-from expunge.errors import ForbiddenError
+from expunge.errors import ForbiddenError, UnavailableError
 from expunge.format_versions import PROTOCOL_VERSION
 from expunge.services.authorization import parse_bearer_token
 from expunge.services.gateway.context import GatewayContext
@@ -27,6 +28,7 @@ from expunge.transport.certificates import CertificateAuthority
 from expunge.transport.tls import read_ca_certificates
 
 MAX_BODY_BYTES = 4096
+CATALOG_TIMEOUT_SECONDS = 2
 
 
 class WorkerRoutes:
@@ -58,11 +60,14 @@ class WorkerRoutes:
         body = decode_body(await read_body(request, MAX_BODY_BYTES), EnrollmentRequest)
         check_worker_protocol(PROTOCOL_VERSION, body.protocol_version)
         settings, token = self._settings, parse_bearer_token(request.headers["authorization"].encode()).decode()
+        with contextlib.suppress(UnavailableError):  # A worker's predictors can start without a leader.
+            await self._context.fetch_catalog(CATALOG_TIMEOUT_SECONDS)
         cluster = ClusterConfig(tuple(self._context.nodes), allow_plaintext=settings.config.cluster.allow_plaintext)
         enrollment = Enrollment(
             protocol_version=PROTOCOL_VERSION,
             config=replace(settings.config, cluster=cluster),
             model_version=settings.model_version,
+            ensembles=self._context.catalog.ensembles,
             relay_token=derive_relay_token(self._select_worker_token(token), token, create_identity(settings)),
             training_keys=derive_training_keys(self._context.tombstone_key) if body.has_trainers else {},
         )

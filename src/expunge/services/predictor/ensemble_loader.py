@@ -14,14 +14,14 @@ from expunge.catalog import FOUNDING_ENSEMBLE_ID, EnsembleDefinition, get_local_
 from expunge.config import TrainingSpecification
 from expunge.control.lease import NO_VERSION
 from expunge.errors import ExpungeError, UnavailableError, UnreadableModelsError
-from expunge.formats import Voter
+from expunge.formats import ClusterIdentity, Voter
 from expunge.models.ensemble import ServedEnsemble, create_ensemble, create_fusion
 from expunge.models.registry import load_model
 from expunge.models.validation import create_probe_input
 from expunge.models.voter_ensemble import VoterEnsemble
 from expunge.models.weights import decode_weights, encode_weights
 from expunge.protocol import VersionUpdate
-from expunge.services.ensemble_models import load_ensemble_model
+from expunge.services.ensemble_models import find_founding_model, load_ensemble_model
 from expunge.services.predictor.committed_versions import CommittedVersion
 from expunge.services.predictor.model_loader import ModelLoader
 from expunge.services.predictor.sum_loader import SumLoader
@@ -51,6 +51,7 @@ class LoaderResources(NamedTuple):
     object_store: ObjectStore
     reducers: ReducerClient
     tasks: asyncio.TaskGroup
+    identity: ClusterIdentity
 
 
 def compile_scoring_kernels(specification: TrainingSpecification) -> None:
@@ -79,6 +80,8 @@ class EnsembleLoader:
         self.loaded_prefetch_number = 0
         # The models that no reachable node had for the last load of a version.
         self.unreadable_keys: list[str] = []
+        # Why this machine cannot load the ensemble's model.
+        self.model_error: str | None = None
         self._definition = definition
         self._resources = resources
         self._report_version = report_version
@@ -99,8 +102,8 @@ class EnsembleLoader:
         # None until the model is loaded, and after `close`.
         self._loader: ModelLoader | SumLoader | None = None
         self._preparation: asyncio.Task[None] | None = None
-        if definition.id == FOUNDING_ENSEMBLE_ID:  # The process has compiled its kernels at its start.
-            self._loader = self._create_loader()
+        if definition.id == FOUNDING_ENSEMBLE_ID and find_founding_model(resources.identity) is not None:
+            self._loader = self._create_loader()  # The process has compiled its kernels at its start.
         else:
             self._preparation = resources.tasks.create_task(self._prepare_model())
 
@@ -149,7 +152,7 @@ class EnsembleLoader:
         """A model that this machine cannot load must not stop the other ensembles."""
 
         def load_model_and_create_loader() -> ModelLoader | SumLoader:
-            load_ensemble_model(self._definition)
+            load_ensemble_model(self._definition, self._resources.identity)
             compile_scoring_kernels(self._definition.specification)
             return self._create_loader()
 
@@ -159,7 +162,10 @@ class EnsembleLoader:
             except Exception as error:
                 reason = error if isinstance(error, ExpungeError) else type(error).__name__
                 logger.error("cannot load the model of ensemble %s: %s", self._definition.name, reason)
+                self.model_error = str(reason)
+                self._report_failure()
                 await asyncio.sleep(MODEL_RETRY_SECONDS)
+        self.model_error = None
         self._load_latest_version()
 
     def _create_loader(self) -> ModelLoader | SumLoader:

@@ -16,7 +16,9 @@ from expunge.models.ensemble import create_fusion
 from expunge.models.registry import load_model
 from expunge.services.authorization import Authorizer, DigestAuthorizer, TokenDigests
 from expunge.services.clock import follow_hardware_clock, read_clock, read_lease_clock
+from expunge.services.ensemble_models import select_preloaded_specification
 from expunge.services.grantor.client import GrantorCaller, GrantorClient
+from expunge.services.identity import create_identity
 from expunge.services.leader_client import LeaderCaller, LeaderClient
 from expunge.services.listener import Listener
 from expunge.services.predictor.batcher import PredictionBatcher, WaitLimits
@@ -96,7 +98,7 @@ class Predictor:
         self._reducers = ReducerClient(pool, config.cluster.nodes)
         self._tasks = asyncio.TaskGroup()
         self._lease = lease = Lease(secrets.token_hex(16), config.serving.lease_seconds)
-        resources = LoaderResources(node.name, object_store, self._reducers, self._tasks)
+        resources = LoaderResources(node.name, object_store, self._reducers, self._tasks, create_identity(settings))
         self._loader = loader = VersionLoader(config, lease, resources)
         self._rounds = rounds = RoundRunner(lease, loader, grantors)
         self._page_reader = PageReader(lease, loader, rounds, metadata_store)
@@ -204,10 +206,15 @@ class Predictor:
                     await asyncio.sleep(0.01)
 
 
+def prepare_predictor_process(settings: ProcessSettings) -> HttpLimits:
+    specification = select_preloaded_specification(create_identity(settings))
+    http_limits = HttpLimits(reserve_file_descriptors(specification))
+    compile_scoring_kernels(specification)
+    return http_limits
+
+
 async def run_predictor(settings: ProcessSettings, stop: asyncio.Event) -> None:
-    config = settings.config
-    http_limits = HttpLimits(reserve_file_descriptors(config.get_specification()))
-    compile_scoring_kernels(config.get_specification())
+    config, http_limits = settings.config, prepare_predictor_process(settings)
     async with contextlib.AsyncExitStack() as stack:
         pool = RpcPool(settings.secrets.internal_token, config.cluster.tls)
         metadata_store = open_metadata_store(settings)

@@ -88,6 +88,7 @@ class VersionPoller:
             predictions_per_second=self.predictions_per_second,
             loaded_ensemble_ids=loader.list_loaded_ensemble_ids(),
             unreadable_keys=loader.unreadable_keys,
+            model_errors=loader.list_model_errors(),
         )
 
     async def _poll_versions(self, poll: PollVersion, pages: Pages) -> None:

@@ -62,6 +62,9 @@ class VersionLoader:
     def list_loaded_ensemble_ids(self) -> tuple[int, ...]:
         return tuple(self._loaded)
 
+    def list_model_errors(self) -> tuple[tuple[int, str], ...]:
+        return tuple((key, loader.model_error) for key, loader in self._loaders.items() if loader.model_error)
+
     @property
     def unreadable_keys(self) -> tuple[str, ...]:
         """The models that no reachable node had when a version last failed to load."""

@@ -11,12 +11,13 @@ from typing import Any
 from expunge.catalog import MAX_ENSEMBLE_COUNT, EnsembleDefinition, get_ensemble_id, resolve_catalog
 from expunge.config import NodeConfig, ProcessSettings
 from expunge.errors import ExpungeError, ForbiddenError, InvalidInputError, UnavailableError
-from expunge.formats import is_model_key, parse_object_key, parse_shard_group
+from expunge.formats import ClusterIdentity, is_model_key, parse_object_key, parse_shard_group
 from expunge.models.ensemble import create_fusion
 from expunge.models.fused_ensemble import Fusion
-from expunge.models.registry import load_model
 from expunge.models.weights import Buffer
 from expunge.protocol import Request
+from expunge.services.ensemble_models import load_ensemble_model
+from expunge.services.identity import create_identity
 from expunge.services.model_reads import ModelReader
 from expunge.services.node_ledger import EntryCache, NodeLedger, ReadCachedAncestors
 from expunge.services.reducer.known_voters import KnownVoters
@@ -139,12 +140,12 @@ class Reducer:
             await self._update_layout()
         if (ensemble := self._catalog.find_ensemble(ensemble_id)) is None:
             raise UnavailableError(f"{self._settings.node.name} knows no ensemble with {ensemble_id=}")
-        fusion = await asyncio.to_thread(_load_fusion, ensemble)
+        fusion = await asyncio.to_thread(_load_fusion, ensemble, create_identity(self._settings))
         return SumService(fusion, self._settings.node.name, self._models, self._reducers)
 
 
-def _load_fusion(ensemble: EnsembleDefinition) -> Fusion:
-    if (fusion := create_fusion(ensemble.specification, load_model(ensemble.specification))) is None:
+def _load_fusion(ensemble: EnsembleDefinition, identity: ClusterIdentity) -> Fusion:
+    if (fusion := create_fusion(ensemble.specification, load_ensemble_model(ensemble, identity))) is None:
         raise InvalidInputError(f"the voters of ensemble {ensemble.name} cannot be summed")
     return fusion
 

@@ -13,7 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from expunge.catalog import FOUNDING_ENSEMBLE_ID, MAX_ENSEMBLE_COUNT, EnsembleDefinition, resolve_catalog
 from expunge.config import ProcessSettings
-from expunge.errors import AttemptClosedError, ExpungeError, InvariantError, UnavailableError
+from expunge.errors import AttemptClosedError, ExpungeError, InvalidInputError, InvariantError, UnavailableError
 from expunge.formats import LedgerHead, ObjectReference
 from expunge.models.base import Model
 from expunge.protocol import (
@@ -27,8 +27,10 @@ from expunge.protocol import (
     OfferedJob,
     PollJobs,
     Request,
+    is_worker_name,
 )
-from expunge.services.ensemble_models import load_ensemble_model
+from expunge.services.ensemble_models import find_founding_model, load_ensemble_model, select_preloaded_specification
+from expunge.services.identity import create_identity
 from expunge.services.leader_client import LeaderCaller, LeaderClient
 from expunge.services.node_ledger import NodeLedger
 from expunge.services.object_access import BlockingObjectAccess, LocalObjectAccess
@@ -84,8 +86,9 @@ class Trainer:
         self._local_objects = local_objects
         self._id = f"{settings.node.name}/{settings.process_index}/{secrets.token_hex(8)}"
         self._founding_ensemble = resolve_catalog(None, settings.config).get_ensemble(None)
+        founding_model = find_founding_model(create_identity(settings))
         # By ensemble id, oldest first.
-        self._models = {FOUNDING_ENSEMBLE_ID: load_ensemble_model(self._founding_ensemble)}
+        self._models = {} if founding_model is None else {FOUNDING_ENSEMBLE_ID: founding_model}
         self._model_lock = threading.Lock()
         self._batch_indexes = BatchIndexCache()
         # Rewrites have their own thread, so that purging never waits for a long retrain.
@@ -235,7 +238,12 @@ class Trainer:
         """The kernels are compiled first, because the leader takes a job's duration as the cost of a retrain."""
         with self._model_lock:
             if ensemble.id not in self._models:
-                model = load_ensemble_model(ensemble)
+                try:
+                    model = load_ensemble_model(ensemble, create_identity(self._settings))
+                except InvalidInputError as error:
+                    # InvariantError ends a worker. A node's trainer would be restarted, and has other ensembles' jobs.
+                    error_type = InvariantError if is_worker_name(self._settings.node.name) else InvalidInputError
+                    raise error_type(f"on {self._settings.node.name}, {error}") from error
                 compile_kernels(ensemble.specification)
                 if len(self._models) > MAX_ENSEMBLE_COUNT:
                     del self._models[next(iter(self._models))]
@@ -260,7 +268,7 @@ class Trainer:
 
 
 async def run_trainer(settings: ProcessSettings, stop: asyncio.Event) -> None:
-    await asyncio.to_thread(compile_kernels, settings.config.get_specification())
+    await asyncio.to_thread(compile_kernels, select_preloaded_specification(create_identity(settings)))
     cluster = settings.config.cluster
     pool = RpcPool(settings.secrets.internal_token, cluster.tls)
     object_store = open_object_store(settings, pool)

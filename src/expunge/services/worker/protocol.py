@@ -6,6 +6,7 @@ from typing import Annotated
 import msgspec
 from msgspec import Meta, Struct
 
+from expunge.catalog import EnsembleDefinition
 from expunge.config import Config
 from expunge.control.grantor import LeaseReply, RenewLease
 from expunge.errors import InvalidInputError
@@ -30,6 +31,7 @@ class Enrollment(Struct, frozen=True, kw_only=True):
     # Of the `cluster` section, only `nodes` and `allow_plaintext` are set.
     config: Config
     model_version: str
+    ensembles: tuple[EnsembleDefinition, ...]
     relay_token: str
     training_keys: dict[str, bytes]
     # PEM. All are empty without TLS, and the last two for a worker without predictors.

@@ -10,9 +10,7 @@ from expunge.errors import UnavailableError
 from expunge.protocol import GetLedgerHead
 from expunge.services.authorization import TokenDigests
 from expunge.services.predictor.batcher import WaitLimits
-from expunge.services.predictor.connections import HttpLimits
-from expunge.services.predictor.ensemble_loader import compile_scoring_kernels
-from expunge.services.predictor.server import Predictor, reserve_file_descriptors
+from expunge.services.predictor.server import Predictor, prepare_predictor_process
 from expunge.services.tombstone_follower import TombstoneFollower
 from expunge.services.trainer.audit_ledger import AuditLedger
 from expunge.services.trainer.server import Trainer
@@ -52,8 +50,7 @@ class WorkerServices:
         await Trainer(settings, leader, objects, follower, AuditLedger(ledger)).run_until_stopped(stop)
 
     async def run_predictor(self, settings: ProcessSettings, stop: asyncio.Event) -> None:
-        limits = HttpLimits(reserve_file_descriptors(settings.config.get_specification()))
-        compile_scoring_kernels(settings.config.get_specification())
+        limits = prepare_predictor_process(settings)
         relay = self._create_relay_client(settings)
         token_digests = await _fetch_token_digests(relay)
         leader, metadata, objects = RelayedLeader(relay), RelayedMetadata(relay), RelayedObjectStore(relay)

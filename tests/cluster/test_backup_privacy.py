@@ -1,0 +1,43 @@
+"""What a backup reveals about purged users to a reader without the secrets."""
+
+from expunge.cluster.backup.directory import Backup
+from expunge.errors import InvalidInputError
+from expunge.training.manifests import decode_manifest
+from tests.support.ensembles import build_ensemble, check_ensembles
+from tests.support.in_memory_shard import create_record
+from tests.support.restores import run_backup, run_restore
+from tests.support.system import create_config, create_records, remove_users
+from tests.support.waiting import WAIT_SECONDS
+
+ENSEMBLE_NAMES = ["default", "second"]
+
+
+def read_job_counters(backup, shard):
+    with backup.open_shard(shard.shard_index) as archive:
+        manifest = decode_manifest(archive.start_get(shard.manifest).result(), shard.manifest.key, InvalidInputError)
+    return shard.trained_sequence, manifest.erasure_sequence, shard.model.erasure_sequence, shard.model.batch_number
+
+
+def test_counters_in_a_backup_do_not_link_the_shards_of_a_purged_user(start_cluster, tmp_path):
+    cluster, records = start_cluster(create_config(), node_count=1), create_records(120)
+    with cluster.create_client() as client:
+        client.ingest(records)
+        build_ensemble(client, "second")
+        for user_id in ("u0", "u1"):
+            records = [*remove_users(records, [user_id]), create_record(f"before-{user_id}", 0)]
+            client.ingest(records[-1:])
+            client.erase([user_id]).wait_until("purged", WAIT_SECONDS)
+        check_ensembles(client, records, ENSEMBLE_NAMES)
+        run_backup(cluster, tmp_path / "backup")
+        backup = Backup(tmp_path / "backup")
+        assert len({read_job_counters(backup, shard) for shard in backup.shards}) == 1
+        client.erase(["u2"])
+
+    cluster.stop()
+    run_restore(cluster, tmp_path / "backup")
+    cluster.start()
+    with cluster.create_client() as client:
+        check_ensembles(client, remove_users(records, ["u2"]), ENSEMBLE_NAMES)
+        for ensemble in client.list_ensembles():
+            for index in range(ensemble.total_shards):
+                assert client.audit_shard(index, ensemble=ensemble.name).is_match
