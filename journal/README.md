@@ -149,9 +149,14 @@ iteration, individual erasure and ingest job.
 - [The full profile on separate machines](full-scale.md)
 - [Final measurements](final-measurements.md)
 
+## Open bugs
+
+- [An erasure over HTTP does not report records under a damaged spelling of its id](bug-ids-http-erasure-misses-damaged-spelling.md)
+
 ## Fixed bugs
 
 - [A backup identifies purged users without the secrets](bug-backup-identifies-purged-users.md)
+- [An erasure started although part of its request was invalid](bug-erasure-starts-before-request-is-checked.md)
 - [A word for a missing record id lets one correction remove other records](bug-import-null-record-ids-supersede.md)
 - [Under retention, an import that passed its validation stops partway](bug-import-retention-refuses-after-validation.md)
 - [`import` skips record files without a word, and stores rows that are marked as removed](bug-import-skips-files-and-keeps-removed-rows.md)

@@ -64,6 +64,8 @@ _SHAPING_CONTROLS = re.compile(
     f"(?<={_SCRIPT_CHARACTER})[\u180b-\u180f\ufe00-\ufe0f\U000e0020-\U000e01ef]*"
     f"(?:[\u200c\u200d](?={_SCRIPT_CHARACTER}))?"
 )
+# The decimal places of spreadsheets, of `%f`, and of the usual NUMERIC types of databases.
+_DECIMAL_SCALES = (*range(1, 11), 18)
 _INTEGER = re.compile(r"[+-]?[0-9]+")
 _UUID = re.compile(r"(?:urn:uuid:)?\{?([0-9a-f]{8})-?([0-9a-f]{4})-?([0-9a-f]{4})-?([0-9a-f]{4})-?([0-9a-f]{12})\}?")
 _EMAIL_ADDRESS = re.compile(r"""[^\s@:/\\<>(),;"]+@(?:[^\s@:/\\<>(),;".]+\.)+[^\W\d_][\w-]+""")
@@ -134,6 +136,12 @@ def trim_id(text: str) -> str:
 def list_damaged_spellings(text: str) -> list[str]:
     """Return the commonest spellings that tools turn the id `text` into, and that identify it without doubt."""
     spellings = {f"{text}.0", f"{text} ", f" {text}", f"\ufeff{text}", f'="{text}"', f'"{text}"', f"'{text}"}
+    if _INTEGER.fullmatch(text):
+        spellings.update(f"{text}.{'0' * scale}" for scale in _DECIMAL_SCALES)
+        spellings.update((f"{text},0", f"{text},00"))
+        if text == str(int(text)):
+            grouped, dotted = f"{int(text):,}", f"{int(text):,}".replace(",", ".")
+            spellings.update((grouped, f"{grouped}.00", dotted, f"{dotted},00"))
     return sorted(filter(find_damage, (spellings | {text.replace("\\", "\\\\")}) - {text}))
 
 

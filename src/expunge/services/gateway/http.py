@@ -85,6 +85,17 @@ def decode_query(request: Request, query_type: type[Body]) -> Body:
         raise InvalidInputError(f"invalid query: {error}") from None
 
 
+def _check_query_names(request: Request, endpoint: Endpoint) -> None:
+    """Refuse a parameter that `endpoint` would ignore, such as `dry_run`, unless the method is GET."""
+    if endpoint.method == "GET" or not request.scope.get("query_string"):
+        return
+    names = getattr(endpoint.contract.query, "__struct_fields__", ())
+    if set(request.query_params).difference(names):
+        raise InvalidInputError(
+            f"unknown query parameter: {endpoint.method} {endpoint.path} takes {', '.join(names) or 'none'}"
+        )
+
+
 async def read_body(
     request: Request, max_bytes: int, reserve_bytes: Callable[[int], Awaitable[object]] | None = None
 ) -> bytes:
@@ -194,6 +205,7 @@ class GatewayApplication(Starlette):
             try:
                 if endpoint.scope is not None:
                     self._authorizer.check_scope(request.headers.get("authorization", "").encode(), endpoint.scope)
+                _check_query_names(request, endpoint)
                 response = await self._call_handler(endpoint, request)
             except ExpungeError as error:
                 response = create_error_response(error)

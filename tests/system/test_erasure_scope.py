@@ -1,0 +1,61 @@
+"""An erasure request over HTTP ignores no parameter, and no stored spelling of its ids."""
+
+import pytest
+
+from expunge.cluster.temporary import TemporaryCluster
+from expunge.errors import InvalidInputError
+from tests.support.commands import get_json_output
+from tests.support.system import create_config, send_request
+
+pytestmark = pytest.mark.xdist_group("erasure_scope")
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    config = create_config().replace("[ensemble]\n", '[ensemble]\nuser_id_type = "string"\n')
+    with TemporaryCluster(tmp_path_factory.mktemp("scope") / "expunge-data", config, node_count=1) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def client(cluster):
+    with cluster.create_client() as client:
+        yield client
+
+
+def ingest_users(client, *user_ids):
+    client.ingest([{"user_id": user_id, "text": "hello", "label": 0} for user_id in user_ids], verbatim_ids=True)
+
+
+def post_body(cluster, path, body):
+    description = cluster.read_description()
+    return send_request(description.gateway_urls[0], "POST", path, description.token, body)
+
+
+@pytest.mark.parametrize(
+    "path", ["erasures?dry_run=true", "erasures?dry_run", "erasures?record_id=r1", "shards/0/audit?ensembel=next"]
+)
+def test_unknown_query_parameter_is_refused(cluster, client, path):
+    ingest_users(client, "ann")
+    reply = post_body(cluster, f"/v1/{path}", {"user_ids": ["ann"]})
+    assert reply.status == 400
+    assert "unknown query parameter" in reply.body["error"]
+    assert client.preview_erasure(["ann"]).matched_records == [1]
+
+
+def test_other_number_formats_of_an_id_are_reported_and_block_its_receipt(cluster, client):
+    spellings = {"2201.00", "2201.000", "2201.000000000000000000", "2201,00", "2,201", "2.201", "2,201.00"}
+    ingest_users(client, "2201.001", *spellings)
+    result = get_json_output("erase", "2201", "--data-directory", cluster.data_directory, expected_status=1)
+    assert {item["user_id"] for item in result["damaged_ids"]} == spellings
+    with pytest.raises(InvalidInputError, match="records remain under a damaged spelling"):
+        client.get_receipt(user_id="2201")
+    client.erase(spellings, verbatim_ids=True)
+    assert client.get_receipt(user_id="2201").receipt.user_id == "2201"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-ids-http-erasure-misses-damaged-spelling.md")
+def test_http_erasure_does_not_succeed_while_a_damaged_spelling_has_records(cluster, client):
+    ingest_users(client, "3301.0")
+    reply = post_body(cluster, "/v1/erasures", {"user_ids": ["3301"]})
+    assert reply.status != 200 or client.preview_erasure(["3301.0"], verbatim_ids=True).matched_records == [0]
