@@ -110,12 +110,18 @@ def _lower_positions(
 ) -> bool:
     """Return whether the rows that were read are intact."""
     candidate_rows, is_intact = _probe_filter(bloom_filter, filter_salt, queries[:, 0])
-    for candidate in candidate_rows:
-        start, end, is_range_intact = _find_key_rows(keys, key_salt, queries[candidate, 0])
-        is_intact &= is_range_intact
-        for index in range(start, end):
-            if keys[index, 1] == queries[candidate, 1] and np.int64(keys[index, 2]) < end_position:
-                results[candidate] = min(results[candidate], offset + np.int64(keys[index, 2]))
+    previous, position = -1, NOT_FOUND
+    # A key may occur many times in both `queries` and `keys`. Sorting lets equal queries share one scan of its rows.
+    for candidate in candidate_rows[np.argsort(queries[:, 0][candidate_rows])]:
+        first_word, second_word = queries[candidate, 0], queries[candidate, 1]
+        if previous < 0 or first_word != queries[previous, 0] or second_word != queries[previous, 1]:
+            start, end, is_range_intact = _find_key_rows(keys, key_salt, first_word)
+            is_intact &= is_range_intact
+            previous, position = candidate, NOT_FOUND
+            for index in range(start, end):
+                if keys[index, 1] == second_word and np.int64(keys[index, 2]) < end_position:
+                    position = min(position, offset + np.int64(keys[index, 2]))
+        results[candidate] = min(results[candidate], position)
     return bool(is_intact)
 
 
