@@ -198,3 +198,30 @@ async def test_pipelined_jobs_finish_while_one_of_them_waits_for_a_read() -> Non
         await cluster.assign_jobs(jobs[3])
         reports.append(await cluster.reports.get())
         assert {report.model.weights_digest for report in reports} == {compute_expected_digest(RECORDS)}
+
+
+@pytest.mark.parametrize("object_kind", ["markers", "segment"])
+async def test_pipelined_job_finishes_while_another_waits_for_the_reads_of_a_correction(object_kind: str) -> None:
+    async with run_trainer() as cluster:
+        shard, original = cluster.shard, create_record("corrected", 0, "r1")
+        shard.ingest([original | {"revision": 1}])
+        await asyncio.to_thread(shard.train)
+        shard.ingest([correction := original | {"revision": 2}])
+
+        def freeze_first_call(read):
+            async def read_unless_first(reference, *arguments):
+                if object_kind in reference.key and not cluster.has_frozen_read.is_set():
+                    cluster.has_frozen_read.set()
+                    await asyncio.Event().wait()
+                return await read(reference, *arguments)
+
+            return read_unless_first
+
+        cluster.get, cluster.get_range = freeze_first_call(cluster.get), freeze_first_call(cluster.get_range)
+        waiting_job, job = (replace(shard.create_job("train"), is_pipelined=True) for _ in range(2))
+        await cluster.assign_jobs(waiting_job)
+        await cluster.has_frozen_read.wait()
+        await cluster.assign_jobs(waiting_job, job)
+        report = await cluster.reports.get()
+        assert report.attempt_id == job.attempt_id
+        assert report.model.weights_digest == compute_expected_digest([*RECORDS, correction])

@@ -92,6 +92,9 @@ class BlockingObjectAccess(ObjectAccess):
         """Hold `compute_lock`, except while waiting for an operation. Only the calling thread may wait for one.
 
         Threads that compute at once pass the GIL on at every short native call, which can cost more than their work.
+
+        A job that waits while it holds another shared lock deadlocks with the next job. Before Python 3.12, that
+        includes the lock of a `functools.cached_property`, which all instances share.
         """
         self._compute_lock = compute_lock
         with compute_lock:

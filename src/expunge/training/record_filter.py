@@ -4,8 +4,6 @@ An obsolete record of a batch is never stored. One in a segment stays until the 
 voting model needs it. A shard without markers and without a new cutoff reads nothing for this.
 """
 
-import functools
-
 import numpy as np
 import pyarrow as pa
 
@@ -43,19 +41,22 @@ class RecordFilter:
         self._key = key
         self.cutoff_day = max(cutoff_day, manifest.cutoff_day)
         self._new_markers = NO_MARKERS
+        self._stored_runs: list[np.ndarray] | None = None
         # The first word of the hash of each user whose stored records may be superseded, in ascending order.
         self.revised_users = np.frombuffer(manifest.revised_users, np.uint64)
         if any(map(len, batch_markers)):
             markers = merge_markers(batch_markers)
-            self._new_markers = markers[markers["revision"] > find_highest_revisions(markers["key"], self._stored_runs)]
+            stored_revisions = find_highest_revisions(markers["key"], self._read_stored_runs())
+            self._new_markers = markers[markers["revision"] > stored_revisions]
             self.revised_users = np.union1d(self.revised_users, self._new_markers["user_hash"][:, 0])
 
-    @functools.cached_property
-    def _stored_runs(self) -> list[np.ndarray]:
-        return [decode_markers(data) for data in read_objects(self._objects, self._manifest.marker_runs)]
+    def _read_stored_runs(self) -> list[np.ndarray]:
+        if self._stored_runs is None:
+            self._stored_runs = list(map(decode_markers, read_objects(self._objects, self._manifest.marker_runs)))
+        return self._stored_runs
 
     def list_runs(self) -> list[np.ndarray]:
-        return [*self._stored_runs, self._new_markers]
+        return [*self._read_stored_runs(), self._new_markers]
 
     def create_obsolete_mask(self, table: pa.Table) -> np.ndarray:
         """`table` needs FILTER_COLUMNS."""

@@ -4,7 +4,6 @@ It also leaves out the obsolete ones (`record_filter.py`).
 A partition is named by its position in the manifest. A shard without partitions has one empty one, at position 0.
 """
 
-import functools
 import itertools
 from collections.abc import Collection, Iterator, Sequence
 from typing import NamedTuple
@@ -110,10 +109,16 @@ class ShardReader:
         window = self._read_first_window(markers) if snapshot.batches else BatchWindow()
         self.record_filter = RecordFilter(manifest, snapshot.cutoff_day, markers, objects, tombstones.key)
         self._window = self._filter_window(window)
+        self._obsolete_positions: set[int] | None = None
 
-    @functools.cached_property
+    @property
     def obsolete_positions(self) -> set[int]:
         """The positions of the partitions whose segments may hold obsolete records that this reader leaves out."""
+        if self._obsolete_positions is None:
+            self._obsolete_positions = self._find_obsolete_positions()
+        return self._obsolete_positions
+
+    def _find_obsolete_positions(self) -> set[int]:
         positions: set[int] = set()
         if self._keeps_obsolete_records:
             return positions
