@@ -2,7 +2,9 @@
 
 import contextlib
 import json
+import os
 import shutil
+import signal
 import sqlite3
 import subprocess
 import sys
@@ -266,10 +268,15 @@ def test_refused_restore_changes_nothing(start_cluster, tmp_path):
         assert client.predict(TEXTS, timeout_seconds=WAIT_SECONDS).version == version
 
 
-def test_lost_node_needs_a_flag_and_lost_etcd_majority_is_replaced(start_cluster, tmp_path):
+@pytest.mark.parametrize("state", ["acknowledged", "purged"])
+def test_lost_node_needs_a_flag_and_lost_etcd_majority_is_replaced(start_cluster, tmp_path, state):
     cluster = start_with_backup(start_cluster, tmp_path / "backup", metadata="etcd")
+    frozen_pids = cluster.signal_processes(signal.SIGSTOP, role="trainer") if state == "acknowledged" else []
     with cluster.create_client() as client:
-        erasure = client.erase(["u0"])
+        erasure = client.erase(["u0"], wait=state)
+    cluster.supervisor.terminate()
+    for pid in frozen_pids:
+        os.kill(pid, signal.SIGKILL)
     cluster.stop()
     shutil.rmtree(cluster.data_directory / "node-0")
     shutil.rmtree(cluster.data_directory / "node-1" / "etcd")
@@ -278,7 +285,9 @@ def test_lost_node_needs_a_flag_and_lost_etcd_majority_is_replaced(start_cluster
     cluster.start()
     with cluster.create_client() as client:
         check_cluster(client, RECORDS, ["u0"])
-        assert client.get_erasure(erasure.id).first_clean_version == version
+        # Only the metadata has the status of an unfinished erasure. That of a purged one is in the archive.
+        expected_version = erasure.first_clean_version if state == "purged" else version
+        assert client.get_erasure(erasure.id).first_clean_version == expected_version
 
 
 def test_lost_ledger_is_refused_unless_the_one_in_the_backup_is_accepted(start_cluster, tmp_path):
