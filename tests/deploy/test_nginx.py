@@ -5,6 +5,7 @@ import os
 import shutil
 import socket
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
 import psutil
@@ -109,13 +110,7 @@ def test_shadow_requests_to_a_building_ensemble_do_not_fail_other_requests(clust
         client.ingest(create_large_records())
         client.wait_until_settled(WAIT_SECONDS)
         # Without trainers, the ensemble is never built.
-        children = [
-            child for process in cluster.supervisors.values() for child in psutil.Process(process.pid).children()
-        ]
-        trainers = [child for child in children if "/trainer" in child.cmdline()[-1]]
-        try:
-            for trainer in trainers:
-                trainer.suspend()
+        with suspend_role(cluster, "trainer", NODE_NAMES):
             client.create_ensemble("next", SECOND_CONFIG)
             for _ in range(2 * len(NODE_NAMES)):
                 shadow_reply = cluster.send_request(url, token, {"texts": ["word1"], "ensemble": "next"})
@@ -123,10 +118,60 @@ def test_shadow_requests_to_a_building_ensemble_do_not_fail_other_requests(clust
                 assert (shadow_reply.status, "no_clean_model" in shadow_reply.body) == (409, True), shadow_reply.body
             with pytest.raises(NoCleanModelError):
                 client.predict(["word1"], ensemble="next")
-        finally:
-            for trainer in trainers:
-                trainer.resume()
         client.delete_ensemble("next")
+
+
+def test_refusals_of_one_client_do_not_fail_the_requests_of_others(cluster, tmp_path):
+    port, token = find_free_port(), cluster.secrets.token
+    url = f"https://127.0.0.1:{port}"
+    with (
+        run_nginx(tmp_path, port, create_server_config(cluster, port)),
+        cluster.create_client() as client,
+        ThreadPoolExecutor(len(NODE_NAMES)) as executor,
+    ):
+        client.ingest(create_large_records())
+        client.wait_until_settled(WAIT_SECONDS)
+        inputs = [{"name": "text", "shape": [1], "datatype": "BYTES", "data": ["word1"]}]
+        arguments = (f"{url}/v2/models/default/infer", token, {"inputs": inputs, "parameters": {"min_version": 2**50}})
+        refusals = [executor.submit(cluster.send_request, *arguments) for _ in NODE_NAMES]
+        refusal_statuses = {refusal.result().status for refusal in refusals}
+        assert cluster.send_request(f"{url}/v1/predict", token, {"texts": ["word1"]}).status == 200
+        assert refusal_statuses == {503}
+
+
+@contextmanager
+def suspend_role(cluster, role, node_names):
+    children = [child for name in node_names for child in psutil.Process(cluster.supervisors[name].pid).children()]
+    processes = [child for child in children if f"/{role}" in child.cmdline()[-1]]
+    assert processes
+    try:
+        for process in processes:
+            process.suspend()
+        yield
+    finally:
+        for process in processes:
+            process.resume()
+
+
+def test_requests_avoid_a_frozen_gateway_that_has_answered_before(cluster, tmp_path):
+    port, token = find_free_port(), cluster.secrets.token
+    url = f"https://127.0.0.1:{port}"
+    with run_nginx(tmp_path, port, create_server_config(cluster, port)):
+        for path, body in (("/v1/erasures", {"user_ids": ["unknown"]}), ("/v1/specification", None)):
+            assert {cluster.send_request(url + path, token, body).status for _ in NODE_NAMES} == {200}
+            with suspend_role(cluster, "gateway", ["c"]):
+                assert {cluster.send_request(url + path, token, body).status for _ in NODE_NAMES} == {200}
+
+
+def test_erasure_without_a_reply_is_sent_again_and_still_gets_its_acknowledgment(cluster, tmp_path):
+    port, token = find_free_port(), cluster.secrets.token
+    config = create_server_config(cluster, port).replace("proxy_read_timeout 10s", "proxy_read_timeout 200ms")
+    with run_nginx(tmp_path, port, config), ThreadPoolExecutor(1) as executor:
+        with suspend_role(cluster, "controller", NODE_NAMES):
+            body = {"user_ids": ["delayed"]}
+            reply = executor.submit(cluster.send_request, f"https://127.0.0.1:{port}/v1/erasures", token, body)
+            wait_until(lambda: (tmp_path / "error.log").read_text().count("timed out") >= len(NODE_NAMES))
+        assert reply.result().status == 200 and json.loads(reply.result().body)["acknowledged_at"]
 
 
 def test_shipped_configuration_serves_through_the_loss_of_a_node(cluster, tmp_path):
