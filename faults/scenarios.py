@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 from faults.cluster import Cluster
 from faults.history import PredictCall
-from faults.injection import freeze_processes, isolate_from_peers
+from faults.injection import drop_packets, freeze_processes, isolate_from_peers, match_source
 from faults.layouts import SECOND_LAYOUT_PREFIX, create_ensemble_config
 from faults.scripted_erasure import ScriptedErasure
 
@@ -60,6 +60,16 @@ async def predict_from_second_layout(cluster: Cluster, erasure: ScriptedErasure)
     await erasure.predict_until(_has_scores, 0)
 
 
+async def erase_with_unreachable_leader(cluster: Cluster, erasure: ScriptedErasure) -> None:
+    """No peer can connect to the leader's machine, whose own connections work, until the erasure is acknowledged."""
+    leader_name = (await erasure.sdk.get_status()).leader_node
+    (leader,) = (node for node in cluster.nodes if node.name == leader_name)
+    matches = [match_source(node, leader) for node in cluster.nodes if node is not leader]
+    async with drop_packets(leader, {leader_name: matches}):
+        await erasure.submit_request()
+        await erasure.wait_for_state("acknowledged")
+
+
 class Scenario(NamedTuple):
     run: Callable[[Cluster, ScriptedErasure], Awaitable[None]]
     min_node_count: int = 1
@@ -72,6 +82,7 @@ SCENARIOS = {
     "second_layout": Scenario(predict_from_second_layout, has_ensembles=True),
     "frozen_trainers": Scenario(predict_before_retraining),
     "archived_erasure": Scenario(query_archived_erasure),
+    "unreachable_leader": Scenario(erase_with_unreachable_leader, min_node_count=3, needs_namespaces=True),
     # A fourth node holds no leader and no ledger, and its lease outlasts every step but the acknowledgment.
     "isolated_predictor": Scenario(predict_on_isolated_node, min_node_count=4, lease_seconds=30, needs_namespaces=True),
 }

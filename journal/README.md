@@ -165,13 +165,19 @@ iteration, individual erasure and ingest job.
 - [A date of only digits is read as 1978 or 1799, and retention removes its record](bug-ingest-misreads-numeric-dates.md)
 - [Ingest refuses values that data frames and common tools write](bug-ingest-refuses-ordinary-values.md)
 - [Rounded ids are stored, so an erasure of the real id misses them](bug-ingest-stores-rounded-ids.md)
+- [A leader that nobody can call is never replaced](bug-leader-unreachable.md)
+- [An idle leader that is cut off from the ledger keeps leading](bug-leader-without-ledger.md)
 - [An argument with two ids erased neither](bug-lists-argument-with-two-ids.md)
 - [`erase --file` skipped listed users](bug-lists-listed-users-are-skipped.md)
 - [`erase --file` erased users who were not listed](bug-lists-other-users-are-erased.md)
 - [A valid list with an address in a comment was refused](bug-lists-quoted-address-is-refused.md)
 - [A restarted process uses another version of the founding plug-in](bug-models-restarted-process-other-version.md)
+- [Behind nginx, erasures hang on a frozen node, and one client's 503s fail the others](bug-nginx-frozen-node-and-503.md)
 - [`Client.erase` of a data frame erased its column labels](bug-sdk-data-frame-erases-column-labels.md)
 - [Two tests of `erase` depended on a fallback for old gateways](bug-tests-fake-gateway-lacks-routes.md)
+- [A restore test fails when its erasure finishes early](bug-tests-restore-race.md)
+- [A wave after corrections deadlocks the trainers](bug-trainers-deadlock-after-corrections.md)
+- [Erasing many records of one user freezes every trainer](bug-trainers-quadratic-record-lookup.md)
 - [A worker serves without TLS beyond loopback](bug-workers-plaintext-beyond-loopback.md)
 - [A worker receives the admin token or a node's private key](bug-workers-receive-secrets.md)
 - [A retired token keeps working on a worker](bug-workers-retired-token-accepted.md)

@@ -38,3 +38,6 @@ These fail with the old configuration:
 - tests/deploy/test_nginx.py::test_refusals_of_one_client_do_not_fail_the_requests_of_others
 - tests/deploy/test_nginx.py::test_requests_avoid_a_frozen_gateway_that_has_answered_before
 - tests/deploy/test_nginx.py::test_erasure_without_a_reply_is_sent_again_and_still_gets_its_acknowledgment
+
+The three original cases pass. In a first rerun of the one with full disks, a node had not started after 200 s. The machine was overloaded and
+kernels had changed, so it was probably compiling them; its log was not kept.

@@ -111,6 +111,27 @@ def test_leader_repeats_a_failed_watermark_and_steps_down_after_the_timeout(driv
     assert [(reply.caller, type(reply.result)) for reply in driver.leader.end_term()] == [("gateway", NotLeaderError)]
 
 
+@pytest.mark.parametrize("command_type", [events.ReadFinishedErasures, events.AppendEntry])
+def test_idle_leader_steps_down_when_a_ledger_command_before_any_commit_times_out(driver, command_type):
+    command = driver.submit_erasure("gateway")
+    if command_type is events.AppendEntry:
+        driver.send_event(events.FinishedErasuresRead(command.lookup_id, {}))
+        (command,) = driver.take_commands(command_type)
+    driver.now += leader.LEDGER_TIMEOUT_SECONDS + 1
+    driver.send_event(events.LedgerCommandFailed(command, "no quorum"))
+    assert driver.take_commands(events.StepDown)
+
+
+def test_timeout_of_a_ledger_command_does_not_count_from_an_earlier_one_that_succeeded(driver):
+    driver.start_admission_commit(driver.submit_erasure("gateway"))
+    driver.now += leader.LEDGER_TIMEOUT_SECONDS + 1
+    request = protocol.ErasureRequest("later", 0, bytes(TOMBSTONE_BYTES), bytes(2))
+    driver.send_event(events.RequestReceived(protocol.SubmitErasures([request]), "gateway"))
+    (lookup,) = driver.take_commands(events.ReadFinishedErasures)
+    driver.send_event(events.LedgerCommandFailed(lookup, "no quorum"))
+    assert not driver.take_commands(events.StepDown)
+
+
 @pytest.mark.parametrize(
     ("message", "expected_error"),
     [

@@ -60,8 +60,8 @@ def answer_erasure_before_commit(leader, clock, must_commit):
     leader.admission.handle_commit(leader._commit_number)
 
 
-def assume_watermark_is_written(leader, now):
-    write_watermark(leader, now)
+def assume_watermark_is_written(leader):
+    write_watermark(leader)
     leader.machine.handle_watermark(leader.machine.required_watermark.commit_number)
 
 

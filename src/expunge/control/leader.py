@@ -49,12 +49,20 @@ POLL_SECONDS = 0.5
 MAX_UNANSWERED_REQUESTS = 20_000
 # A reply that shows a version waits this long at most until a predictor serves that version.
 MAX_ACTIVATION_WAIT_SECONDS = 1
-# A leader that cannot write its watermark for this long steps down, since a standby may still reach the ledger.
+# A leader whose ledger command has failed for this long steps down, since a standby may still reach the ledger.
 LEDGER_TIMEOUT_SECONDS = 5
 RETRY_DELAY_SECONDS = 0.05
 # A leader without an event for this long was stalled. It reads the requests of that time within as long again.
 STALL_SECONDS = 1
 CATALOG_REQUEST_TYPES = (protocol.CreateEnsemble, protocol.PromoteEnsemble, protocol.DeleteEnsemble)
+# The type of the event that confirms each type of ledger command.
+_CONFIRMATION_TYPES: dict[type[Command], type[Event]] = {
+    events.AppendEntry: events.EntryAppended,
+    events.WriteWatermark: events.WatermarkWritten,
+    events.ReadFinishedErasures: events.FinishedErasuresRead,
+    events.StoreFinishedErasures: events.FinishedErasuresStored,
+    events.StoreVersionHistory: events.VersionHistoryStored,
+}
 
 
 @dataclass(slots=True)
@@ -113,8 +121,8 @@ class Leader:
         self._commit_start: ClockReading | None = None
         # When the last commit that has landed was sent.
         self._last_commit_time = machine.now
-        # When the watermark write in progress times out, or None between writes.
-        self._watermark_deadline: float | None = None
+        # When the ledger commands in progress time out, by the type of their confirmation.
+        self._ledger_deadlines: dict[type[Event], float] = {}
         self._has_new_watermark = False
         self._retries: deque[_Retry] = deque()
         self._last_event_time = machine.now
@@ -138,6 +146,7 @@ class Leader:
             self._stall_start_time, self._stall_end_time = self._last_event_time, clock.monotonic_time
             self.machine.activation.expect_predictors(clock.monotonic_time)
         self._last_event_time = clock.monotonic_time
+        self._ledger_deadlines.pop(type(event), None)
         match event:
             case events.RequestReceived():
                 self._handle_request(event.request, event.caller, clock)
@@ -146,7 +155,7 @@ class Leader:
             case events.Committed():
                 self._handle_commit(event.commit_number, clock)
             case events.WatermarkWritten():
-                self._handle_watermark(event.commit_number, clock.monotonic_time)
+                self._handle_watermark(event.commit_number)
             case events.QueryReceived():
                 query = _PendingRequest(event.caller, event.read_state, event.is_linearizable)
                 query.awaits_activation = event.is_linearizable
@@ -165,6 +174,9 @@ class Leader:
                 self._archive.handle_failure(event, clock.monotonic_time)
         commands = self._commands.copy()
         self._commands.clear()
+        for command in commands:
+            if confirmation_type := _CONFIRMATION_TYPES.get(type(command)):
+                self._ledger_deadlines.setdefault(confirmation_type, clock.monotonic_time + LEDGER_TIMEOUT_SECONDS)
         return commands
 
     def end_term(self) -> list[SendReply]:
@@ -285,7 +297,7 @@ class Leader:
     def _finish_iteration(self, now: float) -> None:
         """Act on the machine's state, which now equals the committed one."""
         self.machine.handle_commit(self._commit_number, now)
-        self._write_watermark(now)
+        self._write_watermark()
         self._archive.start_writes(now)
         self._release_replies(now)
         self.admission.handle_commit(self._commit_number)
@@ -359,21 +371,20 @@ class Leader:
 
     # The ledger
 
-    def _write_watermark(self, now: float) -> None:
+    def _write_watermark(self) -> None:
         """One write is in progress at a time. The next covers all the commits that have landed meanwhile."""
         commit_number, ledger_head = self.machine.required_watermark
-        if self._watermark_deadline is None and commit_number > self.machine.commit_watermark:
-            self._watermark_deadline = now + LEDGER_TIMEOUT_SECONDS
+        if events.WatermarkWritten not in self._ledger_deadlines and commit_number > self.machine.commit_watermark:
             self._commands.append(events.WriteWatermark(commit_number, ledger_head))
 
-    def _handle_watermark(self, commit_number: int, now: float) -> None:
+    def _handle_watermark(self, commit_number: int) -> None:
         self.machine.handle_watermark(commit_number)
-        self._watermark_deadline, self._has_new_watermark = None, True
-        self._write_watermark(now)
+        self._has_new_watermark = True
+        self._write_watermark()
 
     def _handle_ledger_failure(self, event: events.LedgerCommandFailed, now: float) -> None:
         """Repeat the command unchanged, so that one leader never leaves two entries with one sequence."""
-        if self._watermark_deadline is not None and now > self._watermark_deadline:
+        if now > self._ledger_deadlines.get(_CONFIRMATION_TYPES[type(event.command)], math.inf):
             self._commands.append(events.StepDown(f"the ledger is unavailable: {event.message}"))
         else:
             self._retries.append(_Retry(now + RETRY_DELAY_SECONDS, event.command))

@@ -110,14 +110,14 @@ def _lower_positions(
 ) -> bool:
     """Return whether the rows that were read are intact."""
     candidate_rows, is_intact = _probe_filter(bloom_filter, filter_salt, queries[:, 0])
-    previous, position = -1, NOT_FOUND
+    previous, position = -1, np.int64(NOT_FOUND)
     # A key may occur many times in both `queries` and `keys`. Sorting lets equal queries share one scan of its rows.
     for candidate in candidate_rows[np.argsort(queries[:, 0][candidate_rows])]:
         first_word, second_word = queries[candidate, 0], queries[candidate, 1]
         if previous < 0 or first_word != queries[previous, 0] or second_word != queries[previous, 1]:
             start, end, is_range_intact = _find_key_rows(keys, key_salt, first_word)
             is_intact &= is_range_intact
-            previous, position = candidate, NOT_FOUND
+            previous, position = candidate, np.int64(NOT_FOUND)
             for index in range(start, end):
                 if keys[index, 1] == second_word and np.int64(keys[index, 2]) < end_position:
                     position = min(position, offset + np.int64(keys[index, 2]))

@@ -17,10 +17,11 @@ from expunge import protocol
 from expunge.api import ClusterStatus
 from expunge.config import ProcessSettings, Quorum
 from expunge.control import events
-from expunge.control.leader import Leader
+from expunge.control.leader import MAX_COMMIT_SECONDS, Leader
 from expunge.control.loading import LoadedState
 from expunge.control.machine import ControlMachine
 from expunge.control.quorum import create_quorum_status
+from expunge.control.reachability import CHECK_INTERVAL_SECONDS, Reachability
 from expunge.control.status import create_status
 from expunge.errors import ExpungeError, NotLeaderError, UnavailableError
 from expunge.services.controller.activity import ActivityMonitor
@@ -41,6 +42,10 @@ COMPACTION_INTERVAL_SECONDS = 5
 SAMPLE_INTERVAL_SECONDS = 1
 # If a standby has not called for this long, or a commit has taken this long, the commits must show who leads.
 WATCH_TIMEOUT_SECONDS = 0.6
+
+
+class ResignationError(LeadershipLostError):
+    """This leader cannot do its work, so another controller should lead."""
 
 
 class Leadership:
@@ -76,6 +81,7 @@ class Leadership:
         self._commit_durations: deque[float] = deque([0.0], maxlen=201)
         # By node name, when each standby last said that it hears from this leader.
         self._watch_times: dict[str, float] = {}
+        self._reachability = Reachability()
         self._tick_due = asyncio.Event()
         self._tasks: set[asyncio.Task[None]] = set()
         # Done once the term is over. Its exception is the reason.
@@ -88,6 +94,7 @@ class Leadership:
         self._start_task(self._guard.watch_ledger(self._log, lambda: self.leader.machine.header.ledger_head))
         self._start_task(self._quorum_driver.run_steps(self.leader.machine, self._adopt_quorum))
         self._start_task(self._archive_monitor.run_checks())
+        self._start_task(self._resign_when_unreachable())
         try:
             await self._term_end
         finally:
@@ -106,6 +113,8 @@ class Leadership:
             return self._encode_status(request)
         if isinstance(request, protocol.GetActivity):
             return self._run_query(lambda: self._monitor.activity, is_linearizable=False)
+        if isinstance(request, protocol.PollGrantor):
+            self._reachability.record_grantor_call(request.node_name)
         reply = asyncio.get_running_loop().create_future()
         self._handle_event(events.RequestReceived(request, reply))
         return reply
@@ -116,6 +125,7 @@ class Leadership:
         now = time.monotonic()
         if request.has_heard:
             self._watch_times[request.node_name] = now
+        self._reachability.record_standby_call(request.node_name)
         return None if self.leader.get_commit_seconds(now) > WATCH_TIMEOUT_SECONDS else self._log.position.commit_number
 
     def _are_standbys_watching(self) -> bool:
@@ -148,7 +158,7 @@ class Leadership:
                 case events.Commit():
                     self._start_task(self._commit_changes(command))
                 case events.StepDown():
-                    self._end_term(LeadershipLostError(command.reason))
+                    self._end_term(ResignationError(command.reason))
                 case events.AppendToArchive() | events.WriteArchiveVersion() | events.ArchiveFinishedErasures():
                     self._start_task(self._call_archive(command))
                 case _:
@@ -175,6 +185,16 @@ class Leadership:
             self._tick_due.clear()
             timer.cancel()
             self._handle_event(events.Tick(needs_heartbeats=not self._are_standbys_watching()))
+
+    async def _resign_when_unreachable(self) -> None:
+        while True:
+            await asyncio.sleep(CHECK_INTERVAL_SECONDS)
+            if self.leader.get_commit_seconds(time.monotonic()) > MAX_COMMIT_SECONDS:
+                continue  # No poll is answered, so none follows. The standbys see no heartbeat either.
+            names = [node.name for node in self._quorum_driver.get_progress().quorum.members]
+            has_successor = any(self._probe.has_controller(name) for name in names if name != self._node_name)
+            if has_successor and not self._reachability.check_majority(names):
+                raise ResignationError("no majority of the grantors calls this leader")
 
     async def _sample_activity(self) -> None:
         while True:

@@ -1,7 +1,7 @@
 """Finds the members of the quorums that do not answer: the controllers, the ledger, the grantors and etcd.
 
 A quorum hides the loss of one member, so without this probe the first symptom would be the outage at the second loss.
-Standbys probe too, so that a new leader has current results. No decision depends on them.
+Standbys probe too, so that a new leader has current results.
 """
 
 import asyncio
@@ -38,6 +38,10 @@ class QuorumProbe:
 
     def list_unreachable_services(self) -> list[str]:
         return sorted(name for name, is_reachable in self._is_reachable.items() if not is_reachable)
+
+    def has_controller(self, node_name: str) -> bool:
+        """Return whether the controller on `node_name` answered its last probe."""
+        return self._is_reachable.get(f"controller on {node_name}", False)
 
     async def run_probes(self) -> None:
         view, connection = open_quorum_view(self._settings), None

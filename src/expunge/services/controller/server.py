@@ -16,7 +16,7 @@ from expunge.control.leader import MAX_COMMIT_SECONDS
 from expunge.errors import ExpungeError, NotLeaderError, RolledBackError, UnavailableError
 from expunge.services.controller.archive_client import RollbackSuspectedError
 from expunge.services.controller.archive_monitor import ArchiveVerifier, VerifyArchiveAccess
-from expunge.services.controller.leadership import Leadership
+from expunge.services.controller.leadership import Leadership, ResignationError
 from expunge.services.controller.quorum_driver import QuorumDriver
 from expunge.services.controller.quorum_probe import QuorumProbe
 from expunge.services.controller.rollback_guard import RollbackGuard
@@ -87,6 +87,10 @@ class Controller:
             except* RollbackSuspectedError as suspicions:
                 logger.warning("stepping down, because %s", suspicions.exceptions[0])
                 self._guard.suspects_rollback = True
+            except* ResignationError as errors:
+                logger.warning("standing by", extra={"reason": str(errors.exceptions[0])})
+                await self._resign()
+                await asyncio.sleep(TAKEOVER_SECONDS)  # Any other controller takes over first.
             except* (LeadershipLostError, UnavailableError) as errors:
                 logger.info("standing by", extra={"reason": str(errors.exceptions[0])})
             finally:
@@ -162,10 +166,13 @@ class Controller:
         (data,) = await self._store.read([IDENTITY_KEY])
         check_identity(self._identity, msgspec.json.decode(data or b"", type=formats.ClusterIdentity))
 
-    async def close(self) -> None:
+    async def _resign(self) -> None:
         if self._log is not None and (self._log.position.leader_id or b"").startswith(self._leader_prefix):
             with contextlib.suppress(UnavailableError, TimeoutError):
                 await asyncio.wait_for(self._log.resign(), RESIGN_TIMEOUT_SECONDS)
+
+    async def close(self) -> None:
+        await self._resign()
         await self._quorum_driver.close()
         await self._store.close()
 
