@@ -14,7 +14,7 @@ from expunge.cluster.temporary import EXPUNGE_COMMAND, TemporaryCluster
 from expunge.errors import InvalidInputError
 from tests.support.commands import get_json_output
 from tests.support.system import create_config, send_request
-from tests.support.waiting import WAIT_SECONDS
+from tests.support.waiting import WAIT_SECONDS, wait_until
 
 pytestmark = pytest.mark.xdist_group("id_spellings")
 
@@ -176,12 +176,19 @@ def test_access_request_leaves_an_audit_line_without_the_id(cluster):
     description = cluster.read_description()
     with cluster.create_client() as client:
         client.ingest(create_user_records("audited-a", "audited-a"))
+    (log_path,) = cluster.data_directory.glob("*/logs/gateway.log")
+
+    def read_audit_lines():
+        return [json.loads(line) for line in log_path.read_text().splitlines() if "exported the records" in line]
+
+    line_count = len(read_audit_lines())
     for user_id in ("audited-a", "audited-b", "audited-a"):
         send_request(
             description.gateway_urls[0], "POST", "/v1/user-exports", description.export_token, {"user_id": user_id}
         )
-    (log_path,) = cluster.data_directory.glob("*/logs/gateway.log")
-    lines = [json.loads(line) for line in log_path.read_text().splitlines() if "exported the records" in line][-3:]
+    # A thread writes the log, so a line may appear after the reply to its request.
+    wait_until(lambda: len(read_audit_lines()) >= line_count + 3)
+    lines = read_audit_lines()[line_count:]
     assert [(line["record_count"], line["token_scope"], line["client_address"]) for line in lines] == [
         (count, "export", "127.0.0.1") for count in (2, 0, 2)
     ]
