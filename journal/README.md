@@ -174,6 +174,7 @@ iteration, individual erasure and ingest job.
 - [A restarted process uses another version of the founding plug-in](bug-models-restarted-process-other-version.md)
 - [Behind nginx, erasures hang on a frozen node, and one client's 503s fail the others](bug-nginx-frozen-node-and-503.md)
 - [`Client.erase` of a data frame erased its column labels](bug-sdk-data-frame-erases-column-labels.md)
+- [A test reads the gateway's log before it is written](bug-tests-audit-line-race.md)
 - [Two tests of `erase` depended on a fallback for old gateways](bug-tests-fake-gateway-lacks-routes.md)
 - [A restore test fails when its erasure finishes early](bug-tests-restore-race.md)
 - [A wave after corrections deadlocks the trainers](bug-trainers-deadlock-after-corrections.md)

@@ -25,7 +25,7 @@ class Format:
 
 
 # The requests between processes. A process talks only to those of the same version.
-PROTOCOL_VERSION = 3
+PROTOCOL_VERSION = 4
 
 # The leader's state in the metadata store. A leader that finds an older version migrates every shard's objects.
 CONTROL_STATE_FORMAT = Format(3)
