@@ -152,6 +152,7 @@ iteration, individual erasure and ingest job.
 ## Open bugs
 
 - [An erasure over HTTP does not report records under a damaged spelling of its id](bug-ids-http-erasure-misses-damaged-spelling.md)
+- [`erase --file` can misread a number with an unknown label](bug-lists-labeled-number-is-misread.md)
 
 ## Fixed bugs
 

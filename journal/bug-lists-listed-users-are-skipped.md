@@ -31,6 +31,7 @@ padded title taken for the header of a position, and an empty first row that cho
 
 A list with a title, or one read by position, waits for a preview. If the records cannot be read, the list is still erased and the command exits
 with 1, unless the id column itself is in doubt. A title of the ids' own form, such as `2026` above numbers, is refused.
+So is `2026 GDPR requests` above four-digit ids if user 2026 exists, because `2811 by letter` is a request. The id in `Urgent: 28` is missed, as in `Week: 28`.
 A skipped id that has neither records nor the form of any other id is still taken for a title.
 
 ## Tests

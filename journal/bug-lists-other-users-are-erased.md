@@ -27,18 +27,20 @@ signs, and a label counted as one only if it was a known word or stood in a colu
   zero (`01`) has always meant a position, and the error now says so.
 - A row is a second header if it repeats the id's heading in any column, or any heading in the id column. Headings of another language are found
   by form (`data/id_forms.py`): the form of the ids moves to another column. That refusal is waived if the row's id is a stored or erased user.
-- A last row whose id equals the count of the others is refused if any cell can be a label, which is any text that no other row has. Elsewhere, and
-  for a sum, the label must precede the number and differ in form from its column, because small ids often equal their row index.
+- A last row whose id equals the count of the others is refused if any cell can be a label, which is any text that no other row has. A count
+  elsewhere, or a last id that is the sum, the only small number or the only number, needs a label whose form differs from its column's. Among other
+  small ids it must also precede the number, because those often equal their row index.
 
 More words for totals and headings were rejected: each earlier list of words missed the next sample. The first version of this fix failed
 2% of the generated lists, mostly on a repeated header that it exempted: directly below the first one, or with `--verbatim-ids`. Its forms were
-also too fine, and refused 1% of the ordinary lists, whose ids mixed `auth0|` and `google-oauth2|`.
+also too fine, and refused 1% of the ordinary lists, whose ids mixed `auth0|` and `google-oauth2|`. Lists written by hand then found what the
+generator lacked: inexact counts, and a second table with a title of its own.
 
 ## Cost
 
 A real last request of user 12 below 12 named requests is refused, as is user `0` below the heading `0`. Such an id goes into an argument.
 
-Some rows cannot be told from a request by any evidence: a total with an unknown label whose number is neither the count nor the sum, a bare
+Some rows cannot be told from a request by any evidence: a total with an unknown label whose number is larger than the list and is not the sum, a bare
 count as long as an id, and a second table without a header whose columns have the same forms. An unknown heading in the id column is erased
 as an id.
 

@@ -183,6 +183,14 @@ NO_HEADER = POSITION | {"no_header": True}
         (f"name,user_id\n{NAMED_REQUESTS}Number of requests,4\n", [], {}, "line 6 looks like a total"),
         (f"name,user_id\n{NAMED_REQUESTS}Samtals,4\n", [], {}, "line 6 looks like a total"),
         (f"name,user_id\n{NAMED_REQUESTS}Requests in May,4\nEva,9\n", [], {}, "line 6 looks like a total"),
+        (f"name,user_id\n{NAMED_REQUESTS}Rows,5\n", [], {}, "line 6 looks like a total"),
+        (f"name,user_id\n{NAMED_REQUESTS}Open requests,2\n", [], {}, "line 6 looks like a total"),
+        ("name,user_id\nAnn,u31\nBob,u7\nAll requests,500\n", [], {}, "line 4 looks like a total"),
+        ("user_id,name\n3,in all\n31,Ann\n7,Bob\n44,Cem\n", [], {}, "line 2 looks like a total"),
+        ("user_id,ticket\n28,501\nSecond list,\nNr,Konto\n502,29\n", [], {}, "line 4 may start a table"),
+        ("user_id,ticket\n28,501\nticket_2,user_2\n502,29\n", [], {}, "line 3 may start a table"),
+        ("28 29 30\nuser_id\n311\n", ["29"], {}, "line 1 is above the header"),
+        ("28 gdpr\nuser_id\n311\n", ["28"], {}, "line 1 is above the header"),
         ("u1\nuser_id,reason\nu4,gdpr\n", [], {}, "line 1 is above the header"),
         ("Ann Lee\nuser_id\nCy Ng\n", [], {}, "line 1 is above the header"),
         ("ann,\nuser_id,reason\n2907,gdpr\n", ["ann"], {}, "line 1 is above the header"),
@@ -231,6 +239,7 @@ def test_advice_of_a_refusal_erases_the_list(erase_list, text, options, expected
         ('user_id,note\n31,"Reply by post:\n12, High Street\nLeeds"\n47,by phone\n', {}),
         ("Requests of March 3, 2026\nNumber of requests,2\nuser_id,note\n31,\n47,gdpr\n", {}),
         ("Requests\nWeek:,12\nuser_id,note\n31,\n47,gdpr\n", {}),
+        ("Erasure requests\n12 March 2026\nuser_id\n31\n47\n", {}),
         ("31|gdpr\n47|gdpr\n", NO_HEADER),
         ("Kunde|Grund\n31|gdpr\n47|gdpr\n", POSITION),
         ("0,1\n31,5\n47,6\n", {"user_id_column": "0"}),
@@ -284,3 +293,12 @@ def test_invalid_id_in_a_later_chunk_erases_nobody(client, erase_list, id_type, 
     with pytest.raises(InvalidInputError, match=f"line {len(lines)}: an id of type {id_type}"):
         erase_list("\n".join(lines), name="list.txt")
     assert len(client.erased_ids) == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-lists-labeled-number-is-misread.md")
+@pytest.mark.parametrize(
+    "text", ["name,user_id\nAnn,28\nBob,311\nRequests this year,500\n", "Urgent: 28\nuser_id\n311\n"]
+)
+def test_labeled_number_is_read_correctly_or_refused(erase_list, text):
+    with contextlib.suppress(InvalidInputError):
+        assert erase_list(text, ["28", "311", "500"]) == {"28", "311"}

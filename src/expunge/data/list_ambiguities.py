@@ -61,10 +61,15 @@ def check_skipped_rows(rows: Sequence[Row], requests: Sequence[Row], id_index: i
 def _list_embedded_ids(cell: str, id_forms: set[str], id_lengths: set[int]) -> set[str]:
     """Return those of `cell`, its fields and its words that have one of `id_forms`."""
     parts = {cell.strip(), *(field for field in _DELIMITER.split(cell) if not field.startswith(" "))}
-    for index, word in enumerate(_WORD.findall(cell)):
+    words = _WORD.findall(cell)
+    is_number = [compute_form(word) == NUMBER_FORM for word in words]
+    for index, word in enumerate(words):
         # Titles are made of words and numbers, so those count only at the start of a cell.
-        if compute_form(word) == NUMBER_FORM:
-            is_candidate = index == 0 and len(word) in id_lengths
+        if is_number[index]:
+            is_day = len(word) <= 2 and is_number[:3] == [True, False, True]
+            is_candidate = all(is_number) or (
+                index == 0 and not is_day and (len(word) in id_lengths or len(words) == 2)
+            )
         else:
             is_candidate = index == 0 or bool(STRUCTURED_TEXT.search(word))
         if is_candidate:
@@ -76,16 +81,19 @@ def find_column_changes(requests: Sequence[Row], id_index: int) -> Iterator[Ambi
     """Yield an item for each row at which the form of the ids moves to another column, as in two joined tables."""
     ids = [row.cells[id_index].strip() for row in requests]
     id_forms = list(map(compute_coarse_form, ids))
-    for index in range(1, len(requests)):
-        previous_form = id_forms[index - 1]
-        if id_forms[index] == previous_form:
-            continue
+    # The second table's title may separate its header from the previous id.
+    changes = (
+        (index, form)
+        for index in range(1, len(requests))
+        for form in {id_forms[0], id_forms[index - 1]} - {id_forms[index]}
+    )
+    for index, previous_form in changes:
         message = (
             f"line {requests[index].line_number} may start a table with another column order; give each table as a"
             f" file of its own. {REQUEST_ADVICE}"
         )
         previous_cells, cells, *next_rows = (row.cells for row in requests[index - 1 : index + 2])
-        may_be_header = not STRUCTURED_TEXT.search("".join(cells))
+        may_be_header = all("@" not in cell and any(map(str.isalpha, cell)) for cell in cells if cell.strip())
         for column_index, cell in enumerate(cells):
             if column_index == id_index or not cell.strip():
                 continue

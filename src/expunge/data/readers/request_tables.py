@@ -3,6 +3,7 @@
 A total's label can be in any language, so a row is recognized by its structure too (journal/erasure-list-checks.md).
 """
 
+import math
 import re
 from collections.abc import Callable, Sequence
 
@@ -101,12 +102,8 @@ def _is_total(rows: Sequence[Row], row_index: int, id_index: int) -> bool:
     has_label = has_total_label or any(cell and not STRUCTURED_TEXT.search(cell) for cell in structured_cells)
     adjacent_ids = other_ids[max(row_index - 1, 0) : row_index + 1]
     continues_sequence = str(number - 1) in adjacent_ids or str(number + 1) in adjacent_ids
-    counts = (len(other_ids), len(set(other_ids)), row_index)
-    is_count = number in counts and number > 1 and not continues_sequence
-    is_aggregate = is_count or (is_last and (number in counts or (len(numbers) > 1 and number == sum(numbers))))
-    ends_sequence = [abs(item - number) for item in numbers[-2:]] in ([1], [2, 1])
-    is_final_count = is_last and number in counts and not ends_sequence
-    if is_aggregate and _has_possible_label(rows, row_index, id_index, is_final_count=is_final_count):
+    is_count = number in (len(other_ids), len(set(other_ids)), row_index) and number > 1 and not continues_sequence
+    if _is_labeled_count(rows, row_index, id_index, numbers, is_count=is_count):
         return True
     if structured_cells and not (has_empty_cell or has_label):
         return False  # The row has a ticket number or a date wherever the others do.
@@ -116,12 +113,22 @@ def _is_total(rows: Sequence[Row], row_index: int, id_index: int) -> bool:
     return sign_count >= _MIN_SIGN_COUNT and (is_last or is_count or has_total_label)
 
 
-def _has_possible_label(rows: Sequence[Row], row_index: int, id_index: int, *, is_final_count: bool) -> bool:
-    """Return whether a cell of the row, whose id equals a count or the sum of the others, may be a total's label.
+def _is_labeled_count(
+    rows: Sequence[Row], row_index: int, id_index: int, other_numbers: list[int], *, is_count: bool
+) -> bool:
+    """Return whether the row's id may count the others, and another of its cells may be the label.
 
-    With `is_final_count`, any words that no other row has may be one. Otherwise the equality is often a coincidence,
-    so a label must also precede the number, and differ in form from its column.
+    The likelier it is that the id is a small number by coincidence, the more the label must differ from its column.
     """
+    number, is_last = int(rows[row_index].cells[id_index].strip()), row_index == len(rows) - 1
+    is_only_small_number = number <= rows[-1].line_number and min(other_numbers, default=math.inf) > len(rows)
+    ends_sequence = [abs(item - number) for item in other_numbers[-2:]] in ([1], [2, 1])
+    # A count may include the header.
+    is_exact = is_count or number == row_index or (number == len(rows) and is_only_small_number)
+    is_final_count = is_last and is_exact and not ends_sequence
+    is_outlier = not other_numbers or is_only_small_number or (len(other_numbers) > 2 and number == sum(other_numbers))
+    if not (is_count or (is_last and (is_exact or is_outlier))):
+        return False
     other_rows = [row.cells for index, row in enumerate(rows) if index != row_index]
     # The rows with a small number may be subtotals with the same label.
     small_numbers = set(map(str, range(len(rows))))
@@ -132,6 +139,6 @@ def _has_possible_label(rows: Sequence[Row], row_index: int, id_index: int, *, i
             continue
         if is_final_count and not STRUCTURED_TEXT.search(cell):
             return True
-        if (is_final_count or index < id_index) and compute_form(cell) not in map(compute_form, column):
+        if (is_final_count or is_outlier or index < id_index) and compute_form(cell) not in map(compute_form, column):
             return True
     return False
