@@ -9,8 +9,8 @@ Ordering requirements:
    state. A caller therefore never sees a state that a new leader would lack (P1).
 3. One commit is in progress at a time, and no request is applied meanwhile.
 4. A commit watermark is written only after its commit has landed, and the machine learns of it only after the ledger
-   has confirmed it. Acknowledgments and sweeps wait for that, so a rollback of the metadata store cannot undo them
-   unnoticed (I4).
+   has confirmed it. Acknowledgments, sweeps and the replies to ingests and changes of ensembles wait for that, so a
+   rollback of the metadata store cannot undo them unnoticed (I4).
 5. The polls of predictors and grantors change nothing durable, and are answered from the last commit's state even while
    the next commit is in progress. A linearizable poll is the exception: it is a request like any other.
 6. The ledger archive receives only committed state. An acknowledgment waits for it for a bounded time, and a purge
@@ -30,7 +30,7 @@ from expunge.control.admission import ErasureAdmission
 from expunge.control.archive_writer import ArchiveWriter
 from expunge.control.events import Caller, ClockReading, Command, Event, LedgerCommand, SendReply
 from expunge.control.history import HistoryOffloader
-from expunge.control.machine import ControlMachine
+from expunge.control.machine import CommitWatermark, ControlMachine
 from expunge.control.polls import POLL_TYPES, answer_poll
 from expunge.errors import (
     CatalogChangedError,
@@ -77,6 +77,8 @@ class _PendingRequest:
     serving_poll: "_ServingPoll | None" = None
     # The reply is held until the committed version is served, so that the caller's next prediction reflects it.
     awaits_activation: bool = False
+    # The reply is held until the ledger knows the commit.
+    awaits_watermark: bool = False
     result: Any = None
     # Set on a trainer's poll once it has had nothing to report.
     idle_trainer_id: str | None = None
@@ -113,6 +115,8 @@ class Leader:
         self._held_polls: list[_PendingRequest] = []
         self._serving_polls: list[_ServingPoll] = []
         self._held_replies: deque[_HeldReply] = deque()
+        # Each has the number of the commit whose watermark it awaits.
+        self._unconfirmed_requests: deque[tuple[int, _PendingRequest]] = deque()
         # Whether a serving poll has arrived since the last Tick, and since the start of the last iteration.
         self._has_unanswered_poll = self._has_new_report = False
         self._has_committed = False
@@ -182,6 +186,7 @@ class Leader:
     def end_term(self) -> list[SendReply]:
         """Return a refusal for each unanswered request. The driver sends no more events."""
         requests = self._queued_requests + self._applied_requests + self._held_polls
+        requests += (request for _, request in self._unconfirmed_requests)
         callers = [request.caller for request in requests] + self.admission.list_callers()
         callers += [poll.caller for poll in self._serving_polls] + [held.reply.caller for held in self._held_replies]
         return [SendReply(caller, NotLeaderError("this controller has stopped leading")) for caller in callers]
@@ -207,7 +212,9 @@ class Leader:
             self._queue_request(_PendingRequest(caller, read_state, is_linearizable=True))
         else:
             changes_catalog = isinstance(request, CATALOG_REQUEST_TYPES)
-            self._queue_request(_PendingRequest(caller, apply_request, awaits_activation=changes_catalog))
+            pending = _PendingRequest(caller, apply_request, awaits_activation=changes_catalog)
+            pending.awaits_watermark = changes_catalog or isinstance(request, protocol.CommitBatch)
+            self._queue_request(pending)
 
     def _handle_serving_poll(self, poll: _ServingPoll) -> None:
         self.machine.record_serving_poll(poll.request, poll.arrival_time)
@@ -297,6 +304,8 @@ class Leader:
     def _finish_iteration(self, now: float) -> None:
         """Act on the machine's state, which now equals the committed one."""
         self.machine.handle_commit(self._commit_number, now)
+        if any(request.awaits_watermark for request in self._applied_requests):
+            self.machine.required_watermark = CommitWatermark(self._commit_number, self.machine.header.ledger_head)
         self._write_watermark()
         self._archive.start_writes(now)
         self._release_replies(now)
@@ -306,7 +315,12 @@ class Leader:
         self._answer_serving_polls(now)
 
     def _release_replies(self, now: float) -> None:
-        for request in self._applied_requests:
+        unconfirmed = self._unconfirmed_requests
+        unconfirmed += ((self._commit_number, item) for item in self._applied_requests if item.awaits_watermark)
+        requests = [request for request in self._applied_requests if not request.awaits_watermark]
+        while unconfirmed and unconfirmed[0][0] <= self.machine.commit_watermark:
+            requests.append(unconfirmed.popleft()[1])
+        for request in requests:
             if request.serving_poll is not None:
                 self._serving_polls.append(request.serving_poll)
             elif request.awaits_activation:

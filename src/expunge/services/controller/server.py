@@ -6,7 +6,7 @@ import logging
 import secrets
 import time
 from collections.abc import Awaitable
-from typing import Any
+from typing import Any, cast
 
 import msgspec
 
@@ -81,7 +81,8 @@ class Controller:
         while True:
             try:
                 await self._run_term()
-            except* RolledBackError:
+            except* RolledBackError as refusals:
+                self._refusal = cast(RolledBackError, refusals.exceptions[0])
                 logger.error("%s", self._refusal)
                 await asyncio.sleep(TAKEOVER_SECONDS)
             except* RollbackSuspectedError as suspicions:

@@ -1,0 +1,90 @@
+"""A rollback of the metadata is noticed after any confirmed change, and no leader reuses the ids of a lost history."""
+
+import pytest
+
+from expunge import protocol
+from expunge.control import events
+from expunge.control.skipped_attempts import MAX_SKIPPED_RANGE_COUNT
+from expunge.errors import NotLeaderError
+from expunge.formats import BatchObject
+from tests.control.test_leader import ScriptedDriver
+from tests.support.control import NODES, ControlDriver, create_reference
+from tests.support.system import SPECIFICATION
+
+
+def report_attempt_id(driver, attempt_id):
+    driver.run_iteration(protocol.PollSweep(NODES[0], NODES[0].name, last_attempt_id=attempt_id))
+
+
+def open_attempt(driver):
+    return driver.run_iteration(protocol.OpenIngest())[0].attempt_id
+
+
+def is_unread(driver, attempt_id):
+    driver.advance_time(2)
+    unread = driver.machine.purge.view.unread_data
+    return unread is not None and any(attempt_id in item for item in unread.list_attempt_ranges("disk"))
+
+
+def test_later_objects_stay_unread_while_ids_advance_and_leaders_change():
+    driver = ControlDriver()
+    issued_id = open_attempt(driver)
+    report_attempt_id(driver, issued_id)
+    assert driver.machine.unread_data is None
+    report_attempt_id(driver, issued_id + 2)
+    driver.replace_leader()
+    assert open_attempt(driver) == issued_id + 3
+    assert [is_unread(driver, issued_id + offset) for offset in range(4)] == [False, True, True, False]
+
+
+def test_disk_that_starts_late_after_a_rollback_without_an_archive_is_unread():
+    driver = ControlDriver()
+    driver.now = 1.8e9
+    driver.replace_leader()
+    issued_id, snapshot = open_attempt(driver), dict(driver.stored)
+    lost_id = open_attempt(driver)
+    driver.stored, driver.now = snapshot, driver.now + 10
+    driver.replace_leader()
+    new_id = open_attempt(driver)
+    assert [is_unread(driver, attempt_id) for attempt_id in (issued_id, lost_id, new_id)] == [False, True, False]
+
+
+def test_old_ranges_are_dropped_only_once_every_store_has_confirmed_a_sweep():
+    driver = ControlDriver()
+    first_id = open_attempt(driver) + 1
+    for offset in range(MAX_SKIPPED_RANGE_COUNT + 1):
+        report_attempt_id(driver, first_id + offset)
+    driver.replace_leader()
+    driver.advance_time(2)
+    driver.sweep_nodes(NODES[1:])
+    assert is_unread(driver, first_id)
+    driver.sweep_nodes()
+    assert not is_unread(driver, first_id) and is_unread(driver, first_id + 1)
+
+
+@pytest.mark.parametrize("is_watermark_written", [True, False])
+@pytest.mark.parametrize(
+    "change",
+    [
+        protocol.CommitBatch(1, BatchObject(create_reference("batches/1-batch"), 1, b""), bytes(2), False),
+        protocol.CreateEnsemble("second", SPECIFICATION, "1"),
+    ],
+    ids=["ingest", "ensemble"],
+)
+def test_change_is_confirmed_only_once_the_ledger_knows_its_commit(change, is_watermark_written):
+    driver = ScriptedDriver()
+    for request in (protocol.OpenIngest(), change):
+        driver.take_commands(events.SendReply)
+        for watermark in driver.take_commands(events.WriteWatermark):
+            driver.send_event(events.WatermarkWritten(watermark.commit_number))
+        driver.send_event(events.RequestReceived(request, "gateway"))
+        driver.send_event(events.Tick())
+        driver.finish_commit()
+    assert not driver.take_commands(events.SendReply)
+    (watermark,) = driver.take_commands(events.WriteWatermark)
+    assert watermark.commit_number == driver.commit_number
+    if is_watermark_written:
+        driver.send_event(events.WatermarkWritten(watermark.commit_number))
+        driver.send_event(events.Tick())
+    (reply,) = driver.take_commands(events.SendReply) + driver.leader.end_term()
+    assert isinstance(reply.result, NotLeaderError) != is_watermark_written

@@ -1,0 +1,41 @@
+"""Which unreferenced records a store keeps."""
+
+from expunge.formats import ObjectReference
+from expunge.protocol import ShardReferences, SkippedAttempts, UnreadData
+from tests.support.waiting import wait_until_async
+
+ALL_NODES = {0, 1, 2}
+
+
+async def put_objects(cluster, keys):
+    for key in keys:
+        await cluster.open_objects().put(key, b"records")
+    await wait_until_async(lambda: all(cluster.list_holders(key) == ALL_NODES for key in keys))
+
+
+async def test_records_from_before_the_start_stay_while_a_manifest_of_any_group_is_unreadable(cluster):
+    old_key, new_key = "shard-0/1-segment-0", "shard-0/6-segment-0"
+    await put_objects(cluster, [old_key])
+    await cluster.stop_nodes(*ALL_NODES)
+    shard = ShardReferences(4096, ObjectReference("shard-4096/5-manifest", 1, b""), None)
+    cluster.publish_view(last_attempt_id=5, shards=[shard])
+    await cluster.start_nodes(*ALL_NODES)
+    await put_objects(cluster, [new_key])
+    cluster.publish_view(last_attempt_id=6)
+    await wait_until_async(lambda: not cluster.list_holders(new_key))
+    assert cluster.list_holders(old_key) == ALL_NODES
+    await wait_until_async(lambda: all(poll.awaits_manifests for poll in cluster.last_polls.values()))
+    assert not any(map(cluster.has_confirmed, ALL_NODES))
+    await cluster.sweep(shards=[])
+    assert not cluster.list_holders(old_key) and not cluster.last_polls["node-0"].awaits_manifests
+
+
+async def test_records_of_skipped_attempts_stay_on_the_disks_that_no_restore_has_read(cluster):
+    kept_keys = ["batches/2-batch", "partial-batches/2-batch", "shard-0/3-segment-0"]
+    other_keys = ["shard-0/1-segment-0", "shard-0/3-checkpoint-0", "shard-0/4-segment-0"]
+    await put_objects(cluster, kept_keys + other_keys)
+    skipped = SkippedAttempts(2, 3, frozenset([cluster.last_polls["node-0"].disk_id]))
+    cluster.publish_view(last_attempt_id=4, unread_data=UnreadData(0, frozenset(), frozenset(), (skipped,)))
+    await wait_until_async(lambda: cluster.has_confirmed(0))
+    await wait_until_async(lambda: all(cluster.last_polls[name].has_unread_data for name in ("node-1", "node-2")))
+    assert list(map(cluster.list_holders, kept_keys + other_keys)) == [{1, 2}] * 3 + [set()] * 3
