@@ -26,7 +26,7 @@ from expunge.control.quorum import compute_majority_size
 from expunge.control.replicas import compute_quorum_size
 from expunge.control.start_rule import count_tolerated_absences
 from expunge.data.object_kinds import ObjectKind, get_object_kind
-from expunge.errors import DiskFullError, InvalidInputError, InvariantError, UnavailableError
+from expunge.errors import DiskFullError, InvalidInputError, InvariantError, RolledBackError, UnavailableError
 from expunge.formats import EPOCH_SHIFT, ClusterIdentity
 from expunge.protocol import GetLedgerHead
 from expunge.recovery.evidence import (
@@ -291,7 +291,7 @@ class Restoration:
             await log.read_state()
             old_state = OldState(config, log.state, commit_number)
             _ = old_state.ledger
-        except (InvariantError, msgspec.DecodeError) as error:
+        except (InvariantError, RolledBackError, msgspec.DecodeError) as error:
             logger.warning("ignoring the old control state: %s", error)
             return OldState(config, {}, commit_number)
         return old_state
