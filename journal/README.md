@@ -158,6 +158,12 @@ iteration, individual erasure and ingest job.
 
 - [A backup identifies purged users without the secrets](bug-backup-identifies-purged-users.md)
 - [An erasure started although part of its request was invalid](bug-erasure-starts-before-request-is-checked.md)
+- [A start or a restore ignored the absence of its ledger archive](bug-identity-absent-archive-ignored.md)
+- [A moved data directory, or an omitted `shard_count`, hid archived erasures](bug-identity-moved-directory-or-layout.md)
+- [A new node joined the cluster with another bucket prefix](bug-identity-new-node-other-prefix.md)
+- [A rehearsal on removed machines took over production's bucket prefix and archive](bug-identity-rehearsal-on-removed-machines.md)
+- [After two machine replacements, the third node was locked out of the bucket](bug-identity-replacements-lock-out-store.md)
+- [After two machine replacements, the ledger archive was not found or had split](bug-identity-replacements-lose-archive.md)
 - [A word for a missing record id lets one correction remove other records](bug-import-null-record-ids-supersede.md)
 - [Under retention, an import that passed its validation stops partway](bug-import-retention-refuses-after-validation.md)
 - [`import` skips record files without a word, and stores rows that are marked as removed](bug-import-skips-files-and-keeps-removed-rows.md)

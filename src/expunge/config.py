@@ -215,6 +215,8 @@ class BucketPrefix(Struct, frozen=True):
 
     name: str
     owner_locations: tuple[str, ...]
+    # See `Owner.adoption_id`.
+    adoption_id: str = ""
 
 
 class ClusterConfig(Section, frozen=True):

@@ -1,6 +1,7 @@
 """Which bucket prefix a deployment gets, and what its data directory stores of the S3 configuration."""
 
 import dataclasses
+import itertools
 import shutil
 import socket
 from contextlib import ExitStack
@@ -8,13 +9,21 @@ from contextlib import ExitStack
 import pytest
 
 from expunge.cluster.bucket_binding import BucketBinder
-from expunge.cluster.credentials import generate_secrets
-from expunge.cluster.deployment import resolve_local_deployment, store_deployment
+from expunge.cluster.credentials import generate_secrets, write_secrets
+from expunge.cluster.deployment import (
+    resolve_local_deployment,
+    resolve_node_deployment,
+    store_deployment,
+    write_quorum_file,
+)
 from expunge.cluster.ports import reserve_ports
-from expunge.config import PORTS_PER_NODE, ClusterConfig, NodeConfig
+from expunge.config import PORTS_PER_NODE, BucketPrefix, ClusterConfig, NodeConfig, Quorum
 from expunge.data.keys import compute_key_fingerprint
 from expunge.errors import InvalidInputError, UnavailableError
 from expunge.storage.bucket import Bucket
+from expunge.storage.bucket_owners import OwnerRecords
+from expunge.storage.object_backends import open_bucket
+from expunge.storage.owner import create_hosts_location
 from tests.support.commands import get_json_output, run_expunge
 from tests.support.garage import format_s3_config
 
@@ -37,10 +46,39 @@ def bind_prefix(mock_s3, nodes, tmp_path):
     def bind_directory(directory_name, names="abc", node_name=None, stored_names=None, is_restoring=False):
         (tmp_path / directory_name).mkdir(exist_ok=True)
         stored_cluster = create_cluster(stored_names) if stored_names else None
-        binder = BucketBinder(tmp_path / directory_name, create_cluster(names), SECRETS, node_name, stored_cluster)
+        cluster = create_cluster(names)
+        quorum = Quorum(0, cluster.list_founding_members())
+        binder = BucketBinder(tmp_path / directory_name, cluster, SECRETS, node_name, stored_cluster, quorum)
         return binder.bind_prefix(is_restoring).name
 
     return bind_directory
+
+
+@pytest.fixture
+def record_quorum(mock_s3, nodes):
+    """Return a function that updates an owner record as the leader does after a change of the quorum."""
+    generations = itertools.count(2)
+
+    def update_owner(prefix_name, names):
+        quorum = Quorum(next(generations), tuple(nodes[name] for name in names))
+        location = create_hosts_location(quorum, quorum.members)
+        OwnerRecords(mock_s3.config, SECRETS).update_owner(BucketPrefix(prefix_name, ()), location)
+        return quorum
+
+    return update_owner
+
+
+@pytest.fixture
+def write_node_config(mock_s3, nodes, tmp_path):
+    write_secrets(tmp_path / "secrets.json", SECRETS)
+
+    def write_config(names):
+        entries = ", ".join(f'{{name = "{name}", base_port = {nodes[name].base_port}}}' for name in names)
+        table = f'[cluster]\nnodes = [{entries}]\nsecrets_file = "secrets.json"\n'
+        (tmp_path / "nodes.toml").write_text(format_s3_config(mock_s3.config).replace("[cluster]\n", table))
+        return tmp_path / "nodes.toml"
+
+    return write_config
 
 
 @pytest.fixture
@@ -99,19 +137,41 @@ async def test_adoption_stops_the_previous_owner(deployment, mock_s3, tmp_path):
         resolve_local_deployment(tmp_path / "data").list_processes()
 
 
-def test_machines_are_added_and_replaced_one_at_a_time(bind_prefix):
+def test_machines_are_added_and_replaced_one_at_a_time(bind_prefix, record_quorum):
     name = bind_prefix("a", "abc", "a")
     assert bind_prefix("rehearsal-1", "def", "d", is_restoring=True) != name
     for names in ("abcd", "bcd", "bce"):
+        record_quorum(name, names)
         assert {bind_prefix(node_name, names, node_name) for node_name in reversed(names)} == {name}
 
 
-def test_prefix_outlives_all_of_its_first_machines(bind_prefix):
+def test_prefix_outlives_all_of_its_first_machines(bind_prefix, record_quorum):
     name = bind_prefix("a", "abc", "a")
     for names in ("bcd", "cde", "def"):
+        record_quorum(name, names)
         assert {bind_prefix(node_name, names, node_name) for node_name in reversed(names)} == {name}
     with pytest.raises(InvalidInputError, match="belongs to the cluster at"):
         bind_prefix("a", "abc", "a")
+
+
+async def test_running_store_follows_the_quorum(write_node_config, record_quorum, tmp_path):
+    deployment = resolve_node_deployment(tmp_path, write_node_config("abc"), "c")
+    bucket = open_bucket(deployment.list_processes()[0])
+    for names in ("bcd", "cde"):
+        write_quorum_file(deployment, record_quorum(deployment.bucket_prefix.name, names))
+    await bucket.write("key", memoryview(b"data"), lambda: None)
+    assert await bucket.list_keys() == ["key"]
+
+
+@pytest.mark.parametrize("is_restoring", [False, True])
+def test_empty_disks_at_most_of_the_addresses_need_an_adoption(bind_prefix, write_node_config, tmp_path, is_restoring):
+    name = bind_prefix("c", "abc", "c")
+    with pytest.raises(InvalidInputError, match=f"adopt-prefix {name}"):
+        bind_prefix("a", "abd", "a", is_restoring=is_restoring)
+    get_json_output("adopt-prefix", name, "--config", write_node_config("abd"), "--data-directory", tmp_path / "a")
+    assert bind_prefix("a", "abd", "a", is_restoring=is_restoring) == name
+    with pytest.raises(InvalidInputError, match="belongs to the cluster at"):
+        bind_prefix("c", "abc", "c")
 
 
 @pytest.mark.parametrize("node_name", [None, "a"])

@@ -9,7 +9,6 @@ import sys
 
 import pyarrow.parquet as pq
 
-from expunge.cluster.archive_location import TEMPORARY_ARCHIVE_NAME
 from expunge.cluster.temporary import TemporaryCluster
 from tests.cluster.test_restore import CRASHING_COMMAND
 from tests.support.commands import get_json_output
@@ -149,25 +148,23 @@ def test_disk_that_was_absent_keeps_its_records_until_a_restore_merges_them(tmp_
 
 
 def test_fork_of_the_ledger_is_merged_with_the_archive(start_cluster, tmp_path):
-    cluster = start_with_backup(start_cluster, tmp_path / "backup", node_count=1)
+    cluster = start_with_backup(start_cluster, tmp_path / "backup", NO_ARCHIVE_CONFIG, node_count=1)
     cluster.stop()
     for name in ("node-0", "metadata"):
         shutil.copytree(cluster.data_directory / name, tmp_path / name)
+    cluster.config_text = create_config()
     cluster.start()
     with cluster.create_client() as client:
         first = client.erase(["u0"], wait="purged")
     cluster.stop()
     for name in ("node-0", "metadata"):
         replace_directory(cluster.data_directory / name, tmp_path / name)
-    # A start reads the recorded archive even if it is disabled, so the fork needs an archive that is absent.
-    archive_directory = cluster.data_directory / TEMPORARY_ARCHIVE_NAME
-    archive_directory.rename(tmp_path / "archive")
+    # A start requires the recorded archive even if it is disabled, so the fork needs disks from before the archive.
     cluster.config_text = create_config(extra=NO_ARCHIVE_CONFIG)
     cluster.start()
     with cluster.create_client() as client:
         second = client.erase(["u1"], wait="purged")
     cluster.stop()
-    replace_directory(archive_directory, tmp_path / "archive")
 
     cluster.config_text = create_config()
     (tmp_path / "config.toml").write_text(cluster.config_text)

@@ -8,11 +8,12 @@ from expunge.errors import InvariantError, UnavailableError
 from expunge.formats import ErasureDetails, ErasureStatus, LedgerEntry, LedgerErasure, LedgerHead
 from expunge.storage import ledger_archive
 from expunge.storage.archive_files import open_archive_files
+from expunge.storage.archive_ownership import find_archive_by_location
 from expunge.storage.ledger import create_entry_item, get_entry_head
 from expunge.storage.ledger_archive import ArchiveLocation
-from expunge.storage.owner import Owner
+from expunge.storage.owner import ClusterLocation, Owner
 
-OWNER = Owner(("a:1", "b:1", "c:1"))
+OWNER = Owner(("a:1", "b:1", "c:1"), generation=1)
 BLOCK_SIZE = 10
 
 
@@ -57,8 +58,12 @@ async def write_archive(files, items):
     return archive
 
 
+async def reopen_archive(files):
+    return await find_archive_by_location(ArchiveLocation(files), ClusterLocation(OWNER))
+
+
 async def read_chain(files):
-    archive = await ArchiveLocation(files).find_archive(OWNER)
+    archive = await reopen_archive(files)
     return [item async for page in archive.iterate_intact_entries() for item in page][::-1]
 
 
@@ -68,13 +73,13 @@ async def test_archive_is_opened_from_its_last_block_and_compaction_keeps_its_co
     erasures = [ErasureDetails(ErasureStatus(f"erasure-{sequence}", sequence, 1, 0), []) for sequence in range(1, 13)]
     for details in erasures:
         await archive.put_erasures([details])
-    reopened = await ArchiveLocation(files).find_archive(OWNER)
+    reopened = await reopen_archive(files)
     assert (reopened.head, reopened.version) == (get_entry_head(items[-1]), len(items))
 
     await archive.write_watermark(1000)
     await archive.compact_block(0)
     files.calls.clear()
-    reopened = await ArchiveLocation(files).find_archive(OWNER)
+    reopened = await reopen_archive(files)
     assert (reopened.head, reopened.version) == (archive.head, 1000)
     assert [name for name, _ in files.calls] == ["list_names", "read_file", *["list_names"] * 4]
     for kind in ("entries", "erasures"):
@@ -87,12 +92,12 @@ async def test_archive_is_opened_from_its_last_block_and_compaction_keeps_its_co
 async def test_late_writes_of_a_deposed_leader_remove_nothing(files):
     items = create_chain(BLOCK_SIZE + 3)
     deposed_archive = await write_archive(files, items[:2])
-    archive = await ArchiveLocation(files).find_archive(OWNER)
+    archive = await reopen_archive(files)
     await archive.append_entries(items[2:], 50)
     await archive.write_watermark(60)
     await deposed_archive.append_entries(items[2:3], 3)
     await deposed_archive.write_watermark(4)
-    assert (await ArchiveLocation(files).find_archive(OWNER)).version == 60
+    assert (await reopen_archive(files)).version == 60
     assert await read_chain(files) == items
     with pytest.raises(InvariantError):
         await deposed_archive.append_entries(items[4:], 5)
@@ -105,15 +110,16 @@ async def test_new_generation_replaces_the_chain_only_when_it_is_complete(files)
     assert await read_chain(files) == old_items
     await successor.write_watermark(1)
     assert await read_chain(files) == new_items
-    assert (await ArchiveLocation(files).find_archive(OWNER)).version == 5
+    assert (await reopen_archive(files)).version == 5
 
 
 async def test_archive_follows_hosts_that_are_replaced_one_at_a_time(tmp_path):
     files = open_archive_files(str(tmp_path), "cluster")
     location, archive = ArchiveLocation(files), await write_archive(files, create_chain(1))
-    assert await location.find_archive(Owner(("x:1", "y:1", "z:1"))) is None
+    assert await find_archive_by_location(location, ClusterLocation(Owner(("x:1", "y:1", "z:1")))) is None
     for hosts in [("b:1", "c:1", "x:1"), ("c:1", "x:1", "y:1"), ("x:1", "y:1", "z:1")]:
-        assert (await location.find_archive(Owner(hosts), records_owner=True)).id == archive.id
+        assert (await find_archive_by_location(location, ClusterLocation(Owner(hosts)))).id == archive.id
+        await archive.write_owner(Owner(hosts, generation=1))
     copy_archive = await location.create_archive(OWNER)
     assert (copy_archive.id != archive.id, copy_archive.head) == (True, LedgerHead())
 

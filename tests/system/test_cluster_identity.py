@@ -1,30 +1,247 @@
-"""A machine whose configuration differs from the cluster's takes no part in it."""
+"""A cluster keeps its archive and its bucket prefix when its machines or its path change, and a copy gets neither."""
+
+import shutil
+import subprocess
+from contextlib import ExitStack
 
 import pytest
-from msgspec.structs import replace
 
-from expunge.cluster.deployment import resolve_local_deployment
-from expunge.errors import InvariantError
-from expunge.protocol import GetLedgerHead
-from expunge.services.leader_client import LeaderClient
-from expunge.transport.rpc import RpcPool
-from tests.support.system import create_config
-from tests.support.waiting import WAIT_SECONDS
+from expunge import Client
+from expunge.cluster.credentials import generate_secrets, write_secrets
+from expunge.cluster.ports import reserve_ports
+from expunge.cluster.process_group import ProcessGroup
+from expunge.cluster.temporary import EXPUNGE_COMMAND, TEMPORARY_ARCHIVE_NAME
+from expunge.errors import ExpungeError
+from tests.support.commands import get_json_output
+from tests.support.disks import create_canary, replace_directory
+from tests.support.system import SHARD_COUNT, create_config
+from tests.support.waiting import WAIT_SECONDS, wait_until
+from tests.system.test_ledger_archive_checks import purge_user_without_records
+from tests.system.test_ledger_archive_recovery import (
+    check_erased_users,
+    create_archive_config,
+    ingest_records,
+    list_problem_codes,
+    purge_user,
+)
+from tests.system.test_s3 import find_objects
 
 
-async def test_process_with_another_specification_model_version_or_key_cannot_call_the_leader(start_cluster):
-    settings = resolve_local_deployment(start_cluster(create_config(), node_count=1).data_directory).list_processes()[0]
-    config = settings.config
-    changed_settings = {
-        "specification": replace(settings, config=replace(config, ensemble=replace(config.ensemble, seed=1))),
-        "model_version": replace(settings, model_version="other"),
-        "key_fingerprint": replace(settings, secrets=replace(settings.secrets, tombstone_key="00" * 32)),
-    }
-    pool = RpcPool(settings.secrets.internal_token, None)
-    try:
-        assert (await LeaderClient(pool, settings).call(GetLedgerHead(), WAIT_SECONDS)).sequence == 0
-        for field, other_settings in changed_settings.items():
-            with pytest.raises(InvariantError, match=field):
-                await LeaderClient(pool, other_settings).call(GetLedgerHead(), WAIT_SECONDS)
-    finally:
-        await pool.close()
+class NodeSet:
+    """Runs `expunge node`, each with its own list of nodes. Only the node `client_name` has every role."""
+
+    def __init__(self, directory, resources):
+        self.directory = directory
+        self.cluster_keys = 'ledger_archive = "archive"\n'
+        self.client_name = "c"
+        self.ports = {name: reserve_ports(1, resources) for name in "abcdex"}
+        self.supervisors = {}
+        self._secrets = generate_secrets()
+        resources.callback(lambda: [supervisor.wait() for supervisor in self.supervisors.values()])
+        self._group = resources.enter_context(ProcessGroup())
+        write_secrets(directory / "secrets.json", self._secrets)
+
+    def launch_nodes(self, names, listed_names, *flags):
+        nodes = ", ".join(f'{{name = "{name}", base_port = {self.ports[name]}}}' for name in listed_names)
+        tables = f'[serving]\nlease_seconds = 1\n[cluster]\nnodes = [{nodes}]\nsecrets_file = "secrets.json"\n'
+        for name in names:
+            config_path = self.directory / f"{name}.toml"
+            config_path.write_text(create_config(extra=tables + self.cluster_keys))
+            (self.directory / name / "cluster.json").unlink(missing_ok=True)
+            arguments = ["--config", config_path, "--name", name, "--data-directory", self.directory / name, *flags]
+            arguments += [] if name == self.client_name else ["--roles", "store", "controller", "etcd"]
+            with (self.directory / f"{name}.log").open("wb") as log_file:
+                self.supervisors[name] = subprocess.Popen(
+                    [*EXPUNGE_COMMAND, "node", *arguments], stderr=log_file, process_group=self._group.id
+                )
+
+    def start_nodes(self, names, listed_names, *flags):
+        self.launch_nodes(names, listed_names, *flags)
+        wait_until(lambda: all(map(self.is_listening, names)), 400)
+
+    def is_listening(self, name):
+        assert self.supervisors[name].poll() is None, self.read_log(name)
+        return (self.directory / name / "cluster.json").exists()
+
+    def read_log(self, name):
+        return (self.directory / f"{name}.log").read_text()
+
+    def stop_nodes(self, names):
+        for name in names:
+            self.supervisors[name].terminate()
+        for name in names:
+            self.supervisors[name].wait(WAIT_SECONDS)
+
+    def wipe_nodes(self, names):
+        self.stop_nodes(names)
+        for name in names:
+            shutil.rmtree(self.directory / name)
+
+    def create_client(self):
+        url = f"http://127.0.0.1:{self.ports[self.client_name]}"
+        return Client([url], self._secrets.token, timeout_seconds=WAIT_SECONDS)
+
+    def run_command(self, *arguments):
+        return get_json_output(*arguments, "--data-directory", self.directory / self.client_name)
+
+    def replace_two_machines(self):
+        """Replace a and b by the steps of docs/quorum.md, which restart no node."""
+        for old_name, new_name, listed_names in (("a", "d", "bcd"), ("b", "e", "cde")):
+            self.start_nodes(new_name, listed_names)
+            with self.create_client() as client:
+                wait_until(lambda name=new_name: name in [node.name for node in client.get_status().nodes])
+            self.run_command("quorum", "add", new_name)
+            self.run_command("quorum", "remove", old_name)
+            self.wipe_nodes(old_name)
+            self.run_command("remove-node", old_name)
+
+
+@pytest.fixture
+def nodes(tmp_path):
+    with ExitStack() as resources:
+        yield NodeSet(tmp_path, resources)
+
+
+def count_suppressed_records(cluster, user_id):
+    with cluster.create_client() as client:
+        return client.ingest([create_canary(user_id)]).suppressed
+
+
+def list_prefixes(garage, text):
+    return {key.partition("/")[0] for key in find_objects(garage, text.encode())}
+
+
+def test_empty_disks_find_the_archive_after_two_replacements(nodes):
+    nodes.start_nodes("abc", "abc")
+    nodes.replace_two_machines()
+    purge_user_without_records(nodes, "u1")
+    nodes.wipe_nodes("cde")
+    # One shared address is too little to take the archive, and too much to ignore it.
+    nodes.launch_nodes("c", "abc")
+    assert nodes.supervisors["c"].wait(WAIT_SECONDS) == 1
+    assert "list them all in `nodes`" in nodes.read_log("c")
+    nodes.start_nodes("cde", "cde")
+    assert count_suppressed_records(nodes, "u1") == 1
+
+
+def test_rehearsal_on_two_replaced_machines_gets_its_own_prefix_and_archive(nodes, garage, tmp_path):
+    nodes.cluster_keys += garage.format_config().removeprefix("[cluster]\n")
+    record = create_canary("u1") | {"text": "originalrecord"}
+    nodes.start_nodes("abc", "abc")
+    nodes.replace_two_machines()
+    with nodes.create_client() as client:
+        client.ingest([record])
+        client.wait_until_settled(WAIT_SECONDS)
+    nodes.run_command("backup", "--output", tmp_path / "backup")
+    (original_prefix,) = list_prefixes(garage, record["text"])
+    nodes.stop_nodes("cde")
+
+    nodes.client_name = "x"
+    nodes.start_nodes("abx", "abx", "--restore")
+    nodes.run_command(
+        "restore", "--config", tmp_path / "x.toml", "--backup", tmp_path / "backup", "--allow-lost-ledger"
+    )
+    nodes.stop_nodes("abx")
+    nodes.start_nodes("abx", "abx")
+    with nodes.create_client() as client:
+        client.erase(["u1"])
+    wait_until(lambda: list((tmp_path / "archive").glob("*/*/*_entries_*/[!.]*")))
+    wait_until(lambda: list_prefixes(garage, record["text"]) <= {original_prefix})
+    nodes.stop_nodes("abx")
+
+    nodes.client_name = "c"
+    nodes.start_nodes("cde", "cde")
+    assert list_prefixes(garage, record["text"]) == {original_prefix}
+    assert count_suppressed_records(nodes, "u1") == 0
+
+
+@pytest.mark.parametrize("is_cluster_running", [True, False])
+def test_new_node_takes_the_bucket_prefix_of_the_cluster(nodes, garage, is_cluster_running):
+    nodes.cluster_keys += garage.format_config().removeprefix("[cluster]\n")
+    nodes.client_name = "d"
+    nodes.start_nodes("abc", "abc")
+    (owner_key,) = (key for key in find_objects(garage, b"locations") if "-owners/" in key)
+    if not is_cluster_running:
+        nodes.stop_nodes("abc")
+    nodes.launch_nodes("d", "cde")
+    if not is_cluster_running:
+        wait_until((nodes.directory / "d" / "specification.json").exists)
+        nodes.start_nodes("abc", "abc")
+    wait_until(lambda: nodes.is_listening("d"), 400)
+    with nodes.create_client() as client:
+        client.ingest([create_canary("u1") | {"text": "joinedrecord"}])
+    assert list_prefixes(garage, "joinedrecord") == {owner_key.rpartition("/")[2]}
+    assert [key for key in find_objects(garage, b"locations") if "-owners/" in key] == [owner_key]
+
+
+def test_new_node_with_another_archive_or_object_store_is_refused(nodes, garage):
+    nodes.start_nodes("abc", "abc")
+    cluster_keys, s3_keys = nodes.cluster_keys, garage.format_config().removeprefix("[cluster]\n")
+    for nodes.cluster_keys, setting in (("", "ledger_archive"), (cluster_keys + s3_keys, "object_store")):
+        nodes.launch_nodes("d", "abcd")
+        with nodes.create_client() as client:
+            wait_until(lambda: nodes.supervisors["d"].poll() or len(client.get_status().nodes) > 3)
+            assert len(client.get_status().nodes) == 3
+        assert f"copy [cluster] {setting}" in nodes.read_log("d") and "Traceback" not in nodes.read_log("d")
+    nodes.wipe_nodes("d")
+    nodes.cluster_keys = cluster_keys
+    nodes.start_nodes("d", "abcd")
+    with nodes.create_client() as client:
+        wait_until(lambda: len(client.get_status().nodes) == 4)
+
+
+def test_rollback_to_before_a_move_of_the_directory_keeps_the_later_erasures(start_cluster, tmp_path):
+    cluster = start_cluster(create_archive_config(tmp_path / "archive"), node_count=1)
+    ingest_records(cluster)
+    purge_user(cluster, "u0")
+    cluster.stop()
+    shutil.copytree(cluster.data_directory, tmp_path / "snapshot")
+    cluster.data_directory.rename(tmp_path / "cluster-1")
+    moved_cluster = start_cluster(cluster.config_text, node_count=1)
+    _, version = purge_user(moved_cluster, "u1")
+    moved_cluster.stop()
+    shutil.rmtree(moved_cluster.data_directory)
+    shutil.copytree(tmp_path / "snapshot", cluster.data_directory)
+    cluster.start()
+    check_erased_users(cluster, ["u0", "u1"], version)
+
+
+def test_snapshot_at_another_path_waits_for_its_default_archive(start_cluster, tmp_path):
+    cluster = start_cluster(create_config(), node_count=1)
+    purge_user_without_records(cluster, "u0")
+    cluster.stop()
+    ignored_names = shutil.ignore_patterns(TEMPORARY_ARCHIVE_NAME)
+    shutil.copytree(cluster.data_directory, tmp_path / "cluster-1", ignore=ignored_names)
+    cluster.start()
+    purge_user_without_records(cluster, "u1")
+    cluster.stop()
+    cluster.data_directory.rename(tmp_path / "unmounted")
+    snapshot = start_cluster(cluster.config_text, node_count=1)
+
+    def find_startup_outcome():
+        codes = list_problem_codes(snapshot)
+        return "refused" if "archive_unreadable" in codes else None if codes else "healthy"
+
+    assert wait_until(find_startup_outcome) == "refused"
+    snapshot.stop()
+    replace_directory(snapshot.data_directory / TEMPORARY_ARCHIVE_NAME, tmp_path / "unmounted" / TEMPORARY_ARCHIVE_NAME)
+    snapshot.start()
+    assert count_suppressed_records(snapshot, "u1") == 1
+
+
+def test_cluster_with_empty_disks_takes_the_shard_layout_from_the_archive(start_cluster, tmp_path):
+    write_secrets(tmp_path / "secrets.json", generate_secrets())
+    config_text = create_archive_config(tmp_path / "archive") + f'secrets_file = "{tmp_path / "secrets.json"}"\n'
+    cluster = start_cluster(config_text, node_count=1)
+    purge_user_without_records(cluster, "u1")
+    cluster.stop()
+    shutil.rmtree(cluster.data_directory)
+    cluster.config_text = config_text.replace(f"shard_count = {SHARD_COUNT}\n", "")
+    assert "shard_count" not in cluster.config_text
+    cluster.start()
+    assert count_suppressed_records(cluster, "u1") == 1
+    cluster.stop()
+    shutil.rmtree(cluster.data_directory)
+    cluster.config_text = config_text.replace(f"shard_count = {SHARD_COUNT}", "shard_count = 7")
+    with pytest.raises(ExpungeError, match=f"shard_count = {SHARD_COUNT}"):
+        cluster.start()

@@ -11,7 +11,16 @@ from expunge.cluster.files import create_private_directory
 from expunge.cluster.ports import is_listening
 from expunge.config import Config, ProcessSettings
 from expunge.errors import InvalidInputError, UnavailableError
-from expunge.storage.archive_search import create_archive_record, describe_id_rule_conflict, find_archives, get_id_rules
+from expunge.storage.archive_search import (
+    create_archive_record,
+    describe_id_rule_conflict,
+    describe_layout_conflict,
+    find_nonempty_archives,
+    get_id_rules,
+    get_shard_layout,
+)
+from expunge.storage.ledger_archive import IdRules, ShardLayout
+from expunge.storage.owner import read_cluster_location
 
 # A temporary cluster creates this in its data directory, so that it leaves nothing behind elsewhere.
 TEMPORARY_ARCHIVE_NAME = "temporary-ledger-archive"
@@ -45,20 +54,37 @@ def check_archive_location(settings: ProcessSettings, is_new_directory: bool) ->
 
 
 async def inherit_id_rules(settings: ProcessSettings, omitted_keys: Collection[str]) -> Config:
-    """Return the configuration of an empty data directory, with the id rules of the erasures in its archive.
+    """Return the configuration of an empty data directory, with the id rules and the shard layout of its archive.
 
-    A cluster that has lost every disk looks like a new one, and the defaults of a new one may be other rules.
+    A cluster that has lost every disk looks like a new one, and the defaults of a new one may be other values.
     """
     config, record = settings.config, create_archive_record(settings)
     # Any other node takes its omitted keys from the leader, and need not reach the archive.
     if settings.is_restoring or settings.node not in settings.get_initial_quorum().members:
         return config
-    search = await find_archives(settings, [])
-    is_type_omitted = "ensemble.user_id_type" in omitted_keys
-    if search.error and is_type_omitted and not settings.skips_archive_check:
-        raise UnavailableError(f"cannot read the id rules from the ledger archive: {search.error}")
-    if (archive := next((archive for archive in search.archives if archive.last_sequence), None)) is None:
+    cluster, is_type_omitted = read_cluster_location(settings), "ensemble.user_id_type" in omitted_keys
+    try:
+        candidates = await find_nonempty_archives(settings, lambda _, owner: cluster.compute_overlap(owner) > 0)
+    except UnavailableError as error:
+        if is_type_omitted and not settings.skips_archive_check:
+            message = f"cannot read the id rules from the ledger archive: {record.location}: {error}"
+            raise UnavailableError(message) from error
         return config
+    if not candidates:
+        return config
+    layout, archive = max(candidates, key=lambda candidate: cluster.compute_overlap(candidate[1].owner))
+    if not cluster.has_majority_of(archive.owner):
+        if settings.skips_archive_check:
+            return config
+        raise InvalidInputError(
+            f"the ledger archive {archive.id} at {record.location} has the erasures of a cluster at"
+            f" {', '.join(archive.owner.locations)}, and [cluster] nodes has only some of these addresses. If that is"
+            " this cluster, list them all in `nodes`, or restore a backup. Otherwise start once with"
+            " --skip-archive-check"
+        )
+    config = _fill_ensemble_keys(config, omitted_keys, layout)
+    if get_shard_layout(config) != layout:
+        raise InvalidInputError(describe_layout_conflict(layout, archive, record))
     if (id_rules := await archive.read_id_rules()) is None:
         if is_type_omitted:
             raise InvalidInputError(
@@ -67,11 +93,15 @@ async def inherit_id_rules(settings: ProcessSettings, omitted_keys: Collection[s
                 ' 0.1.0 founded, and "auto" since'
             )
         return config
-    omitted_rules = {name: value for name, value in asdict(id_rules).items() if f"ensemble.{name}" in omitted_keys}
-    config = replace(config, ensemble=replace(config.ensemble, **omitted_rules))
+    config = _fill_ensemble_keys(config, omitted_keys, id_rules)
     if get_id_rules(config) != id_rules:
         raise InvalidInputError(describe_id_rule_conflict(id_rules, record))
     return config
+
+
+def _fill_ensemble_keys(config: Config, omitted_keys: Collection[str], source: IdRules | ShardLayout) -> Config:
+    values = {name: value for name, value in asdict(source).items() if f"ensemble.{name}" in omitted_keys}
+    return replace(config, ensemble=replace(config.ensemble, **values))
 
 
 async def _has_running_peer(settings: ProcessSettings) -> bool:

@@ -1,27 +1,34 @@
 """Selects the bucket prefix of a deployment, before any of its processes starts.
 
-The owner records in the bucket decide. `bucket.json` in the data directory caches the decision, so that a node starts
-while the bucket is down, and it shows that a copied directory references the objects of another cluster.
+`bucket.json` in the data directory names the prefix, and its owner record in the bucket shows whether the directory is
+a copy. A node with an empty directory asks its peers. Without an answer, it takes a prefix only if `[cluster] nodes`
+has every recorded address, as after the loss of every disk, and `join_prefix` corrects that choice later.
 """
 
 import asyncio
 import itertools
 import logging
 import socket
-from collections.abc import Iterable, Mapping
+from collections.abc import Coroutine, Iterable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from secrets import token_hex
+from typing import Any, TypeVar
 
 import msgspec
+from msgspec.structs import replace
 
 from expunge.cluster.files import write_private_file
+from expunge.cluster.peer_storage import fetch_storage_reports
 from expunge.cluster.ports import is_listening
-from expunge.config import BucketPrefix, ClusterConfig, NodeConfig, Secrets
+from expunge.config import BucketPrefix, ClusterConfig, NodeConfig, Quorum, Secrets
 from expunge.errors import InvalidInputError, UnavailableError
-from expunge.storage.bucket_owners import OwnerRecords, find_owned_prefix
-from expunge.storage.owner import Owner, create_hosts_owner
+from expunge.storage.bucket_owners import OwnerRecords, is_prefix_owner
+from expunge.storage.owner import ClusterLocation, Owner, create_hosts_location, list_addresses
 
 logger = logging.getLogger(__name__)
+
+Result = TypeVar("Result")
 
 BINDING_FILE_NAME = "bucket.json"
 # A node whose cached prefix is usable waits only this long for the bucket.
@@ -46,23 +53,25 @@ class BucketBinder:
         secrets: Secrets,
         node_name: str | None,
         stored_cluster: ClusterConfig | None,
+        quorum: Quorum,
     ) -> None:
         if cluster.s3 is None:
             raise InvalidInputError("the cluster has no [cluster.s3]")
         self._data_directory = data_directory.resolve()
         self._cluster = cluster
+        self._secrets = secrets
         self._node_name = node_name
         self._stored_cluster = stored_cluster
         self._records = OwnerRecords(cluster.s3, secrets)
         self._short_timeout_records = OwnerRecords(cluster.s3, secrets, _CACHED_TIMEOUT_SECONDS)
         # Other machines reach the bucket too, and may use the same path.
-        directory_owner = Owner((f"{socket.gethostname()}:{self._data_directory}",))
-        self._owner = create_hosts_owner(cluster.nodes) if node_name else directory_owner
+        directory_location = ClusterLocation(Owner((f"{socket.gethostname()}:{self._data_directory}",)))
+        self._location = create_hosts_location(quorum, cluster.nodes) if node_name else directory_location
 
     def bind_prefix(self, is_restoring: bool) -> BucketPrefix:
         """Return the cluster's prefix, or raise InvalidInputError if the directory references another cluster's."""
         binding = self._read_binding()
-        is_cached = binding is not None and binding.prefix.owner_locations == self._owner.locations
+        is_cached = binding and (self._node_name or binding.prefix.owner_locations == self._location.owner.locations)
         try:
             owners = (self._short_timeout_records if is_cached else self._records).read_owners()
         except UnavailableError as error:
@@ -72,43 +81,69 @@ class BucketBinder:
             logger.warning("starting without the bucket: %s", error)
             return binding.prefix
 
-        owned_name = find_owned_prefix(owners, self._owner)
-        name = self._find_referenced_prefix(binding, owners) or owned_name
-        if name is not None and (other_owner := self._find_other_owner(name, owners, binding)):
-            if not is_restoring:
+        owned_name = self._records.find_prefix_by_location(owners, self._location)
+        name = self._find_referenced_prefix(binding, owners, owned_name)
+        other_owner = self._find_other_owner(name, owners, binding) if name else None
+        if name and not other_owner:
+            return self._claim_prefix(name, owners)
+        if (peer_name := self._fetch_peer_prefix(owners)) and (name in (None, peer_name) or is_restoring):
+            return self._claim_prefix(peer_name, owners)
+        if other_owner and not is_restoring:
+            raise InvalidInputError(
+                f"{self._data_directory} references the objects under the bucket prefix {name}, which belongs to"
+                f" the cluster at {', '.join(other_owner.locations)}. For a copy, `expunge restore --backup` uses"
+                f" a new prefix. If that cluster has moved here, run `expunge adopt-prefix {name}`"
+            )
+        return self._claim_prefix(owned_name or self._create_prefix_name(owners), owners)
+
+    def join_prefix(self, prefix: BucketPrefix) -> None:
+        """Replace the prefix that this node chose while no peer answered with the cluster's `prefix`."""
+        if binding := self._read_binding():
+            if self._records.has_objects(binding.prefix.name):
                 raise InvalidInputError(
-                    f"{self._data_directory} references the objects under the bucket prefix {name}, which belongs to"
-                    f" the cluster at {', '.join(other_owner.locations)}. For a copy, `expunge restore --backup` uses"
-                    f" a new prefix. If that cluster has moved here, run `expunge adopt-prefix {name}`"
+                    f"this node has objects under the bucket prefix {binding.prefix.name}, and the cluster uses"
+                    f" {prefix.name}: move those under `batches/` and `shard-*/` there, and delete the rest"
                 )
-            name = owned_name
-        if name is None:
-            name = self._create_prefix_name(owners)
-            for other_name, owner in owners.items():
-                logger.warning(
-                    "erasures in this cluster do not reach the bucket prefix %s of the cluster at %s. If that cluster"
-                    " is lost, delete the prefix",
-                    other_name,
-                    ", ".join(owner.locations),
-                )
-        if owners.get(name) != self._owner:
-            self._records.write_owner(name, self._owner)
-        return self._write_binding(name)
+            self._records.delete_owner(binding.prefix.name)
+        self._write_binding(prefix.name, prefix.adoption_id)
 
     def adopt_prefix(self, name: str) -> None:
         """Make this cluster the owner of the prefix `name`, in place of an empty prefix that it may own."""
         owners = self._records.read_owners()
         if name not in owners and name != self._records.legacy_prefix_name:
             raise InvalidInputError(f"the bucket has no prefix {name!r} for this tombstone_key, only {list(owners)}")
-        if (owned_name := find_owned_prefix(owners, self._owner)) is not None and owned_name != name:
+        if (owned_name := self._records.find_prefix_by_location(owners, self._location)) and owned_name != name:
             if self._records.has_objects(owned_name):
                 raise InvalidInputError(f"this cluster has objects under {owned_name}, which no purge would reach")
             self._records.delete_owner(owned_name)
-        self._records.write_owner(name, self._owner)
+        # The generation of an empty data directory is unknown. The first leader records it.
+        self._records.write_owner(name, Owner(self._location.owner.locations, adoption_id=token_hex(16)))
 
-    def _find_referenced_prefix(self, binding: StoredBinding | None, owners: Mapping[str, Owner]) -> str | None:
-        """Return the prefix that this directory or its peers already use, or None to follow the records."""
-        legacy_name, owned_name = self._records.legacy_prefix_name, find_owned_prefix(owners, self._owner)
+    def _claim_prefix(self, name: str, owners: Mapping[str, Owner]) -> BucketPrefix:
+        recorded = owners.get(name)
+        owner = replace(self._location.owner, adoption_id=recorded.adoption_id if recorded else "")
+        # On several machines, only the leader knows the current quorum.
+        if recorded is None or (self._node_name is None and recorded != owner):
+            self._records.write_owner(name, owner)
+        return self._write_binding(name, owner.adoption_id)
+
+    def _fetch_peer_prefix(self, owners: Mapping[str, Owner]) -> str | None:
+        """Return the name of the prefix that most of the running peers use and own."""
+        nodes = self._cluster.nodes if self._node_name else ()
+        names = [
+            prefix.name
+            for report in _run_coroutine(fetch_storage_reports(self._cluster, self._secrets, nodes))
+            if (prefix := report.bucket_prefix)
+            and prefix.name in owners
+            and is_prefix_owner(prefix, create_hosts_location(report.quorum, nodes), owners[prefix.name])
+        ]
+        return max(names, key=names.count, default=None)
+
+    def _find_referenced_prefix(
+        self, binding: StoredBinding | None, owners: Mapping[str, Owner], owned_name: str | None
+    ) -> str | None:
+        """Return the prefix that this directory already uses, or None to follow the peers or the records."""
+        legacy_name = self._records.legacy_prefix_name
         if owned_name == legacy_name:
             return legacy_name
         if binding is not None:
@@ -126,7 +161,7 @@ class BucketBinder:
         """Return the owner of the prefix `name`, unless that is this cluster."""
         owner = owners.get(name)
         if binding is not None:
-            previous_owner = Owner(binding.prefix.owner_locations)
+            previous_owner = Owner(binding.prefix.owner_locations, adoption_id=binding.prefix.adoption_id)
             if owner in (None, previous_owner) and self._is_renamed(binding):
                 return None
             owner = owner or previous_owner
@@ -134,8 +169,9 @@ class BucketBinder:
             # Release 0.1 recorded no path. Under `up`, a copy is detectable only by the running original's ports.
             nodes = self._stored_cluster.nodes
             if self._node_name or (nodes != self._cluster.nodes and _has_listening_store(nodes)):
-                owner = create_hosts_owner(nodes)
-        return None if owner is None or self._owner.is_successor_of(owner) else owner
+                owner = Owner(list_addresses(nodes))
+        prefix = binding.prefix if binding else BucketPrefix(name, ())
+        return None if owner is None or is_prefix_owner(prefix, self._location, owner) else owner
 
     def _is_renamed(self, binding: StoredBinding) -> bool:
         return (
@@ -146,7 +182,19 @@ class BucketBinder:
         )
 
     def _create_prefix_name(self, owners: Mapping[str, Owner]) -> str:
-        name = f"{self._records.legacy_prefix_name}-{self._owner.compute_id()}"
+        """Raises InvalidInputError if it is unclear whether an existing prefix is this cluster's."""
+        for name, owner in owners.items():
+            description = f"the bucket prefix {name} of the cluster at {', '.join(owner.locations)}"
+            if self._location.has_majority_of(owner):
+                raise InvalidInputError(
+                    f"[cluster] nodes has most, but not all, of the addresses that own {description}. If that is this"
+                    " cluster, first start a node that has its disk or, if none is left, run"
+                    f" `expunge adopt-prefix {name}`. For a copy, use other hosts or ports"
+                )
+            logger.warning(
+                "erasures in this cluster do not reach %s. If that cluster is lost, delete the prefix", description
+            )
+        name = f"{self._records.legacy_prefix_name}-{self._location.owner.compute_id()}"
         # A cluster that was created here and has since moved keeps the name.
         candidates = itertools.chain([name], (f"{name}-{number}" for number in itertools.count(2)))
         return next(candidate for candidate in candidates if candidate not in owners)
@@ -158,8 +206,8 @@ class BucketBinder:
         except (OSError, msgspec.DecodeError) as error:
             raise InvalidInputError(f"{path}: {error}") from error
 
-    def _write_binding(self, name: str) -> BucketPrefix:
-        prefix, directory = BucketPrefix(name, self._owner.locations), self._data_directory
+    def _write_binding(self, name: str, adoption_id: str) -> BucketPrefix:
+        prefix, directory = BucketPrefix(name, self._location.owner.locations, adoption_id), self._data_directory
         if directory.is_dir():  # `expunge restore --config` needs no data directory.
             binding = StoredBinding(prefix, socket.gethostname(), str(directory), directory.stat().st_ino)
             if binding != self._read_binding():
@@ -171,5 +219,9 @@ def _has_listening_store(nodes: Iterable[NodeConfig]) -> bool:
     async def probe_nodes() -> bool:
         return any(await asyncio.gather(*(is_listening(node, "store") for node in nodes)))
 
+    return _run_coroutine(probe_nodes())
+
+
+def _run_coroutine(coroutine: Coroutine[Any, Any, Result]) -> Result:
     with ThreadPoolExecutor(1) as executor:  # The caller's thread may already run an event loop.
-        return executor.submit(lambda: asyncio.run(probe_nodes())).result()
+        return executor.submit(asyncio.run, coroutine).result()

@@ -100,7 +100,9 @@ class Deployment:
 
         stored = read_stored_cluster(self.data_directory)
         stored_cluster = stored.config.cluster if stored else None
-        return BucketBinder(self.data_directory, self.config.cluster, self.secrets, self.node_name, stored_cluster)
+        return BucketBinder(
+            self.data_directory, self.config.cluster, self.secrets, self.node_name, stored_cluster, self.read_quorum()
+        )
 
     def inherit_specification(self, source: TrainingSpecification | None) -> "Deployment":
         """Return this deployment with `omitted_keys` from the `source` of an existing cluster, or of a new one."""

@@ -12,12 +12,14 @@ from pathlib import Path
 from typing import TYPE_CHECKING
 
 import msgspec
+from msgspec.structs import replace
 
 from expunge.client.description import DESCRIPTION_FILE_NAME, ClusterDescription, ProcessDescription
 from expunge.cluster.archive_location import check_archive_location, inherit_id_rules
 from expunge.cluster.deployment import Deployment, read_stored_cluster, store_deployment
 from expunge.cluster.files import write_private_file
 from expunge.cluster.founding import fetch_leader_specification, wait_for_cluster_specification
+from expunge.cluster.peer_storage import check_peer_archive, wait_for_cluster_storage
 from expunge.cluster.preparation import prepare_model
 from expunge.cluster.process_group import ProcessGroup
 from expunge.cluster.processes import SupervisedProcess
@@ -27,6 +29,7 @@ from expunge.cluster.supervisor_server import serve_supervisor_port
 from expunge.cluster.validation import check_machine
 from expunge.config import NodeConfig, ProcessSettings, Role
 from expunge.errors import ExpungeError, InvalidInputError
+from expunge.services.identity import describe_object_store
 
 if TYPE_CHECKING:
     from expunge.cluster.managed_etcd import ManagedEtcd
@@ -225,6 +228,7 @@ def run_deployment(deployment: Deployment, on_ready: Callable[[ClusterDescriptio
     resource.setrlimit(resource.RLIMIT_NOFILE, (max(soft_limit, open_file_limit), hard_limit))
     is_new_cluster = is_new_directory
     if deployment.node_name and is_new_cluster:
+        asyncio.run(check_peer_archive(processes[0]))
         # Without an answer, the node starts with the defaults of a new cluster, and restarts if they prove wrong.
         source = asyncio.run(fetch_leader_specification(deployment.list_processes()[0]))
         deployment, is_new_cluster = deployment.inherit_specification(source), source is None
@@ -244,8 +248,27 @@ def run_deployment(deployment: Deployment, on_ready: Callable[[ClusterDescriptio
         next_deployment = asyncio.run(_supervise_until_signal(next_deployment, on_ready))
 
 
+async def _join_object_store(deployment: Deployment) -> bool:
+    """Return whether this node has had to change to the cluster's bucket prefix, or raise InvalidInputError."""
+    settings = deployment.list_processes()[0]
+    report = await wait_for_cluster_storage(settings)
+    if report.object_store == describe_object_store(settings):
+        return False
+    prefix = report.bucket_prefix
+    if not prefix or report.object_store != describe_object_store(replace(settings, bucket_prefix=prefix)):
+        raise InvalidInputError(
+            f"the cluster's object store is {report.object_store}, and this node's is"
+            f" {describe_object_store(settings)}: copy [cluster] object_store and [cluster.s3] from another node. For"
+            " another object_store, also use an empty data directory"
+        )
+    await asyncio.to_thread(deployment.create_bucket_binder().join_prefix, prefix)
+    return True
+
+
 async def _find_inherited_deployment(deployment: Deployment) -> Deployment | None:
-    """Return `deployment` with its omitted keys from its peers, or None if that changes nothing."""
+    """Return `deployment` with its bucket prefix and omitted keys from its peers, or None if that changes nothing."""
+    if deployment.node_name and await _join_object_store(deployment):
+        return dataclasses.replace(deployment)  # Without the cached prefix.
     if deployment.node_name is None or deployment.is_restoring:
         return None
     specification = await wait_for_cluster_specification(deployment.list_processes()[0])
@@ -261,11 +284,17 @@ async def _supervise_until_signal(
     """Return None after a stop signal, or the deployment to run instead if the cluster has another specification."""
     supervisor = Supervisor(deployment)
     next_deployment: Deployment | None = None
+    refusal: ExpungeError | None = None
 
     async def follow_specification() -> None:
-        nonlocal next_deployment
-        if (inherited := await _find_inherited_deployment(deployment)) and not task.cancelling():
-            logger.info("restarting with the cluster's values for the keys that the configuration omits")
+        nonlocal next_deployment, refusal
+        try:
+            inherited = await _find_inherited_deployment(deployment)
+        except ExpungeError as error:
+            inherited, refusal = None, error
+        if (inherited or refusal) and not task.cancelling():
+            if inherited:
+                logger.info("restarting with the cluster's values for the keys that the configuration omits")
             next_deployment = inherited
             task.cancel()
 
@@ -291,6 +320,8 @@ async def _supervise_until_signal(
         follower = task_group.create_task(follow_specification())
         await asyncio.wait([task])
         follower.cancel()
+    if refusal:
+        raise refusal
     if not task.cancelled():
         task.result()
     return next_deployment

@@ -5,6 +5,7 @@ from contextlib import asynccontextmanager
 from typing import TYPE_CHECKING
 
 from expunge.cluster.deployment import Deployment
+from expunge.cluster.peer_storage import GetStorageReport, StorageReport, create_storage_report
 from expunge.cluster.quorum_keeper import QuorumKeeper
 from expunge.cluster.start_counters import ExchangeCounter, GetMemberState
 from expunge.config import NodeConfig
@@ -33,11 +34,17 @@ async def serve_supervisor_port(
         etcd = find_etcd(node)
         return SupervisorReport(keeper.quorum, etcd.wait_reason if etcd else None)
 
+    async def get_storage_report(request: GetStorageReport) -> StorageReport:
+        if deployment.node_name is None:
+            raise UnavailableError("no other node can join a cluster of `expunge up`")
+        return create_storage_report(deployment.list_processes(keeper.quorum)[0])
+
     server = RpcServer(
         deployment.secrets.list_accepted_values("internal_token"),
         deployment.config.cluster.tls,
         {
             ExchangeQuorum: exchange_quorum,
+            GetStorageReport: get_storage_report,
             DeclareDiskCurrent: keeper.declare_disk_current,
             ExchangeCounter: lambda request: get_etcd().counters.handle_exchange(request),
             GetMemberState: lambda _: get_etcd().read_member_state(),

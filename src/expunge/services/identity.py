@@ -16,6 +16,13 @@ def create_identity(settings: ProcessSettings) -> ClusterIdentity:
     return ClusterIdentity(settings.config.get_specification(), settings.model_version, key_fingerprint)
 
 
+def describe_object_store(settings: ProcessSettings) -> str:
+    """Return a name that is equal on all nodes with the same object store. It omits the endpoint, which has aliases."""
+    if (s3 := settings.config.cluster.s3) and settings.bucket_prefix:
+        return f"s3://{s3.bucket}/{s3.prefix}/{settings.bucket_prefix.name}"
+    return "replicated"
+
+
 def check_identity(node_identity: ClusterIdentity, cluster_identity: ClusterIdentity) -> None:
     if differences := [
         f"{name} is {value} on this node and {getattr(cluster_identity, name)} in the cluster"

@@ -4,23 +4,32 @@ The configuration alone cannot say where they are, because it may have been edit
 search therefore also reads the archive that the ledger has recorded, and follows the pointer that each move has left.
 """
 
+import contextlib
 import functools
-from collections.abc import Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
-from pathlib import Path
 
 from msgspec import msgpack
-from msgspec.structs import replace
+from msgspec.structs import asdict, astuple, replace
 
 from expunge.config import S3_CREDENTIAL_SOURCES, Config, ProcessSettings, S3Config
 from expunge.data.keys import compute_key_fingerprint
 from expunge.errors import UnavailableError
-from expunge.storage.archive_files import open_archive_files
-from expunge.storage.ledger_archive import ArchiveLocation, ArchiveRecord, IdRules, LedgerArchive
+from expunge.storage.archive_files import ArchiveFiles, open_archive_files
+from expunge.storage.archive_ownership import find_archive_by_location, find_split_archives, is_archive_owner
+from expunge.storage.ledger_archive import (
+    ArchiveLocation,
+    ArchiveRecord,
+    IdRules,
+    LayoutIndex,
+    LedgerArchive,
+    ShardLayout,
+)
 from expunge.storage.objects import compute_digest
-from expunge.storage.owner import create_directory_owner, create_hosts_owner
+from expunge.storage.owner import ClusterLocation, Owner, read_cluster_location
 
 NO_LOCATION = "none"
+ABSENT_ARCHIVE_MESSAGE = "this cluster's archive is not there; is the directory mounted?"
 _BUCKET_SCHEME = "s3://"
 # Each client has threads or connections, and a stalled mount never releases its threads.
 _open_shared_files = functools.cache(open_archive_files)
@@ -42,16 +51,11 @@ class ArchiveSearch:
 
 def create_archive_record(settings: ProcessSettings) -> ArchiveRecord:
     """Return the record of the configured archive, without a marker."""
-    cluster = settings.config.cluster
-    if settings.is_local_cluster:
-        owner = create_directory_owner(Path(settings.node_directory).parent)
-    else:
-        owner = create_hosts_owner(cluster.nodes)
+    cluster, owner = settings.config.cluster, read_cluster_location(settings).owner
     if isinstance(bucket := cluster.ledger_archive, S3Config):
         bucket = replace(bucket, access_key_id="", secret_access_key="")
         return ArchiveRecord(f"{_BUCKET_SCHEME}{bucket.bucket}/{bucket.prefix}", owner, bucket=bucket)
-    location = bucket or settings.default_ledger_archive or NO_LOCATION
-    return ArchiveRecord(location, owner, is_default=bucket is None and location != NO_LOCATION)
+    return ArchiveRecord(bucket or settings.default_ledger_archive or NO_LOCATION, owner)
 
 
 def is_same_location(record: ArchiveRecord, other: ArchiveRecord) -> bool:
@@ -59,26 +63,38 @@ def is_same_location(record: ArchiveRecord, other: ArchiveRecord) -> bool:
     return record.location == other.location
 
 
-def is_archive_required(settings: ProcessSettings, record: ArchiveRecord) -> bool:
-    """Return whether the absence of the archive of the ledger's `record` means that erasures may be lost."""
-    configured = create_archive_record(settings)
-    # A restore on other hosts or in another directory may be the replacement of a lost cluster.
-    is_relevant = settings.is_restoring or configured.owner.is_successor_of(record.owner)
-    if not is_relevant or record.location == NO_LOCATION:
-        return False
-    if record.marker:
-        return not record.is_default
-    # Release 0.2.0 wrote no marker, and left its record in place when the archive was disabled.
-    return is_same_location(record, configured) and not configured.is_default
+def get_shard_layout(config: Config) -> ShardLayout:
+    ensemble = config.ensemble
+    return ShardLayout(ensemble.shard_count, ensemble.seed, ensemble.placement, ensemble.id_block_size)
 
 
-def open_location(settings: ProcessSettings, record: ArchiveRecord) -> ArchiveLocation:
-    # Entries hold keyed hashes and shard indexes, so they apply only to a cluster with the same key and placement.
-    ensemble = settings.config.ensemble
+def open_location(
+    settings: ProcessSettings, record: ArchiveRecord, layout: ShardLayout | None = None
+) -> ArchiveLocation:
+    """Return the archives at `record.location` for `layout`, by default the configured one."""
+    name = _compute_directory_name(settings, layout or get_shard_layout(settings.config))
+    return ArchiveLocation(_open_files(settings, record, name))
+
+
+async def record_shard_layout(settings: ProcessSettings, record: ArchiveRecord) -> None:
+    """Let a cluster that knows only the tombstone key find the archives at `record.location`."""
+    layout = get_shard_layout(settings.config)
+    await _open_layout_index(settings, record).add_layout(_compute_directory_name(settings, layout), layout)
+
+
+def _open_layout_index(settings: ProcessSettings, record: ArchiveRecord) -> LayoutIndex:
+    return LayoutIndex(_open_files(settings, record, _compute_directory_name(settings, None)))
+
+
+def _compute_directory_name(settings: ProcessSettings, layout: ShardLayout | None) -> str:
     key_fingerprint = compute_key_fingerprint(bytes.fromhex(settings.secrets.tombstone_key))
-    identity = (key_fingerprint, ensemble.shard_count, ensemble.seed, ensemble.placement, ensemble.id_block_size)
+    identity = (key_fingerprint, *(astuple(layout) if layout else ()))
+    return f"ledger-{compute_digest(msgpack.encode(identity))[:8].hex()}"
+
+
+def _open_files(settings: ProcessSettings, record: ArchiveRecord, directory_name: str) -> ArchiveFiles:
     location = _find_bucket(settings, record) if record.location.startswith(_BUCKET_SCHEME) else record.location
-    return ArchiveLocation(_open_shared_files(location, f"ledger-{compute_digest(msgpack.encode(identity))[:8].hex()}"))
+    return _open_shared_files(location, directory_name)
 
 
 def _find_bucket(settings: ProcessSettings, record: ArchiveRecord) -> S3Config:
@@ -106,6 +122,31 @@ def describe_id_rule_conflict(archived_rules: IdRules, record: ArchiveRecord) ->
     )
 
 
+def describe_layout_conflict(layout: ShardLayout, archive: LedgerArchive, record: ArchiveRecord) -> str:
+    values = ", ".join(f"{name} = {value!r}" for name, value in asdict(layout).items())
+    return (
+        f"the erasures in the ledger archive {archive.id} at {record.location} apply only with [ensemble] {values}: set"
+        " these, and found the cluster in empty data directories. If they belong to another cluster, delete the"
+        f" directory {archive.id} and the file owners/{archive.id} there"
+    )
+
+
+async def find_nonempty_archives(
+    settings: ProcessSettings, is_selected: Callable[[ShardLayout, Owner], bool]
+) -> list[tuple[ShardLayout, LedgerArchive]]:
+    """Return the selected archives of the tombstone key in the configured location that have entries, of any layout."""
+    configured, results = create_archive_record(settings), []
+    if configured.location == NO_LOCATION:
+        return []
+    layouts = await _open_layout_index(settings, configured).read_layouts()
+    for layout in dict.fromkeys([get_shard_layout(settings.config), *layouts]):
+        location = open_location(settings, configured, layout)
+        for archive_id, owner in (await location.read_owners()).items():
+            if is_selected(layout, owner) and (archive := await location.open_archive(archive_id, owner)).last_sequence:
+                results.append((layout, archive))
+    return results
+
+
 async def find_archives(
     settings: ProcessSettings,
     records: Sequence[ArchiveRecord],
@@ -118,56 +159,114 @@ async def find_archives(
     If the archives have no entry, `first_version_limit` selects the original's, which no record names.
     The archives of `superseded_records`, which are older than one of `records`, are read if they still exist.
     """
-    configured, search = create_archive_record(settings), ArchiveSearch()
-    # Each element is an archive to read, whether it is this cluster's own, and whether its successor must exist.
-    pending, required_records = [], [record for record in records if is_archive_required(settings, record)]
+    finder = _ArchiveFinder(settings)
     for record in (*records, *superseded_records):
-        if configured.owner.is_successor_of(record.owner):
-            pending.append((replace(record, owner=configured.owner), True, record in records))
-        else:  # The original's archive is where it recorded it, or has been given the configured path.
-            pending += ((item, False, record in records) for item in (record, replace(configured, owner=record.owner)))
-    # A cluster that returns to an earlier location has a ledger that is later than the pointer there.
-    pending.append((configured, True, not records))
-    archives: dict[tuple[str, str], LedgerArchive] = {}
-    while pending:
-        record, is_own, requires_successor = pending.pop(0)
-        if record.location == NO_LOCATION:
-            continue
-        if is_own:
-            search.own_records.append(record)
-        archive = None
+        if record.location != NO_LOCATION:
+            await finder.add_recorded_archive(record, is_required=record in records)
+    if finder.configured.location != NO_LOCATION:
+        with finder.record_errors(finder.configured):
+            # A cluster that returns to an earlier location has a ledger that is later than the pointer there.
+            await finder.add_configured_archives(requires_successor=not records)
+            if first_version_limit is not None:
+                await finder.add_unrecorded_archives(first_version_limit)
+            await finder.check_other_layouts()
+    finder.search.archives.sort(key=lambda archive: archive.version, reverse=True)
+    return finder.search
+
+
+class _ArchiveFinder:
+    """The state of one call of `find_archives`."""
+
+    def __init__(self, settings: ProcessSettings) -> None:
+        self._settings = settings
+        self._cluster = read_cluster_location(settings)
+        self.configured = create_archive_record(settings)
+        self.search = ArchiveSearch()
+        # By location and archive id.
+        self._archives: dict[tuple[str, str], LedgerArchive] = {}
+
+    @contextlib.contextmanager
+    def record_errors(self, record: ArchiveRecord) -> Iterator[None]:
         try:
-            archive = await open_location(settings, record).find_archive(record.owner)
-            if archive is None or (record.location, archive.id) in archives:
-                continue
-            archive.is_own, archives[record.location, archive.id] = is_own, archive
-            if successor := await archive.read_successor():
-                # It is read next, so that a pointer from the recorded archive reaches it before any other does.
-                pending.insert(0, (successor, is_own, requires_successor))
-                if requires_successor:
-                    required_records.append(successor)
+            yield
         except UnavailableError as error:
-            if archive or record.location in {required.location for required in (configured, *required_records)}:
-                search.error = search.error or f"{record.location}: {error}"
-    search.archives = list(archives.values())
-    try:
-        for record in required_records:
-            await _check_presence(record, archives)
-        has_entry = any(archive.last_sequence for archive in search.archives)
-        if first_version_limit is not None and not has_entry and configured.location != NO_LOCATION:
-            others = await open_location(settings, configured).list_archives(first_version_limit)
-            search.archives += (archive for archive in others if (configured.location, archive.id) not in archives)
-    except UnavailableError as error:
-        search.error = search.error or str(error)
-    search.archives.sort(key=lambda archive: archive.version, reverse=True)
-    return search
+            self._record_error(f"{record.location}: {error}")
 
+    async def add_recorded_archive(self, record: ArchiveRecord, *, is_required: bool) -> None:
+        """An archive keeps its marker when its files are moved, so it may also be at the configured location."""
+        candidates, is_found = [record], False
+        if self.configured.location not in (NO_LOCATION, record.location):
+            candidates.append(replace(self.configured, owner=record.owner, marker=record.marker))
+        for candidate in candidates:
+            archive = None
+            with self.record_errors(candidate) if is_required else contextlib.suppress(UnavailableError):
+                archive = await open_location(self._settings, candidate).find_archive(candidate)
+            is_own = self._is_owner(archive.owner if archive else record.owner)
+            if is_own:
+                self.search.own_records.append(candidate)
+            if archive:
+                is_found = True
+                await self._add_archive(candidate, archive, is_own=is_own, requires_successor=is_required)
+        if is_required and not is_found:
+            self._record_error(f"{record.location}: {ABSENT_ARCHIVE_MESSAGE}")
 
-async def _check_presence(record: ArchiveRecord, archives: dict[tuple[str, str], LedgerArchive]) -> None:
-    """An archive keeps its marker when its files are moved, so it may be at any of the locations of `archives`."""
-    if record.location == NO_LOCATION:
-        raise UnavailableError("it ends where the cluster continued without an archive, so it may lack erasures")
-    for (location, _), archive in archives.items():
-        if await archive.has_marker(record.marker) if record.marker else location == record.location:
+    async def add_configured_archives(self, *, requires_successor: bool) -> None:
+        """Add the archives that were written at this cluster's location, unless a record has named its own."""
+        configured, cluster = self.configured, self._cluster
+        location = open_location(self._settings, configured)
+        named_archives = (item for (name, _), item in self._archives.items() if name == configured.location)
+        archive = next((item for item in named_archives if item.is_own), None)
+        if archive is None and (archive := await find_archive_by_location(location, cluster)):
+            await self._add_archive(configured, archive, is_own=True, requires_successor=requires_successor)
+        if archive and archive.owner.host_name == cluster.owner.host_name:
             return
-    raise UnavailableError(f"{record.location}: this cluster's archive is not there; is the directory mounted?")
+        # These are probably this cluster's. Their writers may still run elsewhere, so they are only read.
+        for archive_id, owner in (await location.read_owners()).items():
+            if cluster.has_majority_of(owner):
+                archive = await location.open_archive(archive_id, owner)
+                await self._add_archive(configured, archive, is_own=False, requires_successor=requires_successor)
+
+    async def add_unrecorded_archives(self, first_version_limit: int) -> None:
+        if not any(archive.last_sequence for archive in self.search.archives):
+            for archive in await open_location(self._settings, self.configured).list_archives(first_version_limit):
+                await self._add_archive(self.configured, archive, is_own=False, requires_successor=False)
+
+    async def check_other_layouts(self) -> None:
+        """The cluster, or its original, may have been founded again with another layout, and have erased since."""
+        clusters = [self._cluster, *(ClusterLocation(archive.owner) for archive in self._archives.values())]
+        own_layout = get_shard_layout(self._settings.config)
+        for layout, archive in await find_nonempty_archives(
+            self._settings,
+            lambda layout, owner: layout != own_layout and any(cluster.has_majority_of(owner) for cluster in clusters),
+        ):
+            self._record_error(describe_layout_conflict(layout, archive, self.configured))
+
+    def _is_owner(self, recorded: Owner) -> bool:
+        # In a restore, the record may come from a backup, which any copy can read.
+        if self._settings.is_restoring:
+            return self._cluster.has_majority_of(recorded)
+        return is_archive_owner(self._cluster, recorded)
+
+    async def _add_archive(
+        self, record: ArchiveRecord, archive: LedgerArchive, *, is_own: bool, requires_successor: bool
+    ) -> None:
+        """Add `archive`, which is at `record.location`, its other parts and its successors."""
+        if self._archives.setdefault((record.location, archive.id), archive) is not archive:
+            return
+        archive.is_own = is_own
+        self.search.archives.append(archive)
+        with self.record_errors(record):
+            id_rules = await archive.read_id_rules()
+            if archive.last_sequence and id_rules and id_rules != get_id_rules(self._settings.config):
+                self.search.archives.remove(archive)  # Its erasures would be reported as purged, and match nothing.
+                self._record_error(describe_id_rule_conflict(id_rules, record))
+            successor = await archive.read_successor()
+            if successor and successor.location != NO_LOCATION:
+                await self.add_recorded_archive(successor, is_required=requires_successor)
+            elif successor and requires_successor:
+                self._record_error("it ends where the cluster continued without an archive, so it may lack erasures")
+            for part in await find_split_archives(open_location(self._settings, record), archive):
+                await self._add_archive(record, part, is_own=is_own, requires_successor=requires_successor)
+
+    def _record_error(self, message: str) -> None:
+        self.search.error = self.search.error or message

@@ -14,8 +14,8 @@ import obstore
 from expunge.config import BucketPrefix, S3Config, Secrets
 from expunge.errors import NotFoundError, UnavailableError
 from expunge.storage import s3_client
-from expunge.storage.bucket_owners import OwnerRecords, find_owned_prefix
-from expunge.storage.owner import Owner
+from expunge.storage.bucket_owners import OwnerRecords
+from expunge.storage.owner import ClusterLocation, Owner
 from expunge.storage.s3_client import S3Error, create_store, translate_errors
 
 SAFETY_CHECK_INTERVAL_SECONDS = 10
@@ -40,8 +40,16 @@ def _compute_request_timeout(size: int) -> float:
 class Bucket:
     """Every method raises UnavailableError if the bucket does not answer."""
 
-    def __init__(self, config: S3Config, secrets: Secrets, prefix: BucketPrefix) -> None:
+    def __init__(
+        self,
+        config: S3Config,
+        secrets: Secrets,
+        prefix: BucketPrefix,
+        read_location: Callable[[], ClusterLocation] | None = None,
+    ) -> None:
+        """`read_location` is for a cluster that can move away from `prefix.owner_locations` while it runs."""
         self._prefix = prefix
+        self._read_location = read_location or (lambda: ClusterLocation(Owner(prefix.owner_locations)))
         self._owner_records = OwnerRecords(config, secrets)
         self._store = create_store(config, prefix.name)
         self._read_store = create_store(config, prefix.name, _DISABLED_TIMEOUT_SECONDS)
@@ -112,13 +120,7 @@ class Bucket:
                 self._safety_check_time = time.monotonic()
 
     async def _check_ownership(self) -> None:
-        """Raise UnavailableError if the owner records have changed since this node started."""
-        name, owners = self._prefix.name, await asyncio.to_thread(self._owner_records.read_owners)
-        owned_name = find_owned_prefix(owners, Owner(self._prefix.owner_locations))
-        if owned_name not in (None, name):
-            raise UnavailableError(f"S3: the cluster owns the prefix {owned_name}, not {name}; restart this node")
-        if owned_name is None and name in owners:
-            raise UnavailableError(f"S3: the prefix {name} now belongs to the cluster at {owners[name].locations}")
+        await asyncio.to_thread(lambda: self._owner_records.verify_owner(self._prefix, self._read_location()))
 
     async def _check_versioning(self) -> None:
         """Raise UnavailableError if a deleted object stays readable, because no purge could then be true (P8).

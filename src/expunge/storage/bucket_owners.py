@@ -13,11 +13,12 @@ from collections.abc import Mapping
 
 import msgspec
 import obstore
+from msgspec.structs import replace
 
-from expunge.config import S3Config, Secrets
+from expunge.config import BucketPrefix, S3Config, Secrets
 from expunge.data.keys import compute_key_fingerprint
 from expunge.errors import NotFoundError, UnavailableError
-from expunge.storage.owner import Owner
+from expunge.storage.owner import ClusterLocation, Owner
 from expunge.storage.s3_client import RETRY_TIMEOUT_SECONDS, create_store, translate_errors
 
 
@@ -42,6 +43,38 @@ class OwnerRecords:
                 raise UnavailableError(f"S3: {self._store.prefix}/{name} is not an owner record: {error}") from error
         return owners
 
+    def verify_owner(self, prefix: BucketPrefix, cluster: ClusterLocation) -> Owner | None:
+        """Return the record of `prefix`, if it has one, or raise UnavailableError unless `cluster` still owns it."""
+        owners = self.read_owners()
+        recorded, located_name = owners.get(prefix.name), self.find_prefix_by_location(owners, cluster)
+        if located_name not in (None, prefix.name) and (recorded is None or located_name == self.legacy_prefix_name):
+            raise UnavailableError(
+                f"S3: the cluster owns the prefix {located_name}, not {prefix.name}; restart this node"
+            )
+        if recorded and not is_prefix_owner(prefix, cluster, recorded):
+            raise UnavailableError(f"S3: the prefix {prefix.name} now belongs to the cluster at {recorded.locations}")
+        return recorded
+
+    def update_owner(self, prefix: BucketPrefix, cluster: ClusterLocation) -> None:
+        """Record the current location of `cluster`, or raise UnavailableError unless it still owns `prefix`."""
+        recorded = self.verify_owner(prefix, cluster)
+        if (owner := replace(cluster.owner, adoption_id=(recorded or prefix).adoption_id)) != recorded:
+            self.write_owner(prefix.name, owner)
+
+    def find_prefix_by_location(self, owners: Mapping[str, Owner], cluster: ClusterLocation) -> str | None:
+        """Return the name of the prefix whose recorded owner ran only at the addresses of `cluster`."""
+        quorum = ClusterLocation(cluster.owner)
+        return max(
+            (name for name, recorded in owners.items() if cluster.compute_overlap(recorded) == 1),
+            # `[cluster] nodes` may still list removed machines, on which a rehearsal has run since.
+            key=lambda name: (
+                quorum.compute_overlap(owners[name]),
+                name == self.legacy_prefix_name,
+                owners[name].generation > 0,
+            ),
+            default=None,
+        )
+
     def write_owner(self, prefix_name: str, owner: Owner) -> None:
         with translate_errors():
             obstore.put(self._store, prefix_name, msgspec.json.encode(owner))
@@ -55,8 +88,13 @@ class OwnerRecords:
             return any(obstore.list(create_store(self._config, prefix_name), chunk_size=1))
 
 
-def find_owned_prefix(owners: Mapping[str, Owner], owner: Owner) -> str | None:
-    """Return the name of the prefix of `owner`."""
-    names = sorted(name for name, recorded in owners.items() if owner.is_successor_of(recorded))
-    # A cluster can grow onto the hosts of a past rehearsal, whose record then matches too, but less closely.
-    return max(names, key=lambda name: len(set(owner.locations) & set(owners[name].locations)), default=None)
+def is_prefix_owner(prefix: BucketPrefix, cluster: ClusterLocation, recorded: Owner) -> bool:
+    """Return whether `cluster`, whose data directories name `prefix`, is its owner rather than a copy."""
+    overlap = cluster.compute_overlap(recorded)
+    if recorded.adoption_id != prefix.adoption_id:
+        return overlap == 1 and ClusterLocation(cluster.owner).compute_overlap(recorded) > 0
+    if recorded.generation:
+        # The leader updates the record only after the quorum has changed, and the bucket may be down then.
+        return cluster.has_majority_of(recorded) or cluster.owner.generation > recorded.generation
+    # No leader has written this record yet, so it may list any number of machines that have left.
+    return 2 * overlap >= 1 or round(overlap * len(recorded.locations)) > 1

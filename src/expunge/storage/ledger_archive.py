@@ -10,6 +10,9 @@ One location holds the archives of any number of clusters, and of their copies:
     CLUSTER/ID/changes/CHANGE_NUMBER                                  empty; see `HeaderRecord.change_number`
     CLUSTER/ID/GENERATION_entries_BLOCK/FIRST_LAST_DIGEST_VERSION     the entries with sequences FIRST to LAST
     CLUSTER/ID/GENERATION_erasures_BLOCK/DIGEST                       finished erasures
+    KEY/layouts/CLUSTER                                               the ShardLayout of those archives, as JSON
+
+CLUSTER is a hash of the tombstone key and the shard layout, and KEY one of the key alone.
 
 Invariants:
 - The name of an entry or erasure file determines its content, so a deposed leader that still writes cannot remove or
@@ -23,7 +26,7 @@ import asyncio
 import contextlib
 import itertools
 from collections.abc import AsyncIterator, Iterable, Sequence
-from typing import NamedTuple, TypeVar
+from typing import Literal, NamedTuple, TypeVar
 
 import msgspec
 from msgspec import msgpack
@@ -45,6 +48,7 @@ ARCHIVE_KEY = "archive"
 SEQUENCES_PER_BLOCK = 1000
 _FIRST_GENERATION = "000000"
 _OWNERS_DIRECTORY = "owners"
+_LAYOUTS_DIRECTORY = "layouts"
 _ID_RULES_NAME = "id-rules"
 _SUCCESSOR_NAME = "successor"
 _CONCURRENT_READ_COUNT = 16
@@ -58,11 +62,11 @@ class ArchiveRecord(Message, frozen=True):
     # A path, the URL of `bucket`, or "none".
     location: str
     owner: Owner
-    # The random name of a file in the archive. Another directory at the same path lacks it. Empty in release 0.2.0.
+    # The random name of a file in the archive, which identifies it wherever its cluster runs. Empty in release 0.2.0.
     marker: str = ""
     # Without its static keys.
     bucket: S3Config | None = None
-    # Nobody has promised to preserve the default location of `expunge up`: a new container has an empty one.
+    # Unused. It keeps the position of the next field in stored records.
     is_default: bool = False
     # The earlier archives in which no pointer to a later one could be written yet.
     predecessors: tuple["ArchiveRecord", ...] = ()
@@ -73,6 +77,15 @@ class IdRules(msgspec.Struct, frozen=True):
 
     user_id_type: IdType
     record_id_type: IdType
+
+
+class ShardLayout(msgspec.Struct, frozen=True):
+    """Entries hold shard indexes, so they apply only to a cluster with these values of `[ensemble]`."""
+
+    shard_count: int
+    seed: int
+    placement: Literal["hash", "id_block"]
+    id_block_size: int
 
 
 class ArchiveBlock(NamedTuple):
@@ -110,9 +123,10 @@ def get_block_index(sequence: int) -> int:
 class LedgerArchive:
     """One cluster's archive. Every method raises UnavailableError if it is unreachable."""
 
-    def __init__(self, files: ArchiveFiles, archive_id: str) -> None:
+    def __init__(self, files: ArchiveFiles, archive_id: str, owner: Owner) -> None:
         self._files = files
         self.id = archive_id
+        self.owner = owner
         # False for the archive of the cluster from which this one was copied.
         self.is_own = True
         self._watermark_lock = asyncio.Lock()
@@ -157,6 +171,10 @@ class LedgerArchive:
         self.change_number = max(map(int, filter(str.isdecimal, change_names)), default=None)
 
     # Identity
+
+    async def write_owner(self, owner: Owner) -> None:
+        await self._files.write_file(f"{_OWNERS_DIRECTORY}/{self.id}", msgspec.json.encode(owner))
+        self.owner = owner
 
     async def write_marker(self, marker: str) -> None:
         await self._files.write_file(f"{self.id}/markers/{marker}", b"")
@@ -316,7 +334,7 @@ class LedgerArchive:
 
         `branch_digest` identifies that chain, so that the files of an interrupted attempt cannot mix with another's.
         """
-        successor = LedgerArchive(self._files, self.id)
+        successor = LedgerArchive(self._files, self.id, self.owner)
         successor._generation = f"{int(self._generation.partition('-')[0]) + 1:06d}-{branch_digest[:8].hex()}"
         successor._watermark_names, successor.version = self._watermark_names, self.version
         return successor
@@ -399,45 +417,69 @@ class ArchiveLocation:
     def __init__(self, files: ArchiveFiles) -> None:
         self._files = files
 
-    async def find_archive(self, owner: Owner, *, records_owner: bool = False) -> LedgerArchive | None:
-        """Return the archive of `owner`. A writer also records `owner`, so that hosts can change one at a time."""
-        recorded_owners = {
-            archive_id: await _read_json(self._files, f"{_OWNERS_DIRECTORY}/{archive_id}", Owner)
-            for archive_id in sorted(await self._files.list_names(_OWNERS_DIRECTORY))
-        }
-        ids = [archive_id for archive_id, recorded in recorded_owners.items() if owner.is_successor_of(recorded)]
-        if not ids:
-            return None
-        archive_id = next((archive_id for archive_id in ids if recorded_owners[archive_id] == owner), ids[0])
-        archive = LedgerArchive(self._files, archive_id)
+    async def read_owners(self) -> dict[str, Owner]:
+        """Return the owners by archive id."""
+        archive_ids = sorted(await self._files.list_names(_OWNERS_DIRECTORY))
+        return {archive_id: await self._read_owner(archive_id) for archive_id in archive_ids}
+
+    async def open_archive(self, archive_id: str, owner: Owner) -> LedgerArchive:
+        archive = LedgerArchive(self._files, archive_id, owner)
         await archive.load_position()
-        if records_owner and recorded_owners[archive.id] != owner:
-            await self._write_owner(archive.id, owner)
         return archive
+
+    async def find_archive(self, record: ArchiveRecord) -> LedgerArchive | None:
+        """Return the archive that `record` names, whoever owns it now."""
+        owners = await self.read_owners()
+        if record.marker:
+            for archive_id in sorted(owners, key=lambda archive_id: owners[archive_id] != record.owner):
+                if await LedgerArchive(self._files, archive_id, owners[archive_id]).has_marker(record.marker):
+                    return await self.open_archive(archive_id, owners[archive_id])
+            return None
+        # Release 0.2.0 recorded only its addresses. An archive's id is derived from those at which it was created.
+        ranks = {
+            archive_id: (
+                archive_id.startswith(record.owner.compute_id()) + (locations == record.owner.locations),
+                len(set(locations).intersection(record.owner.locations)),
+            )
+            for archive_id, owner in owners.items()
+            if (locations := owner.get_legacy_locations())
+        }
+        best_id = max((name for name, rank in ranks.items() if any(rank)), key=ranks.__getitem__, default=None)
+        return await self.open_archive(best_id, owners[best_id]) if best_id else None
 
     async def list_archives(self, first_version_limit: int) -> list[LedgerArchive]:
         """Return the archives of any owner whose first version is below `first_version_limit`."""
-        archives = []
-        for archive_id in sorted(await self._files.list_names(_OWNERS_DIRECTORY)):
-            archive = LedgerArchive(self._files, archive_id)
-            await archive.load_position()
-            if await archive.read_first_version() < first_version_limit:
-                archives.append(archive)
-        return archives
+        archives = [await self.open_archive(*item) for item in (await self.read_owners()).items()]
+        return [archive for archive in archives if await archive.read_first_version() < first_version_limit]
 
     async def create_archive(self, owner: Owner) -> LedgerArchive:
         """Several controllers may call this at once, and get the same archive."""
-        existing_ids = await self._files.list_names(_OWNERS_DIRECTORY)
-        if archive := await self.find_archive(owner, records_owner=True):
-            return archive
+        owners = await self.read_owners()
         # A cluster that was created at these addresses keeps its id when it moves away from them.
-        owner_id = owner.compute_id()
-        archive = LedgerArchive(self._files, f"{owner_id}-{sum(name.startswith(owner_id) for name in existing_ids)}")
-        await self._files.create_directory(archive.id)
-        await archive.write_watermark(0)
-        await self._write_owner(archive.id, owner)
-        await archive.load_position()
-        return archive
+        candidate_ids = (f"{owner.compute_id()}-{index}" for index in itertools.count())
+        archive_id = next(archive_id for archive_id in candidate_ids if owners.get(archive_id, owner) == owner)
+        if archive_id not in owners:
+            archive = LedgerArchive(self._files, archive_id, owner)
+            await self._files.create_directory(archive_id)
+            await archive.write_watermark(0)
+            await archive.write_owner(owner)
+        return await self.open_archive(archive_id, owner)
 
-    async def _write_owner(self, archive_id: str, owner: Owner) -> None:
-        await self._files.write_file(f"{_OWNERS_DIRECTORY}/{archive_id}", msgspec.json.encode(owner))
+    async def _read_owner(self, archive_id: str) -> Owner:
+        return await _read_json(self._files, f"{_OWNERS_DIRECTORY}/{archive_id}", Owner)
+
+
+class LayoutIndex:
+    """The shard layouts for which a directory or bucket has archives of one tombstone key."""
+
+    def __init__(self, files: ArchiveFiles) -> None:
+        self._files = files
+
+    async def read_layouts(self) -> list[ShardLayout]:
+        names = sorted(await self._files.list_names(_LAYOUTS_DIRECTORY))
+        return [await _read_json(self._files, f"{_LAYOUTS_DIRECTORY}/{name}", ShardLayout) for name in names]
+
+    async def add_layout(self, name: str, layout: ShardLayout) -> None:
+        if name not in await self._files.list_names(_LAYOUTS_DIRECTORY):
+            await self._files.create_directory(_LAYOUTS_DIRECTORY)
+            await self._files.write_file(f"{_LAYOUTS_DIRECTORY}/{name}", msgspec.json.encode(layout))

@@ -1,9 +1,12 @@
 """Selects the object store that the configuration names."""
 
+import functools
+
 from expunge.config import ProcessSettings
 from expunge.errors import InvariantError
 from expunge.storage.bucket import Bucket
 from expunge.storage.objects import ObjectStore
+from expunge.storage.owner import read_cluster_location
 from expunge.storage.replicated import ReplicatedObjectStore
 from expunge.storage.s3 import S3ObjectStore
 from expunge.transport.rpc import RpcPool
@@ -15,7 +18,8 @@ def open_bucket(settings: ProcessSettings) -> Bucket | None:
         return None
     if settings.bucket_prefix is None:
         raise InvariantError("settings with [cluster.s3] need a bucket_prefix")
-    return Bucket(config, settings.secrets, settings.bucket_prefix)
+    read_location = None if settings.is_local_cluster else functools.partial(read_cluster_location, settings)
+    return Bucket(config, settings.secrets, settings.bucket_prefix, read_location)
 
 
 def open_object_store(settings: ProcessSettings, pool: RpcPool) -> ObjectStore:

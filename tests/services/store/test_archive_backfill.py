@@ -14,9 +14,9 @@ from expunge.services.controller.archive_client import backfill_archive, is_arch
 from expunge.services.controller.archive_monitor import scrub_block
 from expunge.storage.archive_files import open_archive_files
 from expunge.storage.ledger import get_entry_head
-from expunge.storage.ledger_archive import SEQUENCES_PER_BLOCK, ArchiveLocation
+from expunge.storage.ledger_archive import SEQUENCES_PER_BLOCK
 from expunge.storage.ledger_check import find_missing_entry
-from tests.storage.test_ledger_archive import OWNER, create_chain, read_chain, write_archive
+from tests.storage.test_ledger_archive import create_chain, read_chain, reopen_archive, write_archive
 from tests.support.recovery import create_evidence
 from tests.support.store_cluster import read_entries, run_store_cluster
 
@@ -83,7 +83,7 @@ async def test_comparison_and_plan_skip_gaps(tmp_path):
     entry_paths = sorted(tmp_path.glob("archive/*/*_entries_*/*"))
     for sequence in (1, 4, 6):
         entry_paths[sequence - 1].unlink()
-    archive = await ArchiveLocation(files).find_archive(OWNER)
+    archive = await reopen_archive(files)
     async with run_store_cluster(tmp_path / "nodes", 3) as cluster:
         await cluster.open_ledger().merge_items(items[:2])
         assert not await is_archive_on_chain(cluster.open_ledger(), archive, get_entry_head(items[1]))

@@ -12,21 +12,24 @@ from expunge.config import ProcessSettings
 from expunge.control import events
 from expunge.errors import ArchiveForkedError, UnavailableError
 from expunge.formats import EPOCH_SHIFT, LedgerHead
+from expunge.storage.archive_ownership import find_archive_by_location, is_archive_owner
 from expunge.storage.archive_search import (
+    ABSENT_ARCHIVE_MESSAGE,
     NO_LOCATION,
     ArchiveSearch,
     create_archive_record,
     describe_id_rule_conflict,
     find_archives,
     get_id_rules,
-    is_archive_required,
     is_same_location,
     open_location,
+    record_shard_layout,
 )
 from expunge.storage.commit_log import LeadershipLostError
 from expunge.storage.ledger import Ledger, create_entry_item, decode_entry, get_parent_head
 from expunge.storage.ledger_archive import ARCHIVE_KEY, ArchiveRecord, LedgerArchive
 from expunge.storage.ledger_protocol import LedgerItem, create_item
+from expunge.storage.owner import read_cluster_location
 
 logger = logging.getLogger(__name__)
 
@@ -66,7 +69,7 @@ class ArchiveClient:
     def __init__(self, settings: ProcessSettings, ledger: Ledger) -> None:
         self.settings = settings
         self.ledger = ledger
-        # Without a marker.
+        # Without a marker, and with the owner at the start of this process.
         self.configured_record = create_archive_record(settings)
         self.is_enabled = self.configured_record.location != NO_LOCATION
         # By location, why the last attempt to write a pointer into an earlier archive failed.
@@ -85,13 +88,15 @@ class ArchiveClient:
     async def open_archive(self) -> LedgerArchive:
         """Return the configured archive. It is created, unless the ledger's record says that it must exist."""
         configured, (record, _) = self.configured_record, await self.read_record()
-        location = open_location(self.settings, configured)
-        is_required = record and is_same_location(record, configured) and is_archive_required(self.settings, record)
-        if record and is_required and not self.settings.skips_archive_check:
-            archive = await location.find_archive(configured.owner)
-            if archive is None or (record.marker and not await archive.has_marker(record.marker)):
-                raise UnavailableError("this cluster's archive is not there; is the directory mounted?")
-        archive = await location.create_archive(configured.owner)
+        location, cluster = open_location(self.settings, configured), read_cluster_location(self.settings)
+        archive = None
+        if record and record.location != NO_LOCATION:
+            archive = await location.find_archive(record)
+            if archive is None and is_same_location(record, configured) and not self.settings.skips_archive_check:
+                raise UnavailableError(ABSENT_ARCHIVE_MESSAGE)
+        if archive is None or not is_archive_owner(cluster, archive.owner):
+            archive = await find_archive_by_location(location, cluster) or await location.create_archive(cluster.owner)
+        await record_shard_layout(self.settings, configured)
         id_rules, archived_rules = get_id_rules(self.settings.config), await archive.read_id_rules()
         if archived_rules != id_rules:
             if archived_rules and archive.last_sequence:
@@ -120,8 +125,12 @@ class ArchiveClient:
         Only a leader calls this, once `archive` has the whole chain. Returns the ledger's new record.
         """
         previous, rank = await self.read_record()
-        record = self.configured_record
+        cluster = read_cluster_location(self.settings)
+        record = replace(self.configured_record, owner=cluster.owner)
         if archive is not None:
+            record = replace(record, owner=replace(record.owner, legacy_locations=archive.owner.get_legacy_locations()))
+            if archive.owner != record.owner:
+                await archive.write_owner(record.owner)
             is_marked = previous and previous.marker and await archive.has_marker(previous.marker)
             record = replace(record, marker=previous.marker if previous and is_marked else secrets.token_hex(16))
             if not is_marked:
@@ -129,7 +138,7 @@ class ArchiveClient:
         successor = await archive.read_successor() if archive else None
         has_returned = successor is not None and not is_same_location(successor, record)
         # A copy of a cluster must leave no pointer in the archives of its original.
-        predecessors = [*previous.predecessors] if previous and record.owner.is_successor_of(previous.owner) else []
+        predecessors = [*previous.predecessors] if previous and is_archive_owner(cluster, previous.owner) else []
         if has_returned or (previous and not is_same_location(previous, record)):
             predecessors += (await self.find_archives()).own_records
         predecessors_by_location = {
@@ -149,11 +158,9 @@ class ArchiveClient:
     async def _write_pointer(self, predecessor: ArchiveRecord, record: ArchiveRecord) -> bool:
         """Return whether the archive of `predecessor` needs no more attempts. Failures go to `pointer_errors`."""
         try:
-            location = open_location(self.settings, predecessor)
-            # A start accepts an absent archive at the default location, so it must find a pointer there.
-            open_archive = location.create_archive if predecessor.is_default else location.find_archive
             # An absent archive may be unmounted. Until it is back, it misleads no start.
-            if archive := await open_archive(predecessor.owner):
+            archive = await open_location(self.settings, predecessor).find_archive(predecessor)
+            if archive and is_archive_owner(read_cluster_location(self.settings), archive.owner):
                 await archive.write_successor(record)
             return archive is not None
         except UnavailableError as error:

@@ -28,6 +28,7 @@ from expunge.storage.ledger_archive import (
     LedgerArchive,
     get_block_index,
 )
+from expunge.storage.owner import read_cluster_location
 from expunge.storage.quorum_view import open_quorum_view
 from expunge.transport.rpc import RpcPool
 
@@ -36,6 +37,8 @@ logger = logging.getLogger(__name__)
 CHECK_INTERVAL_SECONDS = 5
 RETRY_INTERVAL_SECONDS = 1
 OPEN_POLL_SECONDS = 0.05
+# Below the shortest `lease_seconds`, for which a change of the quorum waits after it has taken effect.
+OWNER_POLL_SECONDS = 0.4
 # Longer than the timeout of a stalled mount or bucket, so that the member reports it.
 MEMBER_TIMEOUT_SECONDS = 30
 # The pause after a block is verified bounds the rates of requests and of bytes.
@@ -187,6 +190,7 @@ class ArchiveMonitor:
         async with asyncio.TaskGroup() as task_group:
             task_group.create_task(self._complete_move())
             if self._client.is_enabled:
+                task_group.create_task(self._update_owner())
                 task_group.create_task(self._verify_members())
                 task_group.create_task(self._maintain_blocks())
 
@@ -202,10 +206,23 @@ class ArchiveMonitor:
             if not is_recorded or self._session.record.predecessors:
                 archive = await self._wait_for_archive() if self._client.is_enabled else None
                 with contextlib.suppress(UnavailableError):
-                    if archive:  # Another directory at the same path must not be recorded as the archive.
-                        await archive.check_marker(self._session.record.marker)
-                    self._session.record, is_recorded = await self._client.record_archive(archive), True
+                    await self._record_archive(archive)
+                    is_recorded = True
             await asyncio.sleep(MIN_SCRUB_PAUSE_SECONDS if is_recorded else RETRY_INTERVAL_SECONDS)
+
+    async def _update_owner(self) -> None:
+        """Record each change of the quorum in the archive, so that empty disks at the new addresses find it."""
+        while True:
+            await asyncio.sleep(OWNER_POLL_SECONDS)
+            archive = await self._wait_for_archive()
+            if self._session.record.owner.generation != read_cluster_location(self._settings).owner.generation:
+                with contextlib.suppress(UnavailableError):
+                    await self._record_archive(archive)
+
+    async def _record_archive(self, archive: LedgerArchive | None) -> None:
+        if archive:  # Another directory at the same path must not be recorded as the archive.
+            await archive.check_marker(self._session.record.marker)
+        self._session.record = await self._client.record_archive(archive)
 
     # Members
 

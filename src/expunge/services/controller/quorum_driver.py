@@ -18,6 +18,7 @@ from expunge.control.machine import ControlMachine
 from expunge.control.quorum import advance_change, find_ledger_blocker, is_change_applied, plan_request
 from expunge.errors import ExpungeError, UnavailableError
 from expunge.protocol import ChangeQuorum, QuorumProgress, Reply, Request
+from expunge.services.controller.prefix_owner import maintain_prefix_owner
 from expunge.storage.ledger_protocol import GetLedgerReport
 from expunge.storage.metadata import MetadataStore
 from expunge.storage.quorum_view import QUORUM_KEY, ExchangeQuorum, SupervisorReport, open_quorum_view
@@ -35,6 +36,7 @@ IDLE_INTERVAL_SECONDS = 5
 
 class QuorumDriver:
     def __init__(self, settings: ProcessSettings, store: MetadataStore) -> None:
+        self._settings = settings
         self._cluster = settings.config.cluster
         self._store = store
         self._view = open_quorum_view(settings)
@@ -66,6 +68,13 @@ class QuorumDriver:
 
     async def run_steps(self, machine: ControlMachine, announce_quorum: Callable[[Quorum], Awaitable[None]]) -> None:
         """Run for one term. `announce_quorum` passes a record to `machine`, which sends it to the grantors."""
+        async with asyncio.TaskGroup() as task_group:
+            task_group.create_task(maintain_prefix_owner(self._settings, self._view))
+            await self._repeat_steps(machine, announce_quorum)
+
+    async def _repeat_steps(
+        self, machine: ControlMachine, announce_quorum: Callable[[Quorum], Awaitable[None]]
+    ) -> None:
         while True:
             self._has_work.clear()
             try:
