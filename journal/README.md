@@ -164,10 +164,15 @@ iteration, individual erasure and ingest job.
 - [A rehearsal on removed machines took over production's bucket prefix and archive](bug-identity-rehearsal-on-removed-machines.md)
 - [After two machine replacements, the third node was locked out of the bucket](bug-identity-replacements-lock-out-store.md)
 - [After two machine replacements, the ledger archive was not found or had split](bug-identity-replacements-lose-archive.md)
+- [A byte order mark in a cell merges several users' rows](bug-import-byte-order-mark-merges-rows.md)
+- [`import` ignores a partition above a plain subdirectory](bug-import-ignores-partition-above-subdirectory.md)
 - [A word for a missing record id lets one correction remove other records](bug-import-null-record-ids-supersede.md)
+- [A repeated column name in a Parquet file ends in a traceback](bug-import-repeated-parquet-column.md)
 - [Under retention, an import that passed its validation stops partway](bug-import-retention-refuses-after-validation.md)
+- [`import` skips a dangling symbolic link without a word](bug-import-skips-dangling-link.md)
 - [`import` skips record files without a word, and stores rows that are marked as removed](bug-import-skips-files-and-keeps-removed-rows.md)
 - [Arrow ingest drops later streams and unknown columns](bug-ingest-arrow-drops-streams-and-columns.md)
+- [A binary UUID is stored as text, so its erasure removes nothing](bug-ingest-binary-uuid-stored-as-text.md)
 - [Repeated values exhaust the memory of `import` and of a gateway](bug-ingest-dictionaries-exhaust-memory.md)
 - [A date of only digits is read as 1978 or 1799, and retention removes its record](bug-ingest-misreads-numeric-dates.md)
 - [Ingest refuses values that data frames and common tools write](bug-ingest-refuses-ordinary-values.md)

@@ -31,7 +31,8 @@ stream with a damaged header.
 
 ## Cost
 
-None is known. A body with more than 65,536 lone surrogates can still be refused. The tests use stand-ins for the types of pandas and Polars.
+None is known. A body with more than 65,536 lone surrogates can still be refused. The tests use stand-ins for the types of pandas and Polars;
+the libraries themselves were tried once, against the decoders.
 
 ## Tests
 

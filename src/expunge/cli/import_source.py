@@ -4,7 +4,7 @@ The first pass must find those rows, because a refused request would leave a par
 original of an undated correction only in its cluster and in the same request, so this module also looks in all files.
 """
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 from functools import partial
 from pathlib import Path
 
@@ -37,11 +37,12 @@ class ImportSource:
     def __init__(
         self,
         client: Client,
-        paths: Sequence[Path],
+        paths: dict[Path, Path],
         ensemble: EnsembleConfig,
         mapping: RecordMapping,
         keeps_undated: bool,
     ) -> None:
+        # File -> the argument under which it was found.
         self.paths = paths
         self.ensemble = ensemble
         self._client = client
@@ -57,7 +58,9 @@ class ImportSource:
 
     def read_blocks(self, path: Path) -> Iterator[RecordBlock]:
         check_rows = partial(self._check_rows, path)
-        return read_blocks(path, self.ensemble, self._mapping, refuses_future_dates=True, check_rows=check_rows)
+        return read_blocks(
+            path, self.ensemble, self._mapping, root=self.paths[path], refuses_future_dates=True, check_rows=check_rows
+        )
 
     def check_corrections(self, path: Path, records: pa.Table) -> None:
         """Ask the cluster for the originals of the undated corrections among `records`, which are from `path`."""

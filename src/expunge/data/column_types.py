@@ -32,15 +32,29 @@ def decode_column(column: pa.Array, *, holds_ids: bool = False) -> pa.Array:
         return _format_uuids(column.storage)
     if column.type not in (*BINARY_TYPES, UUID_BYTES_TYPE):
         return column
-    column = column.cast(pa.large_binary())
+    has_uuid_type, column = column.type == UUID_BYTES_TYPE, column.cast(pa.large_binary())
     try:
         # Impala and old versions of Hive write strings without Parquet's UTF8 annotation.
-        return column.cast(pa.large_string())
+        texts = column.cast(pa.large_string())
     except pa.ArrowInvalid:
         if not holds_ids:
             raise
-    _check_uuid_layout(column.drop_null().cast(UUID_BYTES_TYPE))
+        _check_uuid_layout(column.drop_null().cast(UUID_BYTES_TYPE))
+        return _format_uuids(column)
+    if not (holds_ids and _has_uuid_layout(column)):
+        return texts
+    if not has_uuid_type:
+        raise UuidLayoutError("holds values of 16 bytes that are both text and UUIDs; export the ids as strings")
     return _format_uuids(column)
+
+
+def _has_uuid_layout(column: pa.Array) -> bool:
+    """The bytes of a few UUIDs are valid UTF-8. No ASCII text has the layout."""
+    try:
+        _check_uuid_layout(column.drop_null().cast(UUID_BYTES_TYPE))
+    except (pa.ArrowInvalid, UuidLayoutError):
+        return False
+    return bool(column.null_count < len(column))
 
 
 def decode_dictionary(column: pa.Array) -> pa.Array:

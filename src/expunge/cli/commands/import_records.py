@@ -83,12 +83,13 @@ def run_import_records(
         Print the result as JSON.
     """
     mapping = file_options or FileOptions()
-    file_states = {path: get_file_state(path) for argument in files for path in list_record_files(argument)}
+    paths = {path: argument for argument in files for path in list_record_files(argument)}
+    file_states = {path: get_file_state(path) for path in paths}
     if rejects_file and rejects_file.exists() and any(map(rejects_file.samefile, file_states)):
         raise InvalidInputError(f"--rejects-file {rejects_file} is also an input file")
     skipped_files = tuple(str(path) for argument in files for path in list_skipped_files(argument))
     with open_client(connection) as client, create_progress() as progress:
-        source = ImportSource(client, list(file_states), client.get_specification().ensemble, mapping, keep_undated)
+        source = ImportSource(client, paths, client.get_specification().ensemble, mapping, keep_undated)
 
         def validate_source() -> ImportResult:
             result = ImportResult(is_dry_run=dry_run, skipped_files=skipped_files)

@@ -1,5 +1,6 @@
 """The directories that Spark and Hive write: part files, marker files, and columns in the names of directories."""
 
+from collections.abc import Iterator
 from pathlib import Path
 from urllib.parse import unquote
 
@@ -25,6 +26,8 @@ def list_record_files(path: Path) -> list[Path]:
         if any((path / "_temporary").rglob("part-*")):
             raise InvalidInputError(f"{path}: {_UNFINISHED_REASON}")
         files = [file for file in _list_directory(path) if not _is_skipped(file, path)]
+        if link := next((file for file in files if not file.exists()), None):
+            raise InvalidInputError(f"{link}: the target of the symbolic link does not exist")
     else:
         # Spark writes an empty part file for a task without rows.
         is_empty_part = path.name.startswith("part-") and path.stat().st_size == 0
@@ -46,12 +49,13 @@ def list_skipped_files(path: Path) -> list[Path]:
     return [file for file in files if file.name != "_SUCCESS" and file.suffix != ".crc"]
 
 
-def _list_directory(directory: Path) -> list[Path]:
-    """Return all files under `directory` that are not empty."""
-    import pyarrow.dataset  # It takes about 0.1 s to import.
-
-    names = pyarrow.dataset.dataset(directory, schema=pyarrow.schema([]), ignore_prefixes=[]).files
-    return [file for file in sorted(map(Path, names)) if file.stat().st_size]
+def _list_directory(directory: Path) -> Iterator[Path]:
+    """Yield in order the dangling symbolic links under `directory`, and all files that are not empty."""
+    for path in sorted(directory.iterdir()):
+        if path.is_dir():
+            yield from _list_directory(path)
+        elif not path.exists() or path.stat().st_size:
+            yield path
 
 
 def _is_marker(file: Path) -> bool:
@@ -71,15 +75,17 @@ def _check_not_in_table(directories: set[Path], argument: Path) -> None:
             raise InvalidInputError(f"{argument}: {root} is {TABLE_REASON}")
 
 
-def read_partition_values(path: Path) -> dict[str, str | None]:
-    """Return the columns that the `name=value` directories directly above the file `path` stand for.
+def read_partition_values(path: Path, root: Path) -> dict[str, str | None]:
+    """Return the columns that the `name=value` directories above the file `path` stand for.
 
+    Any other directory ends the search, unless it is below `root`, the argument under which `path` was found.
     The values stay strings. `pyarrow.dataset` would infer their types, and read `user_id=007` as 7.
     """
     values: dict[str, str | None] = {}
     for directory in path.absolute().parents:
         name, separator, value = directory.name.partition("=")
-        if not separator:
+        if separator:
+            values.setdefault(unquote(name), None if value == _NULL_PARTITION else unquote(value))
+        elif root.absolute() not in directory.parents:
             break
-        values.setdefault(unquote(name), None if value == _NULL_PARTITION else unquote(value))
     return values

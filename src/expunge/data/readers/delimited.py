@@ -178,6 +178,9 @@ def _parse_block(layout: _Layout, data: bytes, rows: NDArray[np.int64], first_li
         row_texts = row_texts.filter(is_complete)
     used_names = list({f"f{index}" for indexes in layout.columns.values() for index in indexes})
     content = row_texts.buffers()[2][: np.diff(offsets)[is_complete].sum()]
+    if content[:3].to_pybytes() == codecs.BOM_UTF8:
+        # Arrow would remove it, unlike `scan_rows`, and take a following quote for the start of a quoted field.
+        content = pa.py_buffer(b"\n" + content.to_pybytes())
     has_escapes = layout.mapping.backslash_escapes
     table = pyarrow.csv.read_csv(
         _escape_unquoted_backslashes(content, layout.header.delimiter) if has_escapes else content,

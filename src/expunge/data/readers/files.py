@@ -53,7 +53,7 @@ _TOTAL_REASON = "the row looks like a spreadsheet's total; delete it"
 def read_records(path: Path, ensemble: EnsembleConfig, mapping: RecordMapping | None = None) -> Iterator[pa.Table]:
     """Yield the records of the file or directory `path` in order. The first invalid row raises InvalidInputError."""
     for file_path in list_record_files(path):
-        for block in read_blocks(file_path, ensemble, mapping or RecordMapping()):
+        for block in read_blocks(file_path, ensemble, mapping or RecordMapping(), root=path):
             if block.rejected_rows:
                 raise InvalidInputError(f"{file_path}: {block.describe_rejection(block.rejected_rows[0])}")
             if len(block.records):
@@ -65,6 +65,7 @@ def read_blocks(
     ensemble: EnsembleConfig,
     mapping: RecordMapping,
     *,
+    root: Path | None = None,
     refuses_future_dates: bool = False,
     check_rows: RowCheck = lambda records: {},
 ) -> Iterator[RecordBlock]:
@@ -73,7 +74,7 @@ def read_blocks(
     labels = LabelConverter(mapping)
     try:
         file_format = mapping.format or get_file_format(path)
-        partition_values = read_partition_values(path)
+        partition_values = read_partition_values(path, root or path)
         finder = ColumnFinder(
             ensemble, mapping, has_positions=file_format != "jsonl", partition_names=list(partition_values)
         )

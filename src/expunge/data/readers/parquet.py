@@ -48,6 +48,8 @@ def split_parquet_file(path: Path, finder: ColumnFinder) -> Iterator[BlockParser
         column_indexes = finder.find_columns(names)
         columns = {field: [names[index] for index in indexes] for field, indexes in column_indexes.items()}
         layout = _Layout(columns, list_ignored_columns(names, column_indexes))
+        if repeated_names := [name for name in layout.list_names() if names.count(name) > 1]:
+            raise InvalidInputError(f"several columns are named {repeated_names[0]}; rename all but one")
         position = 1
         for group_index in range(file.num_row_groups):
             group = file.metadata.row_group(group_index)
