@@ -21,7 +21,13 @@ from expunge.cluster.resource_limits import count_usable_cpus
 from expunge.cluster.validation import check_plaintext_hosts
 from expunge.errors import InvalidInputError
 from expunge.format_versions import PROTOCOL_VERSION
-from expunge.services.worker.protocol import ENROLLMENT_PATH, Enrollment, EnrollmentRequest, check_worker_protocol
+from expunge.services.worker.protocol import (
+    ENROLLMENT_PATH,
+    Enrollment,
+    EnrollmentHeader,
+    EnrollmentRequest,
+    check_worker_protocol,
+)
 
 MAX_PROCESS_COUNT = 1024
 
@@ -66,7 +72,6 @@ def run_worker(
         port = _select_port(host, port)
     request = EnrollmentRequest(PROTOCOL_VERSION, has_trainers=slots > 0, predictor_host=host if predictors else None)
     enrollment = asyncio.run(_fetch_enrollment(address, request, connection.timeout_seconds))
-    check_worker_protocol(enrollment.protocol_version, PROTOCOL_VERSION)
     if request.predictor_host and not enrollment.predictor_certificate:
         check_plaintext_hosts(enrollment.config.cluster, [request.predictor_host])
     # The numerical libraries read these variables when they are imported.
@@ -112,8 +117,8 @@ async def _fetch_enrollment(address: ClusterAddress, request: EnrollmentRequest,
     session = HttpSession(address.token, address.ca_file)
     try:
         gateways = Gateways(session, parse_urls(address.gateway_urls, "gateway_urls"), timeout_seconds)
-        return decode_reply(
-            await gateways.call(HttpRequest("POST", ENROLLMENT_PATH, msgspec.json.encode(request))), Enrollment
-        )
+        reply = await gateways.call(HttpRequest("POST", ENROLLMENT_PATH, msgspec.json.encode(request)))
+        check_worker_protocol(decode_reply(reply, EnrollmentHeader).protocol_version, PROTOCOL_VERSION)
+        return decode_reply(reply, Enrollment)
     finally:
         await session.close()

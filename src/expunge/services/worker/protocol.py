@@ -26,8 +26,13 @@ class EnrollmentRequest(Struct, frozen=True):
     predictor_host: Annotated[str, Meta(pattern=r"^[A-Za-z0-9._:-]{1,253}$")] | None = None
 
 
-class Enrollment(Struct, frozen=True, kw_only=True):
+class EnrollmentHeader(Struct, frozen=True, kw_only=True):
+    """The part of an enrollment that every release can decode."""
+
     protocol_version: int
+
+
+class Enrollment(EnrollmentHeader, frozen=True, kw_only=True):
     # Of the `cluster` section, only `nodes` and `allow_plaintext` are set.
     config: Config
     model_version: str
