@@ -297,6 +297,8 @@ class Secrets(Struct, frozen=True, kw_only=True):
     # During a rotation, by field name: values that are accepted, but not yet used, and no longer used.
     next_values: dict[str, str] = field(default_factory=dict)
     previous_values: dict[str, str] = field(default_factory=dict)
+    # The fields with a finished rotation. For any other, `retire` is out of order, and not a repeat.
+    rotated_names: tuple[str, ...] = ()
     # In PEM, the public part of each earlier `receipt_key`, oldest first.
     retired_receipt_keys: tuple[str, ...] = ()
 

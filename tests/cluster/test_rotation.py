@@ -11,7 +11,7 @@ from expunge.cluster.rotation import rotate_secret
 from expunge.errors import InvalidInputError, UnauthorizedError
 from expunge.privacy.receipt_page import render_page, verify_receipt
 from expunge.services.authorization import Authorizer
-from tests.support.commands import get_json_output
+from tests.support.commands import get_json_output, run_expunge
 from tests.support.machines import NODE_NAMES, MachineCluster
 from tests.support.system import create_records
 from tests.support.traffic import run_checked_traffic
@@ -28,6 +28,19 @@ def test_repeated_step_changes_nothing_and_skipped_step_is_refused():
         secrets = rotate_secret(secrets, "internal_token", step)
         assert rotate_secret(secrets, "internal_token", step) == secrets
     assert secrets.list_accepted_values("internal_token") == [secrets.internal_token]
+
+
+def test_retire_without_an_old_value_does_not_report_a_refused_token(tmp_path):
+    write_secrets(path := tmp_path / "secrets.json", generate_secrets())
+    result = run_expunge("rotate-secrets", "retire", "token", "--file", path)
+    assert result.returncode == 1
+    assert "next step for token is `add`" in result.stderr
+    for step in STEPS:
+        assert get_json_output("rotate-secrets", step, "token", "--file", path)["unchanged_names"] == []
+    result = run_expunge("rotate-secrets", "retire", "token", "--file", path)
+    assert result.returncode == 0
+    assert "Nothing changed for token" in result.stdout
+    assert "refused" not in result.stdout
 
 
 def test_token_that_a_released_file_lacks_works_after_the_first_step():

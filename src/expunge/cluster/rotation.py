@@ -39,7 +39,7 @@ def rotate_secret(secrets: Secrets, name: SecretName, step: RotationStep) -> Sec
     elif name in previous_values:
         last_step, expected_step = "switch", "retire"
     else:
-        last_step, expected_step = "retire", "add"
+        last_step, expected_step = "retire" if name in secrets.rotated_names else "", "add"
     if step == last_step:
         return secrets
     if step != expected_step:
@@ -52,6 +52,7 @@ def rotate_secret(secrets: Secrets, name: SecretName, step: RotationStep) -> Sec
         previous_values[name], fields[name] = fields[name], next_values.pop(name)
     else:
         previous_value = previous_values.pop(name)
+        fields["rotated_names"] = sorted({*secrets.rotated_names, name})
         if name == "receipt_key":
             fields["retired_receipt_keys"] += (ReceiptSigner(bytes.fromhex(previous_value)).key.public_key_pem,)
     return msgspec.convert(fields, Secrets)

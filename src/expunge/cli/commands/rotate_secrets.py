@@ -30,9 +30,21 @@ def run_rotate_secrets(step: RotationStep, /, *names: SecretName, file: Path, js
     """
     if not names:
         raise InvalidInputError("name at least one field of the secrets file, such as internal_token")
-    secrets = read_secrets(file)
+    secrets, changed_names = read_secrets(file), []
     for name in names:
-        secrets = rotate_secret(secrets, name, step)
-    replace_secrets(file, secrets)
-    text = f"Updated {file}. Copy it to every machine, and restart the nodes one at a time. {NEXT_ACTIONS[step]}"
-    print_result({"secrets_file": file, "step": step, "names": names}, text, json)
+        if (rotated_secrets := rotate_secret(secrets, name, step)) != secrets:
+            changed_names.append(name)
+        secrets = rotated_secrets
+    lines = []
+    if changed_names:
+        replace_secrets(file, secrets)
+        lines.append(
+            f"Updated {file}. Copy it to every machine, and restart the nodes one at a time. {NEXT_ACTIONS[step]}"
+        )
+    if unchanged_names := [name for name in names if name not in changed_names]:
+        lines.append(
+            f"Nothing changed for {', '.join(unchanged_names)}: `{step}` was already the last step. The current value"
+            f" stays valid{'; to replace it, start with `add`' if step == 'retire' else ''}."
+        )
+    result = {"secrets_file": file, "step": step, "names": names, "unchanged_names": unchanged_names}
+    print_result(result, "\n".join(lines), json)
