@@ -151,6 +151,7 @@ iteration, individual erasure and ingest job.
 
 ## Open bugs
 
+- [A restore needs the plug-in of a deleted ensemble](bug-backup-restore-needs-deleted-plug-in.md)
 - [An erasure over HTTP does not report records under a damaged spelling of its id](bug-ids-http-erasure-misses-damaged-spelling.md)
 - [`erase --file` can misread a number with an unknown label](bug-lists-labeled-number-is-misread.md)
 
@@ -183,9 +184,11 @@ iteration, individual erasure and ingest job.
 - [`erase --file` skipped listed users](bug-lists-listed-users-are-skipped.md)
 - [`erase --file` erased users who were not listed](bug-lists-other-users-are-erased.md)
 - [A valid list with an address in a comment was refused](bug-lists-quoted-address-is-refused.md)
+- [Nodes and workers check the plug-in of the wrong ensemble](bug-models-plug-in-of-wrong-ensemble.md)
 - [A restarted process uses another version of the founding plug-in](bug-models-restarted-process-other-version.md)
 - [Behind nginx, erasures hang on a frozen node, and one client's 503s fail the others](bug-nginx-frozen-node-and-503.md)
 - [`Client.erase` of a data frame erased its column labels](bug-sdk-data-frame-erases-column-labels.md)
+- [`rotate-secrets retire` reports success without a rotation](bug-secrets-retire-without-rotation.md)
 - [A test reads the gateway's log before it is written](bug-tests-audit-line-race.md)
 - [Two tests of `erase` depended on a fallback for old gateways](bug-tests-fake-gateway-lacks-routes.md)
 - [A restore test fails when its erasure finishes early](bug-tests-restore-race.md)

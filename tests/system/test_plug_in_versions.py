@@ -7,8 +7,12 @@ from pathlib import Path
 
 import pytest
 
+from expunge.errors import ExpungeError
 from tests.support import model_plugins
-from tests.support.ensembles import SECOND_CONFIG, TEXTS, build_ensemble
+from tests.support.commands import get_json_output
+from tests.support.ensembles import SECOND_CONFIG, TEXTS, build_ensemble, check_ensembles
+from tests.support.machines import MachineCluster
+from tests.support.restores import run_backup, run_restore
 from tests.support.system import SHARD_COUNT, create_config, create_records, send_request
 from tests.support.waiting import WAIT_SECONDS, wait_until
 from tests.support.workers import run_worker
@@ -128,3 +132,48 @@ def test_status_names_the_running_worker_whose_predictor_lacks_a_plug_in(start_c
         worker.terminate()
         wait_until(lambda: client.get_ensemble("next").state == "ready")
         client.promote_ensemble("next")
+
+
+def test_cluster_starts_without_the_plug_in_of_a_deleted_ensemble(start_cluster, plug_in_directory):
+    cluster = start_cluster(create_config(extra=PLUG_IN_TABLE), node_count=1)
+    with cluster.create_client() as client:
+        replace_founding_ensemble(client)
+        install_plug_in(plug_in_directory, None)
+        cluster.start()
+        check_ensembles(client, RECORDS, ["second"])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-backup-restore-needs-deleted-plug-in.md")
+def test_restore_needs_no_plug_in_of_a_deleted_ensemble(start_cluster, plug_in_directory, tmp_path):
+    cluster = start_cluster(create_config(extra=PLUG_IN_TABLE), node_count=1)
+    with cluster.create_client() as client:
+        replace_founding_ensemble(client)
+        run_backup(cluster, tmp_path / "backup")
+        cluster.stop()
+        install_plug_in(plug_in_directory, None)
+        run_restore(cluster, tmp_path / "backup")
+        get_json_output("restore", "--from-disks", "--data-directory", cluster.data_directory)
+        cluster.start()
+        check_ensembles(client, RECORDS, ["second"])
+
+
+def test_start_is_refused_without_the_promoted_plug_in_in_its_version(start_cluster, plug_in_directory):
+    cluster = start_cluster(create_config(extra=PLUG_IN_TABLE), node_count=1)
+    for version, pattern in (("2", r"model\s+version\s+'1'"), (None, r"cannot\s+be\s+imported")):
+        install_plug_in(plug_in_directory, version)
+        with pytest.raises(ExpungeError, match=pattern):
+            cluster.start()
+
+
+def test_empty_node_joins_with_another_version_of_a_deleted_plug_in(plug_in_directory, tmp_path, monkeypatch):
+    monkeypatch.setattr(MachineCluster, "_get_environment", lambda cluster: {})
+    with MachineCluster(tmp_path, extra_tables=PLUG_IN_TABLE) as cluster:
+        cluster.start_nodes()
+        with cluster.create_client() as client:
+            replace_founding_ensemble(client)
+            install_plug_in(plug_in_directory, "2")
+            cluster.install_node("d")
+            cluster.start_nodes("d")
+            url, body = f"{cluster.get_url('d', 'predictor')}/v1/predict", {"texts": TEXTS}
+            wait_until(lambda: cluster.send_request(url, cluster.secrets.token, body).status == 200)
+            wait_until(lambda: [node.trainer_count for node in client.get_status().nodes] == [1] * 4)

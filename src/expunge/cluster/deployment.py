@@ -39,6 +39,7 @@ from expunge.config import (
 from expunge.control.quorum import compute_majority_size
 from expunge.errors import InvalidInputError
 from expunge.format_versions import CLUSTER_FILE_FORMAT, QUORUM_FILE_FORMAT
+from expunge.formats import ClusterIdentity
 from expunge.storage.quorum_view import QUORUM_FILE_NAME, QuorumFile, read_quorum_file
 
 if TYPE_CHECKING:
@@ -77,6 +78,10 @@ class Deployment:
     trusts_disk: bool = False
     skips_archive_check: bool = False
     model_error: str = ""
+    # Why this machine lacks the founding ensemble's model in the cluster's version. That ensemble may be deleted.
+    missing_model_error: str = ""
+    # The version of that model, if it was read from the peers. It overrides that of the data directory.
+    inherited_model_version: str = ""
     start_id: str = field(default_factory=lambda: token_hex(16), compare=False)
     # The keys of the training specification that the configuration file does not set, as in "ensemble.seed".
     omitted_keys: tuple[str, ...] = ()
@@ -107,6 +112,13 @@ class Deployment:
     def inherit_specification(self, source: TrainingSpecification | None) -> "Deployment":
         """Return this deployment with `omitted_keys` from the `source` of an existing cluster, or of a new one."""
         return dataclasses.replace(self, config=fill_omitted_keys(self.config, self.omitted_keys, source))
+
+    def inherit_identity(self, identity: ClusterIdentity) -> "Deployment":
+        """Return this deployment with the omitted keys of a running cluster, and its version of the same model."""
+        inherited = self.inherit_specification(identity.specification)
+        if inherited.config.get_specification() != identity.specification:
+            return inherited
+        return dataclasses.replace(inherited, inherited_model_version=identity.model_version)
 
     def get_sqlite_path(self) -> Path | None:
         is_embedded = self.config.cluster.metadata == "sqlite"
@@ -266,14 +278,25 @@ def resolve_node_deployment(
     return _complete_deployment(deployment, config_path, read_stored_cluster(data_directory))
 
 
+def read_model_version(deployment: Deployment) -> str:
+    """Return the cluster's version of the founding ensemble's model, or an empty string if it is unknown."""
+    stored = read_stored_cluster(deployment.data_directory)
+    # An omitted model name or version changes when a new directory inherits it from its peers or from a backup.
+    stored_version = stored.model_version if stored and stored.config.model == deployment.config.model else ""
+    return deployment.inherited_model_version or stored_version
+
+
+def check_stored_model_version(deployment: Deployment, model_version: str) -> None:
+    if (expected_version := read_model_version(deployment)) not in ("", model_version):
+        raise InvalidInputError(
+            f"the cluster was trained with model version {expected_version!r}, and this build has {model_version!r}"
+        )
+
+
 def store_deployment(deployment: Deployment, model_version: str) -> None:
     """Record `deployment` in its data directory, or raise InvalidInputError if `model_version` has changed."""
     stored = read_stored_cluster(deployment.data_directory)
-    # An omitted model name or version changes when a new directory inherits it from its peers or from a backup.
-    if stored and stored.config.model == deployment.config.model and stored.model_version != model_version:
-        raise InvalidInputError(
-            f"the cluster was trained with model version {stored.model_version!r}, and this build has {model_version!r}"
-        )
+    check_stored_model_version(deployment, model_version)
     secrets_path = deployment.data_directory / SECRETS_FILE_NAME
     if deployment.config.cluster.secrets_file is None and not secrets_path.exists():
         write_secrets(secrets_path, deployment.secrets)

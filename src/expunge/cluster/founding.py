@@ -87,27 +87,26 @@ def load_founding_config(config_path: Path | None, model_name: str | None = None
     return fill_omitted_keys(config, omitted_keys, None)
 
 
-async def fetch_leader_specification(settings: ProcessSettings) -> TrainingSpecification | None:
-    """Return the specification of the cluster's leader, or None if no leader answers."""
+async def fetch_leader_identity(settings: ProcessSettings) -> ClusterIdentity | None:
+    """Return the identity of the cluster's leader, or None if no leader answers."""
     async with RpcPool(settings.secrets.internal_token, settings.config.cluster.tls) as pool:
         for node in open_quorum_view(settings).get_quorum().members:
             with suppress(ExpungeError):
-                identity = await pool.call(node.host, node.get_port("controller"), ProbeLeader(), PROBE_TIMEOUT_SECONDS)
-                return identity.specification
+                return await pool.call(node.host, node.get_port("controller"), ProbeLeader(), PROBE_TIMEOUT_SECONDS)
         return None
 
 
-async def wait_for_cluster_specification(settings: ProcessSettings) -> TrainingSpecification:
-    """Return the specification that the first leader, or the last restore, recorded."""
+async def wait_for_cluster_identity(settings: ProcessSettings) -> ClusterIdentity:
+    """Return the identity that the first leader, or the last restore, recorded."""
     # No controller with another specification can lead, so a quorum node cannot rely on a leader's answer.
     store = open_metadata_store(settings) if settings.node in settings.get_initial_quorum().members else None
     try:
-        while not (specification := await fetch_leader_specification(settings)):
+        while not (identity := await fetch_leader_identity(settings)):
             with suppress(ExpungeError):
                 if store and (data := (await store.read([IDENTITY_KEY]))[0]):
-                    return msgspec.json.decode(data, type=ClusterIdentity).specification
+                    return msgspec.json.decode(data, type=ClusterIdentity)
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
-        return specification
+        return identity
     finally:
         if store:
             await store.close()

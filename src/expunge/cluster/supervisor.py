@@ -16,11 +16,11 @@ from msgspec.structs import replace
 
 from expunge.client.description import DESCRIPTION_FILE_NAME, ClusterDescription, ProcessDescription
 from expunge.cluster.archive_location import check_archive_location, inherit_id_rules
-from expunge.cluster.deployment import Deployment, read_stored_cluster, store_deployment
+from expunge.cluster.deployment import Deployment, read_model_version, read_stored_cluster
 from expunge.cluster.files import write_private_file
-from expunge.cluster.founding import fetch_leader_specification, wait_for_cluster_specification
+from expunge.cluster.founding import fetch_leader_identity, wait_for_cluster_identity
+from expunge.cluster.model_requirement import check_promoted_model, prepare_deployment
 from expunge.cluster.peer_storage import check_peer_archive, wait_for_cluster_storage
-from expunge.cluster.preparation import prepare_model
 from expunge.cluster.process_group import ProcessGroup
 from expunge.cluster.processes import SupervisedProcess
 from expunge.cluster.quorum_keeper import QuorumKeeper
@@ -230,21 +230,15 @@ def run_deployment(deployment: Deployment, on_ready: Callable[[ClusterDescriptio
     if deployment.node_name and is_new_cluster:
         asyncio.run(check_peer_archive(processes[0]))
         # Without an answer, the node starts with the defaults of a new cluster, and restarts if they prove wrong.
-        source = asyncio.run(fetch_leader_specification(deployment.list_processes()[0]))
-        deployment, is_new_cluster = deployment.inherit_specification(source), source is None
+        source = asyncio.run(fetch_leader_identity(deployment.list_processes()[0]))
+        deployment = deployment.inherit_identity(source) if source else deployment.inherit_specification(None)
+        is_new_cluster = source is None
     if is_new_cluster:
         config = asyncio.run(inherit_id_rules(deployment.list_processes()[0], deployment.omitted_keys))
         deployment = dataclasses.replace(deployment, config=config)
     next_deployment: Deployment | None = deployment
     while next_deployment:
-        model = prepare_model(next_deployment.config.get_specification())
-        if model.error and is_new_cluster and not deployment.config.serving.allow_nonconforming_model:
-            raise InvalidInputError(f"{model.error}. To try it anyway, set [serving] allow_nonconforming_model = true")
-        if model.error:
-            # An existing cluster must still start, since it has erasures to honor. Its health shows the error.
-            logger.error(model.error)
-        next_deployment = dataclasses.replace(next_deployment, model_error=model.error)
-        store_deployment(next_deployment, model.version)
+        next_deployment = prepare_deployment(next_deployment, is_new_cluster)
         next_deployment = asyncio.run(_supervise_until_signal(next_deployment, on_ready))
 
 
@@ -271,11 +265,12 @@ async def _find_inherited_deployment(deployment: Deployment) -> Deployment | Non
         return dataclasses.replace(deployment)  # Without the cached prefix.
     if deployment.node_name is None or deployment.is_restoring:
         return None
-    specification = await wait_for_cluster_specification(deployment.list_processes()[0])
-    inherited = deployment.inherit_specification(specification)
+    identity = await wait_for_cluster_identity(deployment.list_processes()[0])
+    specification, inherited = identity.specification, deployment.inherit_identity(identity)
     # If a configured key differs too, this may be another cluster. The processes then refuse to join it.
     is_changed = deployment.config.get_specification() != specification == inherited.config.get_specification()
-    return inherited if is_changed else None
+    has_other_version = read_model_version(inherited) not in ("", read_model_version(deployment))
+    return inherited if is_changed or has_other_version else None
 
 
 async def _supervise_until_signal(
@@ -300,6 +295,7 @@ async def _supervise_until_signal(
 
     async def supervise_processes() -> None:
         async with supervisor.run_processes():
+            await check_promoted_model(deployment)
             await supervisor.maintain_description(on_ready)
 
     def handle_stop_signal() -> None:

@@ -1,6 +1,7 @@
 """An upgrade stops every node. This keeps that stop short, and refuses a node that starts before it is complete."""
 
 import asyncio
+import logging
 
 from expunge.cluster.deployment import Deployment
 from expunge.cluster.founding import PROBE_TIMEOUT_SECONDS, load_founding_config
@@ -9,6 +10,8 @@ from expunge.config import NodeConfig
 from expunge.errors import ExpungeError, InvalidInputError
 from expunge.transport.rpc import Ping, RpcPool
 
+logger = logging.getLogger(__name__)
+
 # The handshake of every release has these words in its refusal of another protocol.
 PROTOCOL_REFUSAL_TEXT = "the protocol is not"
 
@@ -16,7 +19,12 @@ PROTOCOL_REFUSAL_TEXT = "the protocol is not"
 def compile_deployment_kernels(deployment: Deployment) -> None:
     """Fill the kernel cache for the founding ensemble, and for the default one, which may have been promoted since."""
     for config in (deployment.config, load_founding_config(None)):
-        prepare_model(config.get_specification())
+        try:
+            prepare_model(config.get_specification())
+        except InvalidInputError as error:
+            if ":" not in config.model.name:
+                raise
+            logger.warning("the node needs the configuration's plug-in unless its ensemble is deleted: %s", error)
 
 
 async def check_peer_protocols(deployment: Deployment) -> None:
