@@ -158,6 +158,12 @@ iteration, individual erasure and ingest job.
 ## Fixed bugs
 
 - [A backup identifies purged users without the secrets](bug-backup-identifies-purged-users.md)
+- [`audit --ensemble` passes a build that has no model](bug-ensembles-audit-passes-empty-build.md)
+- [`ensemble create` builds another model without a word](bug-ensembles-create-builds-another-model.md)
+- [An abandoned request undoes a later change](bug-ensembles-late-request-undoes-change.md)
+- [`inf` and dates in `[model.options]` are changed without a word](bug-ensembles-options-change-in-json.md)
+- [A preview or an old version is read in the wrong ensemble](bug-ensembles-preview-and-version-after-promotion.md)
+- [A promotion succeeds although no predictor serves it](bug-ensembles-promotion-returns-unserved-version.md)
 - [An erasure started although part of its request was invalid](bug-erasure-starts-before-request-is-checked.md)
 - [A start or a restore ignored the absence of its ledger archive](bug-identity-absent-archive-ignored.md)
 - [A moved data directory, or an omitted `shard_count`, hid archived erasures](bug-identity-moved-directory-or-layout.md)
@@ -187,8 +193,12 @@ iteration, individual erasure and ingest job.
 - [Nodes and workers check the plug-in of the wrong ensemble](bug-models-plug-in-of-wrong-ensemble.md)
 - [A restarted process uses another version of the founding plug-in](bug-models-restarted-process-other-version.md)
 - [Behind nginx, erasures hang on a frozen node, and one client's 503s fail the others](bug-nginx-frozen-node-and-503.md)
+- [A repeated `remove-node` gets 404 after a failover](bug-nodes-repeated-removal-fails.md)
 - [`Client.erase` of a data frame erased its column labels](bug-sdk-data-frame-erases-column-labels.md)
+- [A client returns a prediction below a version that it has already returned](bug-sdk-prediction-older-than-erasure.md)
+- [The SDK retries a refused change for 30 s](bug-sdk-retries-conflict.md)
 - [`rotate-secrets retire` reports success without a rotation](bug-secrets-retire-without-rotation.md)
+- [`wait_until_trained` returns before any predictor has the version](bug-status-unloaded-version-is-served.md)
 - [A test reads the gateway's log before it is written](bug-tests-audit-line-race.md)
 - [Two tests of `erase` depended on a fallback for old gateways](bug-tests-fake-gateway-lacks-routes.md)
 - [A restore test fails when its erasure finishes early](bug-tests-restore-race.md)

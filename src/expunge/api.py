@@ -145,6 +145,8 @@ class NodeStatus(Struct, frozen=True):
     zone: str | None = None
     # The age of the oldest model or checkpoint that is only in the store's memory.
     oldest_unwritten_seconds: float = 0
+    # Changes when the node starts with an empty directory. A removal may state it as a precondition.
+    disk_id: str = ""
 
 
 class WorkerStatus(Struct, frozen=True):
@@ -169,10 +171,12 @@ class QuorumStatus(Struct, frozen=True):
     # The change in progress, such as "add node-3", and what it waits for.
     change: str | None = None
     wait_reason: str | None = None
+    # Rises with each stage of a change. A request may state it as a precondition.
+    generation: int = 0
 
 
 class EnsembleBody(Struct, frozen=True, forbid_unknown_fields=True):
-    """The `[ensemble]` and `[model]` tables of a configuration file. Omitted layout keys keep the served values."""
+    """The `[ensemble]` and `[model]` tables of a configuration file. Omitted keys keep the served values."""
 
     ensemble: dict[str, Any] = {}
     model: dict[str, Any] = {}
@@ -196,6 +200,8 @@ class EnsembleStatus(Struct, frozen=True):
 
 class EnsembleList(Struct, frozen=True):
     ensembles: list[EnsembleStatus]
+    # Rises with each creation, promotion and deletion. A request may state it as a precondition.
+    revision: int = 0
 
 
 class Promotion(Struct, frozen=True):

@@ -75,6 +75,12 @@ class EnsembleBusyError(ConflictError):
     code = "ensemble_busy"
 
 
+class StateChangedError(ConflictError):
+    """Another request has changed what this one was meant for. Read the state, and decide again."""
+
+    code = "state_changed"
+
+
 class CatalogChangedError(ConflictError):
     """The request was routed by an outdated catalog. Read the current one, and retry."""
 

@@ -499,6 +499,8 @@ class PollAudit(Request[AuditOutcome | None], frozen=True):
 
 class RemoveNode(Request[None], frozen=True):
     name: str
+    # The node's disk as the caller saw it, or empty if it saw none. None accepts any disk.
+    disk_id: str | None = None
 
 
 class QuorumProgress(Message, frozen=True):
@@ -512,22 +514,55 @@ class ChangeQuorum(Request[QuorumProgress], frozen=True):
 
     action: QuorumAction
     name: str
+    # The generation of the quorum that the caller saw. None accepts any.
+    generation: int | None = None
+
+
+class EnsembleRevisions(Message, frozen=True):
+    """Each request that changes an ensemble has a revision. A later one states the `revision` that its caller saw."""
+
+    current: int
+    # The revision of each name's last change, including the names of deleted ensembles.
+    by_name: dict[str, int]
+
+
+class GetEnsembleRevisions(Request[EnsembleRevisions], frozen=True):
+    pass
+
+
+class VersionEnsembles(Message, frozen=True):
+    first_version: int
+    last_version: int
+    promoted_name: str
+    # By name, the ids of the ensembles that were built.
+    ids: dict[str, int]
+
+
+class GetVersionEnsembles(Request[VersionEnsembles | None], frozen=True):
+    version: int
+
+
+class CheckVersionServed(Request[bool], frozen=True):
+    version: int
 
 
 class CreateEnsemble(Request[Catalog], frozen=True):
     name: str
     specification: TrainingSpecification
     model_version: str
+    revision: int | None = None
 
 
 class PromoteEnsemble(Request[Catalog], frozen=True):
     name: str
+    revision: int | None = None
 
 
 class DeleteEnsemble(Request[Catalog], frozen=True):
     """It names the id, so that a late repeat cannot delete a new ensemble of the same name."""
 
     ensemble_id: int
+    revision: int | None = None
 
 
 class ConfirmRetention(Request[bytes], frozen=True):

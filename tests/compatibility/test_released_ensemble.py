@@ -19,7 +19,7 @@ def test_released_cluster_moves_to_subword(tmp_path):
     cluster = TemporaryCluster(tmp_path / "data", create_config().removeprefix(MODEL_TABLE), node_count=1)
     with cluster, cluster.create_client() as client:
         record_count = client.wait_until_settled(WAIT_SECONDS).record_count
-        build_ensemble(client, "next", {"ensemble": {"shard_count": 3}})
+        build_ensemble(client, "next", {"ensemble": {"shard_count": 3}, "model": {"name": "subword"}})
         client.promote_ensemble("next")
         client.delete_ensemble("default")
         cluster.start()

@@ -1,6 +1,7 @@
 """The SDK's logic. `Client` runs these coroutines on a background thread."""
 
 import asyncio
+import contextlib
 import functools
 import os
 from collections.abc import Callable, Iterable, Mapping, Sequence
@@ -33,6 +34,7 @@ from expunge.client.bodies import (
     Id,
     Record,
     RecordChunk,
+    check_json_values,
     encode_erasure_body,
     encode_json,
     encode_prediction_body,
@@ -48,11 +50,19 @@ from expunge.client.predictors import Predictors
 from expunge.client.session import JSON_HEADERS, HttpRequest, HttpSession, decode_reply
 from expunge.client.version_order import VersionOrder
 from expunge.config import TrainingSpecification
-from expunge.errors import ExpungeError, InvalidInputError, NotFoundError, RequestTooLargeError, UnavailableError
+from expunge.errors import (
+    ExpungeError,
+    InvalidInputError,
+    NotFoundError,
+    RequestTooLargeError,
+    StateChangedError,
+    UnavailableError,
+)
 from expunge.formats import ERASURE_STATES, ErasureState
 from expunge.privacy.bodies import (
     DamagedId,
     DamagedIdList,
+    ErasurePreview,
     ErasureReport,
     ReceiptKey,
     SignedReceipt,
@@ -238,21 +248,21 @@ class AsyncClient:
         headers = {**JSON_HEADERS, "Prefer": f"respond-async, wait={wait_seconds}"}
         request = HttpRequest("POST", "/v1/erasures", body, headers)
         reply = await self._gateways.call(request, wait_seconds=wait_seconds, waits_for_capacity=True)
-        return await self._decode_erasure(reply).wait_until(wait)
+        return await (await self._decode_erasure(reply)).wait_until(wait)
 
     async def get_erasure(self, erasure_id: str, *, wait: ErasureState | None = None) -> AsyncErasure:
         """Return the current state of an erasure. With `wait`, first wait up to 10 s for that state."""
         query = f"?wait={wait}&timeout_seconds={LONG_POLL_SECONDS}" if wait else ""
         request = HttpRequest("GET", f"/v1/erasures/{quote(erasure_id, safe='')}{query}")
         wait_seconds = LONG_POLL_SECONDS if wait else 0
-        return self._decode_erasure(
+        return await self._decode_erasure(
             await self._gateways.call(request, wait_seconds=wait_seconds, waits_for_capacity=True)
         )
 
-    def _decode_erasure(self, reply: bytes) -> AsyncErasure:
+    async def _decode_erasure(self, reply: bytes) -> AsyncErasure:
         info = decode_reply(reply, ErasureInfo)
         if info.first_clean_version is not None:
-            self._version_order.observe_version(info.first_clean_version)
+            await self._version_order.observe_version(info.first_clean_version)
         return AsyncErasure(self, info)
 
     async def preview_erasure(self, user_ids: Iterable[Id], *, verbatim_ids: bool = False) -> UserMatches:
@@ -261,21 +271,26 @@ class AsyncClient:
 
     async def _preview_encoded(self, body: bytes) -> UserMatches:
         part_count = min(self._gateways.gateway_count, MAX_PREVIEW_PARTS)
+        parts = await self._fetch_preview_parts(body, part_count)
+        if len({part.ensemble_id for part in parts}) > 1:  # A promotion has changed the shards between the parts.
+            parts = await self._fetch_preview_parts(body, 1)
+        return UserMatches(
+            matched_records=[sum(counts) for counts in zip(*(part.matched_records for part in parts), strict=True)],
+            is_already_erased=parts[0].is_already_erased,
+            total_matched_records=sum(part.total_matched_records for part in parts),
+        )
+
+    async def _fetch_preview_parts(self, body: bytes, part_count: int) -> list[ErasurePreview]:
         # Each gateway reads a part of the shards.
         paths = [f"/v1/erasure-previews?part_index={index}&part_count={part_count}" for index in range(part_count)]
         calls = [
             asyncio.create_task(self._gateways.call_long_running(HttpRequest("POST", path, body))) for path in paths
         ]
         try:
-            parts = [decode_reply(reply, UserMatches) for reply in await asyncio.gather(*calls)]
+            return [decode_reply(reply, ErasurePreview) for reply in await asyncio.gather(*calls)]
         finally:
             for call in calls:
                 call.cancel()
-        return UserMatches(
-            matched_records=[sum(counts) for counts in zip(*(part.matched_records for part in parts), strict=True)],
-            is_already_erased=parts[0].is_already_erased,
-            total_matched_records=sum(part.total_matched_records for part in parts),
-        )
 
     async def find_damaged_ids(self, user_ids: Sequence[Id]) -> list[DamagedId]:
         """Return the common damaged spellings of `user_ids`, such as `7.0` for `7`, that still have records."""
@@ -339,7 +354,7 @@ class AsyncClient:
             await self._gateways.call(HttpRequest("GET", self._add_ensemble("/v1/status", ensemble))), ClusterStatus
         )
         if status.is_version_served:
-            self._version_order.observe_version(status.version)
+            await self._version_order.observe_version(status.version)
         return status
 
     async def wait_until_trained(
@@ -419,9 +434,20 @@ class AsyncClient:
         name = self._select_ensemble(ensemble)
         return path if name is None else f"{path}?{urlencode({'ensemble': name})}"
 
+    async def _add_revision(self, path: str) -> str:
+        """Return `path` with a precondition, so that an abandoned attempt cannot undo a later change."""
+        ensembles = decode_reply(await self._gateways.call(HttpRequest("GET", "/v1/ensembles")), EnsembleList)
+        return f"{path}?revision={ensembles.revision}"
+
+    async def _fetch_cluster_status(self) -> ClusterStatus:
+        """Unlike `get_status`, this does not depend on the client's `ensemble`."""
+        return decode_reply(await self._gateways.call(HttpRequest("GET", "/v1/status")), ClusterStatus)
+
     async def create_ensemble(self, name: str, config: Mapping[str, Any] | None = None) -> EnsembleStatus:
         """Start to build an ensemble. `config` has the tables "ensemble" and "model" of a configuration file."""
-        request = HttpRequest("PUT", get_ensemble_path(name), encode_json(dict(config or {}), "config"))
+        check_json_values(config, "config")
+        body = encode_json(dict(config or {}), "config")
+        request = HttpRequest("PUT", await self._add_revision(get_ensemble_path(name)), body)
         return decode_reply(await self._gateways.call_long_running(request), EnsembleStatus)
 
     async def get_ensemble(self, name: str) -> EnsembleStatus:
@@ -454,14 +480,14 @@ class AsyncClient:
 
     async def promote_ensemble(self, name: str) -> Promotion:
         """Make the ensemble answer the predictions that name none. Later predictions of this client reflect that."""
-        request = HttpRequest("POST", f"{get_ensemble_path(name)}/promotion")
+        request = HttpRequest("POST", await self._add_revision(f"{get_ensemble_path(name)}/promotion"))
         promotion = decode_reply(await self._gateways.call_long_running(request), Promotion)
-        self._version_order.observe_version(promotion.version)
+        await self._version_order.observe_version(promotion.version)
         return promotion
 
     async def delete_ensemble(self, name: str) -> None:
         """Delete an unpromoted ensemble. The others keep all records."""
-        await self._gateways.call_long_running(HttpRequest("DELETE", get_ensemble_path(name)))
+        await self._gateways.call_long_running(HttpRequest("DELETE", await self._add_revision(get_ensemble_path(name))))
 
     async def confirm_retention(self, max_age_days: int) -> RetentionStatus:
         """Let the configured `max_age_days` take effect, permanently. Any other value raises ConflictError."""
@@ -476,7 +502,9 @@ class AsyncClient:
 
     async def remove_node(self, name: str) -> None:
         """Declare the disk of the node `name` destroyed."""
-        await self._gateways.call_long_running(HttpRequest("DELETE", f"/v1/nodes/{quote(name, safe='')}"))
+        nodes = (await self._fetch_cluster_status()).nodes
+        query = urlencode({"disk_id": next((node.disk_id for node in nodes if node.name == name), "")})
+        await self._gateways.call_long_running(HttpRequest("DELETE", f"/v1/nodes/{quote(name, safe='')}?{query}"))
 
     async def add_quorum_member(self, name: str, timeout_seconds: float = 120) -> QuorumStatus:
         """Make the running node `name` a member of the quorum. After UnavailableError, the change may continue."""
@@ -489,9 +517,9 @@ class AsyncClient:
     async def _change_quorum(self, method: str, name: str, timeout_seconds: float) -> QuorumStatus:
         if name in ("", ".", ".."):
             raise InvalidInputError(f"{name=} is not the name of a node")
-        request, loop = HttpRequest(method, f"/v1/quorum/{quote(name, safe='')}"), asyncio.get_running_loop()
+        loop = asyncio.get_running_loop()
         deadline = loop.time() + timeout_seconds
-        while (status := decode_reply(await self._gateways.call_long_running(request), QuorumStatus)).change:
+        while (status := await self._request_quorum_change(method, name)).change:
             if loop.time() > deadline:
                 raise UnavailableError(
                     f"`quorum {status.change}` is still in progress after {timeout_seconds:g} s:"
@@ -499,6 +527,14 @@ class AsyncClient:
                 )
             await asyncio.sleep(MAX_STATUS_INTERVAL_SECONDS)
         return status
+
+    async def _request_quorum_change(self, method: str, name: str) -> QuorumStatus:
+        """Each attempt states a generation, so that an abandoned one cannot undo a later change."""
+        while True:
+            quorum = (await self._fetch_cluster_status()).quorum
+            path = f"/v1/quorum/{quote(name, safe='')}?generation={quorum.generation if quorum else 0}"
+            with contextlib.suppress(StateChangedError):  # The change in progress has reached its next stage.
+                return decode_reply(await self._gateways.call_long_running(HttpRequest(method, path)), QuorumStatus)
 
     async def close(self) -> None:
         await self._predictors.close()

@@ -16,11 +16,13 @@ from expunge.api import ErrorBody
 from expunge.client.failover import CertificateError, RetryableError
 from expunge.client.prediction_tokens import derive_prediction_token
 from expunge.errors import (
+    ConflictError,
     ExpungeError,
     InvalidInputError,
     NoCleanModelError,
     OverloadedError,
     RequestTooLargeError,
+    StateChangedError,
     create_error,
 )
 
@@ -62,8 +64,13 @@ def create_reply_error(base_url: str, response: aiohttp.ClientResponse, body: by
         error = create_error(code, message) if response.status in RETRYABLE_STATUSES else ExpungeError(message)
         if response.status == RequestTooLargeError.http_status:
             error = RequestTooLargeError(f"{message}; raise the proxy's body limit (nginx: client_max_body_size)")
-    # Every predictor has the same voters, so failover cannot resolve NoCleanModelError.
-    if response.status not in RETRYABLE_STATUSES or isinstance(error, NoCleanModelError):
+    # Every predictor has the same voters, so failover cannot resolve NoCleanModelError. The retry of a conflict could
+    # succeed only in a state that the caller has not seen.
+    if response.status not in RETRYABLE_STATUSES or type(error) in (
+        NoCleanModelError,
+        ConflictError,
+        StateChangedError,
+    ):
         return error
     retry_after = response.headers.get("Retry-After", "")
     return RetryableError(str(error), error, int(retry_after) if retry_after.isdecimal() else 0)

@@ -32,11 +32,16 @@ class VersionOrder:
         order._sends_token = self._sends_token
         return order
 
-    def observe_version(self, version: int) -> None:
+    async def observe_version(self, version: int) -> None:
+        """Call this before returning `version` in an erasure or a status. It overtakes the older predictions too."""
+        self._raise_token(version)
+        await self._admit_version(version)
+
+    def _raise_token(self, version: int) -> None:
         self.min_version = max(self.min_version or 0, version)
 
     async def get_prediction(self, request_prediction: RequestPrediction) -> Prediction:
-        """Call `request_prediction` with the version token, three times at most, until its reply is in order."""
+        """Call `request_prediction` until its reply is in order, three times at most with the version token."""
         for _ in range(UNRESERVED_ATTEMPT_COUNT):
             prediction = await self._request(request_prediction)
             if await self._admit_version(prediction.version):
@@ -54,12 +59,17 @@ class VersionOrder:
             self._notify_waiters()
 
     async def _request(self, request_prediction: RequestPrediction) -> Prediction:
+        if not self._sends_token:
+            prediction = await request_prediction(None)
+            self._sends_token = True
+            self._raise_token(prediction.version)
+            if prediction.version == self.min_version:
+                return prediction
         min_version = self.min_version
-        prediction = await request_prediction(min_version if self._sends_token else None)
+        prediction = await request_prediction(min_version)
         if min_version is not None and prediction.version < min_version:
             raise InvariantError(f"a predictor ignored Expunge-Min-Version: {prediction.version=}, {min_version=}")
-        self.observe_version(prediction.version)
-        self._sends_token = True
+        self._raise_token(prediction.version)
         return prediction
 
     async def _admit_version(self, version: int) -> bool:

@@ -1,33 +1,80 @@
-"""Completes and checks the specification of a new ensemble, as the founding of a cluster does.
+"""Completes and checks the specification of a new ensemble.
 
-A gateway runs this module. Standard input has the tables of a configuration file as JSON, and the last line of standard
-output has the specification and the model's version.
+A gateway runs this module. Standard input has the JSON of the arguments of `complete_specification`, and of
+`allow_nonconforming_model`. The last line of standard output has the specification and the model's version.
 """
 
 import os
 import sys
+from collections.abc import Mapping
+from typing import Any
 
 import msgspec
+from msgspec.structs import asdict, replace
 
-from expunge.cluster.founding import SPECIFICATION_KEYS, fill_omitted_keys
+from expunge.cluster.founding import fill_omitted_keys
 from expunge.cluster.preparation import prepare_model_in_process
-from expunge.config import Config
-from expunge.errors import ExpungeError
+from expunge.config import Config, TrainingSpecification
+from expunge.errors import ExpungeError, InvalidInputError
+
+Tables = Mapping[str, Mapping[str, Any]]
+
+MODEL_KEYS = frozenset({"model.name", "model.version", "model.options", "ensemble.aggregation"})
+# In a node's configuration file without `model.name`, each of these selects a model.
+MODEL_SELECTING_KEYS = ("model.options", "model.version", "ensemble.aggregation", "ensemble.placement")
+
+
+def complete_specification(tables: Tables, source: TrainingSpecification) -> TrainingSpecification:
+    """Return `tables` with the omitted keys of `source`, or raise InvalidInputError if the model is ambiguous.
+
+    If `tables` name a model or have no key, the omitted MODEL_KEYS get the defaults of a new cluster instead.
+    """
+    given_keys = {f"{section}.{name}" for section, table in tables.items() for name in table}
+    layout = asdict(source.ensemble) | dict(tables.get("ensemble", {}))
+    try:
+        config = msgspec.convert({**tables, "ensemble": layout}, Config)
+    except msgspec.ValidationError as error:
+        raise InvalidInputError(f"invalid ensemble: {error}") from None
+    omitted_keys = MODEL_KEYS - given_keys
+    new_cluster_config = fill_omitted_keys(config, omitted_keys, None)
+    if "model.name" in given_keys or not given_keys:
+        return new_cluster_config.get_specification()
+
+    config = fill_omitted_keys(config, omitted_keys, source)
+    # The options of one version of a model have other optima than those of the next.
+    inherited_options = source.model.options if config.model.version == source.model.version else {}
+    options = inherited_options | tables.get("model", {}).get("options", {})
+    config = replace(config, model=replace(config.model, options=options))
+    changed_keys = [key for key in MODEL_SELECTING_KEYS if key in given_keys and _is_changed(key, config, source)]
+    if changed_keys and new_cluster_config.model.name != source.model.name:
+        raise InvalidInputError(
+            f"with {changed_keys[0]} but without model.name, the model is ambiguous: the promoted ensemble has"
+            f" {source.model.name!r}, and a new cluster would get {new_cluster_config.model.name!r}. Set `name` under"
+            " [model]"
+        )
+    if "ensemble.placement" in changed_keys and "ensemble.aggregation" in omitted_keys:
+        config = fill_omitted_keys(config, ["ensemble.aggregation"], None)  # Its default depends on the placement.
+    return config.get_specification()
+
+
+def _is_changed(key: str, config: Config, source: TrainingSpecification) -> bool:
+    section, name = key.split(".")
+    return bool(getattr(getattr(config, section), name) != getattr(getattr(source, section), name))
 
 
 def _run_preparation() -> None:
-    tables = msgspec.json.decode(sys.stdin.buffer.read())
-    given_keys = {f"{section}.{name}" for section, table in tables.items() for name in table}
-    omitted_keys = [key for key in SPECIFICATION_KEYS if key not in given_keys]
+    tables, source, allows_nonconforming_model = msgspec.json.decode(
+        sys.stdin.buffer.read(), type=tuple[Tables, TrainingSpecification, bool]
+    )
     try:
-        config = fill_omitted_keys(msgspec.convert(tables, Config), omitted_keys, None)
-        model = prepare_model_in_process(config.get_specification())
+        specification = complete_specification(tables, source)
+        model = prepare_model_in_process(specification)
     except ExpungeError as error:
         sys.exit(str(error))
-    if model.error and not config.serving.allow_nonconforming_model:
+    if model.error and not allows_nonconforming_model:
         sys.exit(f"{model.error}. To try it anyway, set [serving] allow_nonconforming_model = true on the nodes")
     # A plug-in may have printed without a newline, or started a thread that would delay a normal exit.
-    print(f"\n{msgspec.json.encode([config.get_specification(), model.version]).decode()}", flush=True)
+    print(f"\n{msgspec.json.encode([specification, model.version]).decode()}", flush=True)
     os._exit(0)
 
 

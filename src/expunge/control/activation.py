@@ -133,6 +133,8 @@ class VersionActivator:
         # Some predictor has applied this version, so no request without a token gets an older one (I7). It is infinite
         # while no predictor serves, because nothing then waits for one.
         self.served_version = 0.0 if expected_predictor_count else math.inf
+        # The highest version that a predictor has applied in this term. It stays if the predictors stop polling.
+        self.applied_version = 0
 
     @property
     def active_version(self) -> int:
@@ -168,6 +170,7 @@ class VersionActivator:
         # A predictor that has outlived an earlier cluster may state a higher version than this one has.
         applied_versions = (item.poll.applied_version for item in predictors)
         served_version = max((item for item in applied_versions if item <= self._committed.version), default=0)
+        self.applied_version = max(self.applied_version, served_version)
         self.served_version = served_version if predictor_count else math.inf
 
     def is_version_loaded(self, version: int, predictors: list[Predictor], predictor_count: int) -> bool:

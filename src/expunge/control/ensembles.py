@@ -14,12 +14,14 @@ from msgspec.structs import replace
 from expunge.catalog import (
     CLUSTER_WIDE_KEYS,
     MAX_ENSEMBLE_COUNT,
+    PROMOTED_MODEL_NAME,
     Catalog,
     EnsembleDefinition,
     check_ensemble_name,
 )
 from expunge.config import Config
 from expunge.control.activation import PredictorRegistry
+from expunge.control.catalog_history import CatalogHistory
 from expunge.control.ingest import MAX_UNCOMPACTED_BATCHES, IngestTracker
 from expunge.control.loading import LoadedState
 from expunge.control.scheduler import compute_minimum_voter_counts
@@ -29,7 +31,7 @@ from expunge.control.state import Shard
 from expunge.control.versions import VersionTracker
 from expunge.errors import ConflictError, EnsembleBusyError, InvalidInputError
 from expunge.formats import EPOCH_SHIFT
-from expunge.protocol import CreateEnsemble
+from expunge.protocol import CreateEnsemble, DeleteEnsemble, PromoteEnsemble
 
 # A restore may forget ensembles whose objects still exist, so each epoch has its own range of ids.
 IDS_PER_EPOCH = 10**6
@@ -59,6 +61,7 @@ class EnsembleManager:
         self._predictors = predictors
         self._transitions = transitions
         self._handle_change = handle_change
+        self.history = CatalogHistory(state.write_batch, state.other_values, versions.header.version)
         # By the id of a building ensemble whose copy jobs have finished, a batch number that follows all their batches.
         self._copied_batch_numbers: dict[int, int] = {}
 
@@ -72,16 +75,22 @@ class EnsembleManager:
         if existing := next((item for item in catalog.ensembles if item.name == request.name), None):
             if existing.specification != request.specification:
                 raise ConflictError(f"ensemble {request.name} exists with another specification")
-        elif len(catalog.ensembles) >= MAX_ENSEMBLE_COUNT:
+            return
+        self.history.check_revision(request.revision, request.name)
+        if len(catalog.ensembles) >= MAX_ENSEMBLE_COUNT:
             raise ConflictError(f"a cluster has at most {MAX_ENSEMBLE_COUNT} ensembles: delete one first")
-        else:
-            self._start_build(EnsembleDefinition(0, request.name, request.specification, request.model_version))
+        self.history.record_change(request.name)
+        self._start_build(EnsembleDefinition(0, request.name, request.specification, request.model_version))
 
-    def promote_ensemble(self, name: str) -> None:
-        catalog = self._shards.catalog
+    def promote_ensemble(self, request: PromoteEnsemble) -> None:
+        catalog, name = self._shards.catalog, request.name
         ensemble = catalog.get_ensemble(name)
         if ensemble.id == catalog.promoted_id:
+            # This supersedes the promotions of other ensembles that were sent earlier, unless it is itself a repeat.
+            if not self.history.has_changed(request.revision, PROMOTED_MODEL_NAME):
+                self.history.record_change(PROMOTED_MODEL_NAME)
             return
+        self.history.check_revision(request.revision, name, PROMOTED_MODEL_NAME)
         if not ensemble.is_ready:
             raise ConflictError(f"ensemble {name} is still being built; `expunge ensemble list` shows its progress")
         shards = self._shards.by_ensemble[ensemble.id]
@@ -94,17 +103,24 @@ class EnsembleManager:
             )
         if node_names := self.list_loading_nodes(ensemble):
             raise EnsembleBusyError(f"the predictors on {', '.join(node_names)} have not loaded ensemble {name}")
+        self.history.record_change(name, catalog.get_ensemble(None).name, PROMOTED_MODEL_NAME)
         self._change_catalog(replace(catalog, promoted_id=ensemble.id))
 
-    def delete_ensemble(self, ensemble_id: int, unix_time: float) -> None:
+    def delete_ensemble(self, request: DeleteEnsemble, unix_time: float) -> None:
+        catalog = self._shards.catalog
+        if (ensemble := catalog.find_ensemble(request.ensemble_id)) is None:
+            return
+        self.history.check_revision(request.revision, ensemble.name)
+        if ensemble.id == catalog.promoted_id:
+            raise ConflictError(f"ensemble {ensemble.name} is promoted: promote another one first")
+        if self._is_copy_source(ensemble.id):
+            raise EnsembleBusyError(f"the records of ensemble {ensemble.name} are still being copied to another one")
+        self.history.record_change(ensemble.name)
+        self._remove_ensemble(ensemble.id, unix_time)
+
+    def _remove_ensemble(self, ensemble_id: int, unix_time: float) -> None:
         """The ensemble's objects become garbage, and the next sweep round, which every purge awaits, deletes them."""
         catalog = self._shards.catalog
-        if (ensemble := catalog.find_ensemble(ensemble_id)) is None:
-            return
-        if ensemble_id == catalog.promoted_id:
-            raise ConflictError(f"ensemble {ensemble.name} is promoted: promote another one first")
-        if self._is_copy_source(ensemble_id):
-            raise EnsembleBusyError(f"the records of ensemble {ensemble.name} are still being copied to another one")
         shards = self._shards.by_ensemble[ensemble_id]
         self._erasures.drop_restored_results(shards)
         # The promoted ensemble was built without the records of earlier erasures, so it cannot count those.
@@ -113,7 +129,7 @@ class EnsembleManager:
             self._transitions.remove_copy_targets(shard, [ensemble_id])
         for shard in shards:
             self._transitions.delete_shard(shard, self._header, unix_time)
-        ensembles = tuple(item for item in catalog.ensembles if item is not ensemble)
+        ensembles = tuple(item for item in catalog.ensembles if item.id != ensemble_id)
         self._change_catalog(replace(catalog, ensembles=ensembles))
 
     def review_ensembles(self, unix_time: float) -> None:
@@ -121,7 +137,7 @@ class EnsembleManager:
         catalog = self._shards.catalog
         for ensemble in catalog.ensembles:
             if ensemble.id != catalog.promoted_id and self._is_lagging(ensemble.id):
-                self.delete_ensemble(ensemble.id, unix_time)
+                self._remove_ensemble(ensemble.id, unix_time)
                 self._start_build(ensemble)
             elif not ensemble.is_ready and not self._shards.pending_copy_counts[ensemble.id]:
                 self._copied_batch_numbers.setdefault(ensemble.id, self._header.last_batch_number)
@@ -182,6 +198,7 @@ class EnsembleManager:
                 self._versions.record_replacement(shard.record.index, None, shard.record.model)
 
     def _change_catalog(self, catalog: Catalog) -> None:
+        self.history.record_replaced_catalog(self._shards.catalog, self._versions.header.version)
         self._shards.apply_catalog(replace(catalog, revision=self._versions.header.version + 1))
         self._write_batch.save(CATALOG_KEY, self._shards.catalog)
         self._versions.apply_catalog()

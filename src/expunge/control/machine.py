@@ -37,7 +37,7 @@ from expunge.control.state import HEADER_KEY, OLD_REGISTRATION_PREFIX, UNREAD_DA
 from expunge.control.trainers import TrainerPool
 from expunge.control.versions import VersionTracker
 from expunge.control.write_batch import Changes, load_values
-from expunge.errors import EnsembleBusyError, InvariantError, NotFoundError
+from expunge.errors import ConflictError, EnsembleBusyError, InvariantError, NotFoundError
 from expunge.format_versions import CONTROL_STATE_FORMAT
 from expunge.formats import LedgerEntry, LedgerHead
 from expunge.protocol import JobKind, ShardReferences, SweepView
@@ -226,6 +226,8 @@ class ControlMachine:
             case protocol.ReleasePin():
                 self.purge.pins.pop(request.pin_id, None)
             case protocol.RequestAudit():
+                if not self.get_shard(request.shard_index).is_built:
+                    raise ConflictError("the ensemble is still being built, so it has no model to audit")
                 # Attempt ids only rise, so an audit with this id or a higher one has started after the request.
                 ticket = self.header.reserved_attempt_id + 1
                 self.transitions.request_audit(self.get_shard(request.shard_index), ticket)
@@ -239,14 +241,28 @@ class ControlMachine:
             case protocol.AcceptRecovery():
                 return msgspec.json.encode(self.recovery.accept_report())
             case protocol.RemoveNode():
-                self.membership.remove_node(request.name, self.now)
+                self.membership.remove_node(request.name, self.now, request.disk_id)
                 self.purge.require_next_round()
             case protocol.CreateEnsemble() | protocol.PromoteEnsemble() | protocol.DeleteEnsemble():
                 catalog = self.shards.catalog
                 self._change_ensembles(request)
                 self.header.change_number += self.shards.catalog != catalog
                 return self.shards.catalog
+            case protocol.GetEnsembleRevisions():
+                self._save_header()  # The commit proves that this leader is current.
+                return self.ensembles.history.get_revisions()
+            case protocol.GetVersionEnsembles():
+                self._save_header()
+                return self.ensembles.history.find_ensembles(request.version, self.shards.catalog)
+            case protocol.CheckVersionServed():
+                return self.is_version_served(request.version)
         return None
+
+    def is_version_served(self, version: int) -> bool:
+        """Return whether a predictor has applied `version`. It is true in a cluster that has no predictors at all."""
+        reports = (member.report for member in self.membership.members.values())
+        has_predictors = any(report and report.predictor_count for report in reports)
+        return version <= (self.activation.applied_version if has_predictors else self.activation.served_version)
 
     def get_shard(self, shard_index: int) -> Shard:
         if (shard := self.shards.find_shard(shard_index)) is None:
@@ -267,9 +283,9 @@ class ControlMachine:
             case protocol.CreateEnsemble():
                 self.ensembles.create_ensemble(request)
             case protocol.PromoteEnsemble():
-                self.ensembles.promote_ensemble(request.name)
+                self.ensembles.promote_ensemble(request)
             case protocol.DeleteEnsemble():
-                self.ensembles.delete_ensemble(request.ensemble_id, self.unix_time)
+                self.ensembles.delete_ensemble(request, self.unix_time)
 
     def _commit_batch(self, request: protocol.CommitBatch, attempt: OpenIngestAttempt) -> int:
         if request.object is not None:

@@ -20,7 +20,7 @@ from msgspec import Struct
 
 from expunge.config import ClusterConfig, NodeConfig
 from expunge.control.write_batch import WriteBatch, load_values
-from expunge.errors import ForbiddenError, InvalidInputError, NotFoundError
+from expunge.errors import ForbiddenError, InvalidInputError, NotFoundError, StateChangedError
 from expunge.protocol import PollSweep
 
 # The operator has declared a draining store's disk destroyed, so purges wait for it only while it polls.
@@ -29,6 +29,7 @@ _MEMBER_PREFIX = "member/"
 _PREVIOUS_DIRECTORY_PREFIX = "previous-directory/"
 _DRAINING_PREFIX = "draining-disk/"
 _REMOVED_DISK_PREFIX = "removed-disk/"
+_REMOVED_NAME_PREFIX = "removed-name/"
 
 
 class MemberRecord(Struct, array_like=True):
@@ -81,7 +82,7 @@ class Membership:
         self._write_batch = write_batch
         self._start_time = now
         self._removed_disk_ids = set(load_values(stored, _REMOVED_DISK_PREFIX, str))
-        self._known_names = {node.name for node in cluster.nodes}
+        self._known_names = {node.name for node in cluster.nodes} | set(load_values(stored, _REMOVED_NAME_PREFIX, str))
         self.members = {record.node.name: Member(record) for record in load_members(stored)}
         self.draining_stores = {
             record.disk_id: Member(record) for record in load_values(stored, _DRAINING_PREFIX, MemberRecord)
@@ -137,7 +138,7 @@ class Membership:
         member.contact_time, member.report = now, request
         return member
 
-    def remove_node(self, name: str, now: float) -> None:
+    def remove_node(self, name: str, now: float, expected_disk_id: str | None = None) -> None:
         """Declare all disks of a node destroyed, or one previous directory if `name` is its id.
 
         A repeat succeeds. It commits too, so that a deposed leader cannot answer it.
@@ -145,9 +146,12 @@ class Membership:
         names = self.members.keys() | self.previous_directories.keys()
         if name not in names and name not in self._known_names:
             raise NotFoundError(f"the cluster has no such node; its nodes are {sorted(names)}")
+        if name in self.members and expected_disk_id not in (None, self.members[name].record.disk_id):
+            raise StateChangedError(f"{name} has joined with another disk since its removal was requested")
         if self.members.keys() == {name}:
             raise InvalidInputError(f"{name} is the only node of the cluster")
         self._known_names.add(name)
+        self._write_batch.save(_REMOVED_NAME_PREFIX + name, name)
         for directory_id, record in list(self.previous_directories.items()):
             if name in (directory_id, record.node.name):
                 self._forget_directory(directory_id)

@@ -112,7 +112,8 @@ def advance_change(quorum: Quorum) -> Quorum:
 def create_quorum_status(progress: QuorumProgress) -> QuorumStatus:
     change = progress.quorum.change
     names = [node.name for node in progress.quorum.members]
-    return QuorumStatus(names, f"{change.action} {change.node.name}" if change else None, progress.wait_reason)
+    description = f"{change.action} {change.node.name}" if change else None
+    return QuorumStatus(names, description, progress.wait_reason, progress.quorum.generation)
 
 
 def _check_node_answers(node: NodeConfig, reachable_nodes: Collection[NodeConfig]) -> None:

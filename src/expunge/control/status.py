@@ -255,7 +255,7 @@ def _list_nodes(machine: ControlMachine) -> list[NodeStatus]:
         # A store's timeout starts no earlier than this leader's term.
         is_store_up = machine.now - max(member.contact_time, machine.start_time) < CONTACT_TIMEOUT_SECONDS
         node = NodeStatus(name, is_store_up, trainer_counts[name], predictor_counts[name], 0, 0, has_reported=False)
-        node = replace(node, zone=member.record.node.zone)
+        node = replace(node, zone=member.record.node.zone, disk_id=member.record.disk_id)
         if report := member.report:
             node = replace(
                 node,

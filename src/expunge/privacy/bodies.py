@@ -134,6 +134,11 @@ class UserMatches(Struct, frozen=True):
     total_matched_records: int
 
 
+class ErasurePreview(UserMatches, frozen=True):
+    # The ensemble whose shards were read. The parts of a preview add up only if they have the same.
+    ensemble_id: int = 0
+
+
 class StageDurations(Struct, frozen=True):
     """Times from the receipt of an erasure to one state. The first three fields cover those that have reached it."""
 

@@ -40,6 +40,8 @@ def read_tables(path: Path) -> dict[str, Any]:
     tables = tomllib.loads(path.read_text("utf-8-sig"))
     if other_names := sorted(tables.keys() - {"ensemble", "model"}):
         raise InvalidInputError(f"{path}: [{other_names[0]}] belongs to the cluster; give only [ensemble] and [model]")
+    if not any(tables.values()):
+        raise InvalidInputError(f"{path} sets no key; omit --config to build the default model")
     return tables
 
 
@@ -70,8 +72,8 @@ def create_ensemble(
     name
         The new ensemble's name. Repeating the command with the same configuration changes nothing.
     config
-        A TOML file with the tables `ensemble` and `model`. An omitted model or aggregation gets the default of a new
-        cluster, and any other key the value of the promoted ensemble.
+        A TOML file with the tables `ensemble` and `model`. Omitted keys keep the promoted ensemble's values, but a
+        named model gets its own defaults. Without a file, the ensemble has the default model.
     wait
         Return only when the ensemble answers predictions. The build continues if this command is interrupted.
     json

@@ -1,9 +1,11 @@
 """The connections that the parts of a gateway share."""
 
+from starlette.requests import Request as HttpRequest
+
 from expunge.catalog import Catalog, EnsembleDefinition, resolve_catalog
 from expunge.config import ProcessSettings
 from expunge.errors import UnavailableError
-from expunge.protocol import GetCatalog, GetLedgerHead
+from expunge.protocol import GetCatalog, GetLedgerHead, Reply, Request
 from expunge.services.leader_client import LeaderClient
 from expunge.services.node_ledger import NodeLedger
 from expunge.services.tombstone_follower import TombstoneFollower
@@ -42,6 +44,14 @@ class GatewayContext:
     async def fetch_ensemble(self, name: str | None = None) -> EnsembleDefinition:
         """Return the ensemble `name`, or the promoted one. Raises NotFoundError."""
         return (await self.fetch_catalog()).get_ensemble(name)
+
+    async def submit_change(self, http_request: HttpRequest, change: Request[Reply]) -> Reply:
+        """Send an operator's `change` to the leader, unless the client has abandoned `http_request`."""
+        # A gateway that was paused reads the end of the connection during this call, which also waits for a leader.
+        await self.leader.call(GetLedgerHead())
+        if await http_request.is_disconnected():
+            raise UnavailableError("the client has closed the connection, so the request was not applied")
+        return await self.leader.call(change)
 
     async def check_ledger(self) -> None:
         """Raise UnavailableError if the ledger awaits a repair. It may then lack finished erasures."""

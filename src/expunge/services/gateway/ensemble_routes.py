@@ -12,7 +12,7 @@ from starlette.responses import Response
 from expunge import api, protocol
 from expunge.catalog import Catalog, EnsembleDefinition, check_ensemble_name
 from expunge.config import TrainingSpecification
-from expunge.errors import EnsembleBusyError, InvalidInputError, NotFoundError
+from expunge.errors import EnsembleBusyError, InvalidInputError, NotFoundError, UnavailableError
 from expunge.services.gateway.context import GatewayContext
 from expunge.services.gateway.http import Endpoint, create_json_response, decode_body, decode_query, read_body
 from expunge.services.openapi import Contract
@@ -26,6 +26,12 @@ BUSY_RETRY_SECONDS = 0.05
 class EnsembleQuery(Struct):
     # None stands for the promoted ensemble.
     ensemble: str | None = None
+
+
+class RevisionQuery(Struct):
+    # The `revision` of GET /v1/ensembles. The request is refused if another has since changed the same ensemble, or
+    # for a promotion, has promoted any. None stands for the revision at which the gateway starts to handle it.
+    revision: int | None = None
 
 
 class _StatusFields(Struct):
@@ -54,15 +60,28 @@ class EnsembleRoutes:
                 "/v1/ensembles/{name}",
                 "admin",
                 self.create_ensemble,
-                Contract(api.EnsembleStatus, [api.EnsembleBody]),
+                Contract(api.EnsembleStatus, [api.EnsembleBody], query=RevisionQuery),
             ),
-            Endpoint("POST", "/v1/ensembles/{name}/promotion", "admin", self.promote_ensemble, Contract(api.Promotion)),
-            Endpoint("DELETE", "/v1/ensembles/{name}", "admin", self.delete_ensemble, Contract(api.DeletedEnsemble)),
+            Endpoint(
+                "POST",
+                "/v1/ensembles/{name}/promotion",
+                "admin",
+                self.promote_ensemble,
+                Contract(api.Promotion, query=RevisionQuery),
+            ),
+            Endpoint(
+                "DELETE",
+                "/v1/ensembles/{name}",
+                "admin",
+                self.delete_ensemble,
+                Contract(api.DeletedEnsemble, query=RevisionQuery),
+            ),
         ]
 
     async def list_ensembles(self, request: Request) -> Response:
         """List the ensembles, with the progress of their builds."""
-        return create_json_response(api.EnsembleList(await self._fetch_statuses()))
+        revisions = await self._context.leader.call(protocol.GetEnsembleRevisions())
+        return create_json_response(api.EnsembleList(await self._fetch_statuses(), revisions.current))
 
     async def get_ensemble(self, request: Request) -> Response:
         """Return the state of one ensemble."""
@@ -76,63 +95,78 @@ class EnsembleRoutes:
         name = request.path_params["name"]
         check_ensemble_name(name)
         body = decode_body(await read_body(request, MAX_BODY_BYTES), api.EnsembleBody)
-        tables = {"ensemble": await self._fetch_inherited_values(name) | body.ensemble, "model": body.model}
-        try:
-            msgspec.convert(tables, TrainingSpecification)
-        except msgspec.ValidationError as error:
-            raise InvalidInputError(f"invalid ensemble: {error}") from None
-        await self._fetch_statuses()
+        revision = await self._fetch_revision(request)
+        catalog = await self._context.fetch_catalog()
+        # A repeated request must give the same specification, also after another ensemble was promoted.
+        source = next((item for item in catalog.ensembles if item.name == name), catalog.get_ensemble(None))
         async with self._preparation_lock:
-            specification, model_version = await self._prepare_ensemble(tables)
-        await self._context.leader.call(protocol.CreateEnsemble(name, specification, model_version))
+            specification, model_version = await self._prepare_ensemble(body, source.specification)
+        await self._change_catalog(request, protocol.CreateEnsemble(name, specification, model_version, revision))
         return await self.get_ensemble(request)
 
     async def promote_ensemble(self, request: Request) -> Response:
         """Make an ensemble answer the predictions that name none, from one version on."""
-        name = request.path_params["name"]
-        await self._context.fetch_ensemble(name)
-        catalog = await self._change_catalog(protocol.PromoteEnsemble(name))
-        return create_json_response(api.Promotion(name, catalog.revision))
+        name, revision = request.path_params["name"], await self._fetch_revision(request)
+        catalog = await self._change_catalog(request, protocol.PromoteEnsemble(name, revision))
+        promotion = api.Promotion(name, catalog.revision)
+        await self._wait_until_served(promotion)
+        return create_json_response(promotion)
 
     async def delete_ensemble(self, request: Request) -> Response:
         """Delete an unpromoted ensemble, with its models and its copy of the records."""
-        ensemble = await self._context.fetch_ensemble(request.path_params["name"])
-        await self._change_catalog(protocol.DeleteEnsemble(ensemble.id))
-        return create_json_response(api.DeletedEnsemble(ensemble.name))
+        name, revision = request.path_params["name"], await self._fetch_revision(request)
+        try:
+            ensemble = await self._context.fetch_ensemble(name)
+        except NotFoundError:
+            # The repeat of a deletion succeeds.
+            revisions = await self._context.leader.call(protocol.GetEnsembleRevisions())
+            if revisions.by_name.get(name, 0) <= (decode_query(request, RevisionQuery).revision or 0):
+                raise
+        else:
+            await self._change_catalog(request, protocol.DeleteEnsemble(ensemble.id, revision))
+        return create_json_response(api.DeletedEnsemble(name))
 
-    async def _fetch_inherited_values(self, name: str) -> dict[str, object]:
-        """Return the values of the `[ensemble]` keys that the creation of `name` omits."""
-        catalog = await self._context.fetch_catalog()
-        # A repeated request must give the same specification, also after another ensemble was promoted.
-        source = next((item for item in catalog.ensembles if item.name == name), catalog.get_ensemble(None))
-        values = msgspec.structs.asdict(source.specification.ensemble)
-        del values["aggregation"]  # Its default depends on the new model.
-        return values
+    async def _fetch_revision(self, request: Request) -> int:
+        """Return the precondition of `request`. Every attempt of this gateway states the same one."""
+        if (revision := decode_query(request, RevisionQuery).revision) is not None:
+            return revision
+        return (await self._context.leader.call(protocol.GetEnsembleRevisions())).current
 
     async def _fetch_statuses(self) -> list[api.EnsembleStatus]:
         status = msgspec.json.decode(await self._context.leader.call(protocol.GetClusterStatus()), type=_StatusFields)
         return status.ensembles
 
-    async def _change_catalog(self, request: protocol.Request[Catalog]) -> Catalog:
+    async def _change_catalog(self, request: Request, change: protocol.Request[Catalog]) -> Catalog:
         deadline = time.monotonic() + BUSY_TIMEOUT_SECONDS
         while True:
             try:
-                return await self._context.leader.call(request)
+                return await self._context.submit_change(request, change)
             except EnsembleBusyError:
                 if time.monotonic() >= deadline:
                     raise
             await asyncio.sleep(BUSY_RETRY_SECONDS)
 
-    async def _prepare_ensemble(self, tables: dict[str, dict[str, object]]) -> tuple[TrainingSpecification, str]:
+    async def _wait_until_served(self, promotion: api.Promotion) -> None:
+        deadline = time.monotonic() + BUSY_TIMEOUT_SECONDS
+        while not await self._context.leader.call(protocol.CheckVersionServed(promotion.version)):
+            if time.monotonic() >= deadline:
+                raise UnavailableError(
+                    f"version {promotion.version} promotes ensemble {promotion.ensemble}, but no predictor has loaded"
+                    " it, and the previous ensemble answers until then; `expunge status` shows the cause"
+                )
+            await asyncio.sleep(BUSY_RETRY_SECONDS)
+
+    async def _prepare_ensemble(
+        self, body: api.EnsembleBody, source: TrainingSpecification
+    ) -> tuple[TrainingSpecification, str]:
         """Return the complete specification and the model's version. A subprocess keeps plug-in code out of here."""
+        allows_nonconforming_model = self._context.settings.config.serving.allow_nonconforming_model
         pipe, module = asyncio.subprocess.PIPE, "expunge.cluster.ensemble_preparation"
         process = await asyncio.create_subprocess_exec(
             sys.executable, "-m", module, stdin=pipe, stdout=pipe, stderr=pipe
         )
         try:
-            output, errors = await process.communicate(
-                msgspec.json.encode(tables | {"serving": self._context.settings.config.serving})
-            )
+            output, errors = await process.communicate(msgspec.json.encode((body, source, allows_nonconforming_model)))
         finally:
             if process.returncode is None:
                 process.kill()

@@ -21,6 +21,7 @@ from expunge.formats import ErasureStatus
 from expunge.privacy.bodies import (
     MAX_RECEIPT_USERS,
     DamagedIdList,
+    ErasurePreview,
     ErasureReport,
     ReceiptKey,
     ReceiptRequest,
@@ -83,7 +84,7 @@ class PrivacyRoutes:
                 "/v1/erasure-previews",
                 "erase",
                 self.preview_erasure,
-                Contract(UserMatches, [UserIdList], PreviewQuery),
+                Contract(ErasurePreview, [UserIdList], PreviewQuery),
             ),
             Endpoint(
                 "POST", "/v1/erasures/{id}/results", "erase", self.get_results, Contract(UserMatches, [UserIdList])
@@ -154,7 +155,8 @@ class PrivacyRoutes:
         if query.part_index >= query.part_count:
             raise InvalidInputError(f"part_index must be below part_count, {query.part_count}")
         users = await self._read_users(request)
-        return create_json_response(await self._previews.preview_erasure(users, query.part_index, query.part_count))
+        matches = await self._previews.preview_erasure(users, query.part_index, query.part_count)
+        return create_json_response(ErasurePreview(**msgspec.structs.asdict(matches), ensemble_id=users.ensemble.id))
 
     async def search_damaged_ids(self, request: Request) -> Response:
         """List the common damaged spellings of these ids, such as `7.0` for `7`, that still have records."""

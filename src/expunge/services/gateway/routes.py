@@ -12,7 +12,7 @@ from starlette.responses import Response
 
 from expunge import api, formats, protocol
 from expunge.api import create_erasure_info
-from expunge.catalog import get_local_index
+from expunge.catalog import get_ensemble_id, get_local_index
 from expunge.config import TrainingSpecification
 from expunge.data.json_records import RecordsBody
 from expunge.errors import NotFoundError, UnavailableError
@@ -40,7 +40,7 @@ from expunge.services.gateway.privacy_routes import PrivacyRoutes
 from expunge.services.gateway.quorum_routes import QuorumRoutes
 from expunge.services.gateway.shards import ShardService
 from expunge.services.gateway.status import StatusQuery, create_status_response
-from expunge.services.gateway.versions import read_voters
+from expunge.services.gateway.versions import find_version_ensemble, read_voters
 from expunge.services.gateway.worker_routes import WorkerRoutes
 from expunge.services.openapi import Contract
 
@@ -53,6 +53,11 @@ _PREFERRED_WAIT = re.compile(r'(?:^|[,;])\s*wait\s*=\s*"?([0-9]{1,6})')
 class ErasureQuery(Struct, forbid_unknown_fields=True):
     wait: formats.ErasureState = "queued"
     timeout_seconds: Annotated[float, Meta(ge=0, le=30)] = 30
+
+
+class NodeQuery(Struct):
+    # The removal is refused if the node has another disk than this `disk_id` of its status.
+    disk_id: str | None = None
 
 
 _ERASURE_CONTRACT = Contract(
@@ -116,7 +121,9 @@ class CoreRoutes:
                 self.audit_shard,
                 Contract(api.AuditResult, query=EnsembleQuery),
             ),
-            Endpoint("DELETE", "/v1/nodes/{name}", "admin", self.remove_node, Contract(api.RemovedNode)),
+            Endpoint(
+                "DELETE", "/v1/nodes/{name}", "admin", self.remove_node, Contract(api.RemovedNode, query=NodeQuery)
+            ),
             Endpoint(
                 "POST",
                 "/v1/retention/confirmation",
@@ -128,7 +135,7 @@ class CoreRoutes:
                 "POST", "/v1/recovery/acceptance", "admin", self.accept_recovery, Contract(api.RecoveryAcceptance)
             ),
             *EnsembleRoutes(self._context).list_endpoints(),
-            *QuorumRoutes(self._context.leader).list_endpoints(),
+            *QuorumRoutes(self._context).list_endpoints(),
             *PrivacyRoutes(self._context, self.shards).list_endpoints(),
             # A stalled download keeps its pin, so backups do not share their pins with exports and previews.
             *BackupRoutes(self._context, ShardService(self._context)).list_endpoints(),
@@ -192,16 +199,17 @@ class CoreRoutes:
     async def get_version(self, request: Request) -> Response:
         """List an ensemble's voters in one of the last 100,000 versions."""
         version = request.path_params["version"]
-        ensemble = await self._context.fetch_ensemble(decode_query(request, EnsembleQuery).ensemble)
         voters = await read_voters(self._context, version)
         if voters is None:
             raise NotFoundError("this version does not exist, or is older than the last 100,000")
+        name = decode_query(request, EnsembleQuery).ensemble
+        name, ensemble_id = await find_version_ensemble(self._context, version, voters, name)
         items = [
             api.Voter(get_local_index(index), voter.weights_digest.hex(), voter.erasure_sequence)
             for index, voter in voters.items()
-            if index in ensemble.shard_indexes
+            if get_ensemble_id(index) == ensemble_id
         ]
-        return create_json_response(api.VersionInfo(version, items, ensemble.name))
+        return create_json_response(api.VersionInfo(version, items, name))
 
     async def export_shard(self, request: Request) -> Response:
         """Return the remaining records of a shard as an Arrow IPC stream."""
@@ -216,14 +224,16 @@ class CoreRoutes:
     async def confirm_retention(self, request: Request) -> Response:
         """Let the configured `max_age_days` take effect at the leader's current date."""
         body = decode_body(await read_body(request, MAX_BODY_BYTES), api.RetentionConfirmation)
-        status = await self._context.leader.call(protocol.ConfirmRetention(body.max_age_days))
+        status = await self._context.submit_change(request, protocol.ConfirmRetention(body.max_age_days))
         return Response(status, media_type="application/json")
 
     async def accept_recovery(self, request: Request) -> Response:
         """Return the report of the last recovery, and clear its health problem."""
-        return Response(await self._context.leader.call(protocol.AcceptRecovery()), media_type="application/json")
+        acceptance = await self._context.submit_change(request, protocol.AcceptRecovery())
+        return Response(acceptance, media_type="application/json")
 
     async def remove_node(self, request: Request) -> Response:
         """Declare a node's disk destroyed."""
-        await self._context.leader.call(protocol.RemoveNode(request.path_params["name"]))
+        removal = protocol.RemoveNode(request.path_params["name"], decode_query(request, NodeQuery).disk_id)
+        await self._context.submit_change(request, removal)
         return create_json_response(api.RemovedNode(request.path_params["name"]))

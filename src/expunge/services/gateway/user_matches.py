@@ -11,7 +11,7 @@ from expunge.catalog import EnsembleDefinition
 from expunge.data.columns import get_hashes
 from expunge.data.sorted_index import NOT_FOUND, create_sorted_index
 from expunge.data.tombstones import TombstoneIndex, compute_tombstones
-from expunge.errors import InvalidInputError
+from expunge.errors import InvalidInputError, NotFoundError, UnavailableError
 from expunge.formats import ErasureDetails, LedgerErasure
 from expunge.privacy.bodies import UserMatches
 from expunge.privacy.receipts import ErasureOutcome
@@ -151,6 +151,12 @@ class UserReader:
         workers = [asyncio.create_task(read_pending_shards()) for _ in range(MAX_CONCURRENT_SHARDS)]
         try:
             await asyncio.gather(*workers)
+        except NotFoundError:
+            if (await context.fetch_catalog()).find_ensemble(users.ensemble.id) is not None:
+                raise
+            raise UnavailableError(
+                f"ensemble {users.ensemble.name} was deleted during the request; repeat it"
+            ) from None
         finally:
             objects.cancel_operations()
             for worker in workers:
