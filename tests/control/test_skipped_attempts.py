@@ -1,5 +1,7 @@
 """A rollback of the metadata is noticed after any confirmed change, and no leader reuses the ids of a lost history."""
 
+import dataclasses
+
 import pytest
 
 from expunge import protocol
@@ -7,8 +9,11 @@ from expunge.control import events
 from expunge.control.skipped_attempts import MAX_SKIPPED_RANGE_COUNT
 from expunge.errors import NotLeaderError
 from expunge.formats import BatchObject
+from expunge.recovery.evidence import LedgerContents
+from expunge.recovery.plan import plan_recovery
 from tests.control.test_leader import ScriptedDriver
 from tests.support.control import NODES, ControlDriver, create_reference
+from tests.support.recovery import collect_evidence, create_archive
 from tests.support.system import SPECIFICATION
 
 
@@ -47,6 +52,31 @@ def test_disk_that_starts_late_after_a_rollback_without_an_archive_is_unread():
     driver.replace_leader()
     new_id = open_attempt(driver)
     assert [is_unread(driver, attempt_id) for attempt_id in (issued_id, lost_id, new_id)] == [False, True, False]
+
+
+@pytest.mark.parametrize(
+    "is_open_at_snapshot",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="journal/bug-sweep-ingest-in-progress-at-snapshot.md"
+            ),
+        ),
+    ],
+)
+def test_start_does_not_sweep_the_batch_of_an_ingest_that_ended_after_the_snapshot(is_open_at_snapshot):
+    driver = ControlDriver()
+    evidence = collect_evidence(driver)
+    (attempt,) = driver.run_iteration(protocol.OpenIngest())
+    if is_open_at_snapshot:
+        evidence = collect_evidence(driver)
+    driver.ingest_batch([0], attempt)
+    archive = create_archive(LedgerContents(), change_number=driver.machine.header.change_number)
+    inventory = dataclasses.replace(evidence.inventory, last_attempt_id=attempt.attempt_id)
+    plan = plan_recovery(dataclasses.replace(evidence, archives=[archive], inventory=inventory))
+    assert plan.refusal or any(attempt.attempt_id in item for item in plan.unread_data.list_attempt_ranges("disk"))
 
 
 def test_old_ranges_are_dropped_only_once_every_store_has_confirmed_a_sweep():

@@ -142,7 +142,8 @@ def _select_unread_data(evidence: Evidence, history: History, shards: ShardPlan)
     damaged_keys = {key for key in inventory.damaged_keys if any(get_attempt_id(key) in item for item in ranges)}
     damaged_keys |= previous.damaged_keys & inventory.damaged_keys
     if not previous.read_disk_ids <= inventory.disk_ids:
-        damaged_keys |= previous.damaged_keys  # They may be on a disk that is absent now.
+        # Those that this restore has not merged may be on a disk that is absent now.
+        damaged_keys |= previous.damaged_keys - inventory.readable_keys
     return UnreadData(
         previous.epoch_start,
         previous.read_disk_ids | inventory.disk_ids,

@@ -1,0 +1,215 @@
+"""The stores keep the records that an old, empty or corrupt state does not know, and a restore merges them.
+
+In a cluster of two nodes, each has every record. Of four, node-3 is no member of the quorum, and has LATE_RECORD.
+"""
+
+import contextlib
+import shutil
+import signal
+import sqlite3
+from collections import Counter
+
+import psutil
+import pytest
+
+from expunge.formats import get_shard_group
+from tests.cluster.test_restore_after_losses import kill_cluster, restore_from_disks
+from tests.support.commands import get_json_output
+from tests.support.disks import create_canary, find_canary, replace_directory
+from tests.support.ensembles import build_ensemble, check_ensembles
+from tests.support.restores import (
+    NO_ARCHIVE_CONFIG,
+    check_cluster,
+    run_backup,
+    run_nodes,
+    run_restore,
+    write_cluster_config,
+)
+from tests.support.system import create_config, get_shard_index, remove_users
+from tests.support.waiting import WAIT_SECONDS, wait_until
+from tests.system.test_ledger_archive_recovery import RECORDS, ingest_records, list_problem_codes
+
+MEMBER_NAMES = ["node-0", "node-1", "node-2"]
+LATE_RECORD = create_canary("late")
+
+
+def ingest_late_record(client, node_directory):
+    client.ingest([LATE_RECORD])
+    client.wait_until_settled(WAIT_SECONDS)
+    wait_until(lambda: ["segment" in path.name for path in find_canary(node_directory, "late")] == [True])
+
+
+def count_segment_copies(directory):
+    return Counter((path.parent.name, path.name) for path in directory.glob("*/*/objects/*/*-segment*"))
+
+
+def replace_ensemble(client, old_name, new_name):
+    build_ensemble(client, new_name, {"ensemble": {"shard_count": 2}, "model": {"name": "logistic"}})
+    client.promote_ensemble(new_name)
+    client.delete_ensemble(old_name)
+
+
+def check_late_record_is_kept(directory, list_codes, expected_code):
+    wait_until(lambda: expected_code in list_codes() or not find_canary(directory, "late"))
+    assert find_canary(directory, "late")
+
+
+def restore_and_check(cluster, expected_names):
+    """Follow the advice of the problem, to a healthy cluster that has every record and finishes a purge."""
+    cluster.stop()
+    assert restore_from_disks(cluster)["unread_keys"] == []
+    cluster.start()
+    with cluster.create_client() as client:
+        client.erase(["u0"]).wait_until("purged", WAIT_SECONDS)
+        check_ensembles(client, remove_users([*RECORDS, LATE_RECORD], ["u0"]), expected_names)
+        wait_until(lambda: client.get_status().health == "healthy")
+    assert not find_canary(cluster.data_directory, "u0")
+
+
+def open_metadata(directory):
+    return contextlib.closing(sqlite3.connect(directory / "metadata" / "metadata.sqlite3", isolation_level=None))
+
+
+def copy_metadata(cluster, output_directory):
+    (output_directory / "metadata").mkdir()
+    with open_metadata(cluster.data_directory) as source, open_metadata(output_directory) as destination:
+        source.backup(destination)
+
+
+def test_disk_that_is_older_than_the_metadata_keeps_a_replaced_ensemble(start_cluster, tmp_path):
+    cluster = start_cluster(create_config(), node_count=1)
+    node_directory = cluster.data_directory / "node-0"
+    with cluster.create_client() as client:
+        client.ingest(RECORDS)
+        replace_ensemble(client, "default", "second")
+        ingest_late_record(client, node_directory)
+    cluster.stop()
+    shutil.copytree(node_directory, tmp_path / "snapshot")
+    cluster.start()
+    with cluster.create_client() as client:
+        replace_ensemble(client, "second", "third")
+    cluster.stop()
+    replace_directory(node_directory, tmp_path / "snapshot")
+    cluster.start()
+    check_late_record_is_kept(node_directory, lambda: list_problem_codes(cluster), "unread_data")
+    restore_and_check(cluster, ["second", "third"])
+
+
+@pytest.mark.parametrize(
+    ("extra_config", "expected_code"),
+    [("", "metadata_rolled_back"), (NO_ARCHIVE_CONFIG, "unread_data")],
+    ids=["archive", "no archive"],
+)
+def test_node_that_was_not_rolled_back_keeps_its_later_records(start_cluster, tmp_path, extra_config, expected_code):
+    cluster = start_cluster(create_config(extra=extra_config), node_count=4)
+    survivor, rolled_back_names = cluster.data_directory / "node-3", [*MEMBER_NAMES, "metadata"]
+    ingest_records(cluster)
+    pids = cluster.signal_processes(signal.SIGSTOP)
+    try:
+        wait_until(lambda: all(psutil.Process(pid).status() == psutil.STATUS_STOPPED for pid in pids))
+        for name in rolled_back_names:
+            shutil.copytree(cluster.data_directory / name, tmp_path / name, ignore=shutil.ignore_patterns(".*"))
+    finally:
+        cluster.signal_processes(signal.SIGCONT)
+    with cluster.create_client() as client:
+        ingest_late_record(client, survivor)
+        if not extra_config:
+            client.erase(["u0"], wait="purged")  # The archive is then known to be ahead of the snapshot.
+    cluster.stop()
+    for name in rolled_back_names:
+        replace_directory(cluster.data_directory / name, tmp_path / name)
+    cluster.start()
+    check_late_record_is_kept(survivor, lambda: list_problem_codes(cluster), expected_code)
+    restore_and_check(cluster, ["default"])
+
+
+def test_node_that_starts_after_a_recovery_from_empty_disks_keeps_its_records(tmp_path):
+    names, survivor = [*MEMBER_NAMES, "node-3"], tmp_path / "node-3"
+    with contextlib.ExitStack() as resources:
+        write_cluster_config(tmp_path, names, resources)
+        get_json_output("init-secrets", "--output", tmp_path / "secrets.json")
+        with run_nodes(tmp_path, names) as client:
+            client.ingest(RECORDS)
+            ingest_late_record(client, survivor)
+            client.erase(["u0"], wait="purged")
+            wait_until(lambda: set(count_segment_copies(tmp_path).values()) == {3})
+        groups = {path.parent.name for path in survivor.glob("*/objects/*/*-segment*")}
+        records = [record for record in RECORDS if get_shard_group(get_shard_index(record["user_id"])) in groups]
+        for name in MEMBER_NAMES:
+            shutil.rmtree(tmp_path / name)
+        with run_nodes(tmp_path, MEMBER_NAMES) as client:
+
+            def list_codes():
+                return [problem.code for problem in client.get_status().problems]
+
+            wait_until(lambda: "recovery_unaccepted" in list_codes())
+            with run_nodes(tmp_path, [survivor.name]):
+                check_late_record_is_kept(survivor, list_codes, "unread_data")
+        with run_nodes(tmp_path, names, "--restore"):
+            get_json_output(
+                "restore", "--from-disks", "--config", tmp_path / "cluster.toml", "--data-directory", survivor
+            )
+        with run_nodes(tmp_path, names) as client:
+            client.erase(["u1"])
+            check_cluster(client, [*records, LATE_RECORD], ["u0", "u1"])
+            wait_until(lambda: client.get_status().health == "healthy")
+    assert not find_canary(tmp_path, "u1")
+
+
+def test_restore_merges_the_unread_data_of_an_ensemble_that_was_replaced_since(start_cluster, tmp_path):
+    cluster = start_cluster(create_config(), node_count=2)
+    survivor = cluster.data_directory / "node-1"
+    with cluster.create_client() as client:
+        client.ingest(RECORDS)
+        replace_ensemble(client, "default", "second")
+        run_backup(cluster, tmp_path / "backup")
+        ingest_late_record(client, survivor)
+    cluster.stop()
+    shutil.rmtree(cluster.data_directory / "node-0")
+    survivor.rename(tmp_path / "unmounted")
+    run_restore(cluster, tmp_path / "backup", "--allow-lost-ledger")
+    replace_directory(survivor, tmp_path / "unmounted")
+    cluster.start()
+    with cluster.create_client() as client:
+        replace_ensemble(client, "second", "third")
+    wait_until(
+        lambda: not any("second" in path.read_text() for path in cluster.data_directory.glob("*/ensembles.json"))
+    )
+    cluster.stop()
+    # Without the specification, as after release 0.3.0 has deleted the ensemble, the segments stay unread.
+    specifications = {path: path.read_bytes() for path in cluster.data_directory.glob("*/deleted-ensembles.json")}
+    for path in specifications:
+        path.unlink()
+    (segment_path,) = find_canary(survivor, "late")
+    assert f"{segment_path.parent.name}/{segment_path.name}" in restore_from_disks(cluster)["unread_keys"]
+    for path, data in specifications.items():
+        path.write_bytes(data)
+    restore_and_check(cluster, ["second", "third"])
+
+
+def test_corrupt_control_log_is_refused_and_restored(start_cluster):
+    cluster = start_cluster(create_config(), node_count=1)
+    node_directory = cluster.data_directory / "node-0"
+    with cluster.create_client() as client:
+        client.ingest(RECORDS)
+        ingest_late_record(client, node_directory)
+    cluster.stop()
+    with open_metadata(cluster.data_directory) as connection:
+        for key, value in connection.execute("SELECT * FROM entries WHERE key LIKE 'control/log/%'").fetchall():
+            connection.execute("REPLACE INTO entries VALUES (?, ?)", (key, value.replace(b"shard-", b"rhard-")))
+    cluster.start()
+    check_late_record_is_kept(node_directory, lambda: list_problem_codes(cluster), "metadata_rolled_back")
+    restore_and_check(cluster, ["default"])
+
+
+def test_rollback_of_the_metadata_to_just_before_an_acknowledged_ingest_is_refused(start_cluster, tmp_path):
+    cluster = start_cluster(create_config(extra=NO_ARCHIVE_CONFIG), node_count=1)
+    ingest_records(cluster)
+    copy_metadata(cluster, tmp_path)
+    with cluster.create_client() as client:
+        client.ingest([LATE_RECORD])
+        kill_cluster(cluster)
+    replace_directory(cluster.data_directory / "metadata", tmp_path / "metadata")
+    cluster.start()
+    check_late_record_is_kept(cluster.data_directory, lambda: list_problem_codes(cluster), "metadata_rolled_back")
+    restore_and_check(cluster, ["default"])
