@@ -154,6 +154,7 @@ iteration, individual erasure and ingest job.
 - [A restore needs the plug-in of a deleted ensemble](bug-backup-restore-needs-deleted-plug-in.md)
 - [An erasure over HTTP does not report records under a damaged spelling of its id](bug-ids-http-erasure-misses-damaged-spelling.md)
 - [`erase --file` can misread a number with an unknown label](bug-lists-labeled-number-is-misread.md)
+- [An automatic recovery deletes the batch of an ingest that was in progress at the snapshot](bug-sweep-ingest-in-progress-at-snapshot.md)
 
 ## Fixed bugs
 
@@ -181,6 +182,7 @@ iteration, individual erasure and ingest job.
 - [Arrow ingest drops later streams and unknown columns](bug-ingest-arrow-drops-streams-and-columns.md)
 - [A binary UUID is stored as text, so its erasure removes nothing](bug-ingest-binary-uuid-stored-as-text.md)
 - [Repeated values exhaust the memory of `import` and of a gateway](bug-ingest-dictionaries-exhaust-memory.md)
+- [A rollback of the metadata to just before an ingest lost the acknowledged batch](bug-ingest-lost-by-rollback-to-watermark.md)
 - [A date of only digits is read as 1978 or 1799, and retention removes its record](bug-ingest-misreads-numeric-dates.md)
 - [Ingest refuses values that data frames and common tools write](bug-ingest-refuses-ordinary-values.md)
 - [Rounded ids are stored, so an erasure of the real id misses them](bug-ingest-stores-rounded-ids.md)
@@ -194,11 +196,16 @@ iteration, individual erasure and ingest job.
 - [A restarted process uses another version of the founding plug-in](bug-models-restarted-process-other-version.md)
 - [Behind nginx, erasures hang on a frozen node, and one client's 503s fail the others](bug-nginx-frozen-node-and-503.md)
 - [A repeated `remove-node` gets 404 after a failover](bug-nodes-repeated-removal-fails.md)
+- [The merge of unread data deleted it if its ensemble had been replaced](bug-restore-unread-data-of-replaced-ensemble.md)
 - [`Client.erase` of a data frame erased its column labels](bug-sdk-data-frame-erases-column-labels.md)
 - [A client returns a prediction below a version that it has already returned](bug-sdk-prediction-older-than-erasure.md)
 - [The SDK retries a refused change for 30 s](bug-sdk-retries-conflict.md)
 - [`rotate-secrets retire` reports success without a rotation](bug-secrets-retire-without-rotation.md)
 - [`wait_until_trained` returns before any predictor has the version](bug-status-unloaded-version-is-served.md)
+- [One flipped bit in one etcd member's file made every store delete a shard](bug-sweep-flipped-bit-in-control-log.md)
+- [A recovery deleted the later records of a node that was not rolled back](bug-sweep-later-records-of-one-node.md)
+- [A node that started after a recovery from empty disks deleted all its records](bug-sweep-node-that-starts-after-a-recovery.md)
+- [A start after a rollback of the nodes deleted every record of a replaced ensemble](bug-sweep-replaced-ensemble-on-old-disks.md)
 - [A test reads the gateway's log before it is written](bug-tests-audit-line-race.md)
 - [Two tests of `erase` depended on a fallback for old gateways](bug-tests-fake-gateway-lacks-routes.md)
 - [A restore test fails when its erasure finishes early](bug-tests-restore-race.md)
