@@ -1,5 +1,6 @@
 """A cluster keeps its archive and its bucket prefix when its machines or its path change, and a copy gets neither."""
 
+import json
 import shutil
 import subprocess
 from contextlib import ExitStack
@@ -12,7 +13,7 @@ from expunge.cluster.ports import reserve_ports
 from expunge.cluster.process_group import ProcessGroup
 from expunge.cluster.temporary import EXPUNGE_COMMAND, TEMPORARY_ARCHIVE_NAME
 from expunge.errors import ExpungeError
-from tests.support.commands import get_json_output
+from tests.support.commands import get_json_output, run_expunge
 from tests.support.disks import create_canary, replace_directory
 from tests.support.system import SHARD_COUNT, create_config
 from tests.support.waiting import WAIT_SECONDS, wait_until
@@ -188,6 +189,41 @@ def test_new_node_with_another_archive_or_object_store_is_refused(nodes, garage)
     nodes.start_nodes("d", "abcd")
     with nodes.create_client() as client:
         wait_until(lambda: len(client.get_status().nodes) == 4)
+
+
+def test_adoption_of_a_prefix_transfers_the_archive(nodes, garage, tmp_path):
+    nodes.cluster_keys += garage.format_config().removeprefix("[cluster]\n")
+    nodes.start_nodes("c", "c")
+    purge_user_without_records(nodes, "u1")
+    prefix_name = json.loads((tmp_path / "c" / "bucket.json").read_text())["prefix"]["name"]
+    nodes.wipe_nodes("c")
+    nodes.client_name = "x"
+    nodes.start_nodes("x", "x", "--restore")
+    nodes.wipe_nodes("x")
+    arguments = ["adopt-prefix", prefix_name, "--config", tmp_path / "x.toml", "--data-directory", tmp_path / "x"]
+    (tmp_path / "archive").rename(tmp_path / "unmounted")
+    refusal = run_expunge(*arguments)
+    (tmp_path / "unmounted").rename(tmp_path / "archive")
+    get_json_output(*arguments)
+    nodes.start_nodes("x", "x", "--restore")
+    nodes.run_command("restore", "--config", tmp_path / "x.toml", "--from-disks", "--allow-lost-ledger")
+    nodes.stop_nodes("x")
+    nodes.start_nodes("x", "x")
+    assert count_suppressed_records(nodes, "u1") == 1
+    assert refusal.returncode == 1 and "--skip-archive-check" in refusal.stderr
+
+
+def test_copy_on_other_ports_leaves_the_running_original_alone(start_cluster, tmp_path):
+    cluster = start_cluster(create_archive_config(tmp_path / "archive"), node_count=1)
+    ingest_records(cluster)
+    cluster.stop()
+    shutil.copytree(cluster.data_directory, tmp_path / "cluster-1")
+    cluster.start()
+    expected_quorum = (cluster.data_directory / "quorum.json").read_text()
+    purge_user(start_cluster(cluster.config_text, node_count=1), "u1")
+    assert (cluster.data_directory / "quorum.json").read_text() == expected_quorum
+    purge_user(cluster, "u0")
+    check_erased_users(cluster, ["u0"])
 
 
 def test_rollback_to_before_a_move_of_the_directory_keeps_the_later_erasures(start_cluster, tmp_path):

@@ -15,12 +15,13 @@ from expunge.storage.archive_search import (
     create_archive_record,
     describe_id_rule_conflict,
     describe_layout_conflict,
+    find_archives_by_key,
     find_nonempty_archives,
     get_id_rules,
     get_shard_layout,
 )
 from expunge.storage.ledger_archive import IdRules, ShardLayout
-from expunge.storage.owner import read_cluster_location
+from expunge.storage.owner import ClusterLocation, Owner, read_cluster_location
 
 # A temporary cluster creates this in its data directory, so that it leaves nothing behind elsewhere.
 TEMPORARY_ARCHIVE_NAME = "temporary-ledger-archive"
@@ -97,6 +98,22 @@ async def inherit_id_rules(settings: ProcessSettings, omitted_keys: Collection[s
     if get_id_rules(config) != id_rules:
         raise InvalidInputError(describe_id_rule_conflict(id_rules, record))
     return config
+
+
+async def adopt_archive(settings: ProcessSettings, prefix_owner: Owner) -> bool:
+    """Make the cluster of `settings` the owner of the archive of `prefix_owner`. Return False if there is none."""
+    cluster = read_cluster_location(settings)
+    # Under `expunge up`, a prefix's owner is "HOST_NAME:PATH", and an archive's is the path.
+    paths = tuple(location.partition(":")[2] for location in prefix_owner.locations)
+    previous = ClusterLocation(prefix_owner, paths)
+    archives = await find_archives_by_key(
+        settings, lambda _, owner: previous.has_majority_of(owner) or owner.locations == cluster.owner.locations
+    )
+    if archives:
+        # The other parts of a split archive are found through this one.
+        _, archive = max(archives, key=lambda item: previous.compute_overlap(item[1].owner))
+        await archive.write_owner(replace(cluster.owner, legacy_locations=archive.owner.get_legacy_locations()))
+    return bool(archives)
 
 
 def _fill_ensemble_keys(config: Config, omitted_keys: Collection[str], source: IdRules | ShardLayout) -> Config:

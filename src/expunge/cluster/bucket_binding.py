@@ -9,7 +9,7 @@ import asyncio
 import itertools
 import logging
 import socket
-from collections.abc import Coroutine, Iterable, Mapping
+from collections.abc import Callable, Coroutine, Iterable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from secrets import token_hex
@@ -107,8 +107,11 @@ class BucketBinder:
             self._records.delete_owner(binding.prefix.name)
         self._write_binding(prefix.name, prefix.adoption_id)
 
-    def adopt_prefix(self, name: str) -> None:
-        """Make this cluster the owner of the prefix `name`, in place of an empty prefix that it may own."""
+    def adopt_prefix(self, name: str, adopt_archive: Callable[[Owner], bool]) -> None:
+        """Make this cluster the owner of the prefix `name`, in place of an empty prefix that it may own.
+
+        `adopt_archive` gets the previous owner, and returns False if that has no archive although it should.
+        """
         owners = self._records.read_owners()
         if name not in owners and name != self._records.legacy_prefix_name:
             raise InvalidInputError(f"the bucket has no prefix {name!r} for this tombstone_key, only {list(owners)}")
@@ -116,6 +119,13 @@ class BucketBinder:
             if self._records.has_objects(owned_name):
                 raise InvalidInputError(f"this cluster has objects under {owned_name}, which no purge would reach")
             self._records.delete_owner(owned_name)
+        binding = self._read_binding()
+        # The ledger of a directory that references the prefix names its archive, so its start makes this check.
+        if name in owners and not adopt_archive(owners[name]) and not (binding and binding.prefix.name == name):
+            raise InvalidInputError(
+                f"[cluster] ledger_archive has no archive of the cluster at {', '.join(owners[name].locations)}, so its"
+                " erased users could return. Make it available, or pass --skip-archive-check if it is lost"
+            )
         # The generation of an empty data directory is unknown. The first leader records it.
         self._records.write_owner(name, Owner(self._location.owner.locations, adoption_id=token_hex(16)))
 

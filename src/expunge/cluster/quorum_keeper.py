@@ -11,7 +11,7 @@ from collections.abc import Iterable
 
 from expunge.cluster.deployment import Deployment, write_quorum_file
 from expunge.config import FIRST_QUORUM_GENERATION, NodeConfig, Quorum
-from expunge.errors import ExpungeError
+from expunge.errors import ExpungeError, ForbiddenError
 from expunge.storage.durability import create_disk_error
 from expunge.storage.quorum_view import DeclareDiskCurrent, ExchangeQuorum
 from expunge.transport.rpc import RpcPool
@@ -36,6 +36,10 @@ class QuorumKeeper:
 
     async def adopt_quorum(self, quorum: Quorum) -> None:
         """Store `quorum` if it is newer. It is durable before any process acts on it."""
+        deployment = self._deployment
+        if deployment.node_name is None and not set(quorum.members) <= set(deployment.config.cluster.nodes):
+            # A copy of this data directory has the same secrets, and has stored this cluster's addresses.
+            raise ForbiddenError(f"the members {quorum.members} are not nodes of this cluster of `expunge up`")
         async with self._file_lock:
             if quorum.generation > self.quorum.generation:
                 await self._write_file(quorum, self.is_disk_declared_current)

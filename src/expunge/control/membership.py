@@ -17,6 +17,7 @@ from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from expunge.config import ClusterConfig, NodeConfig
 from expunge.control.write_batch import WriteBatch, load_values
@@ -91,6 +92,12 @@ class Membership:
         if not self.members:
             for node in cluster.nodes:
                 self._save_member(MemberRecord(node))
+        for node in cluster.nodes:
+            # The stores of `expunge up` report no directory. In a copy on other ports, the stored addresses are those
+            # of the original, which accepts the same token.
+            member = self.members.get(node.name)
+            if member and not member.record.directory and member.record.node != node:
+                self._save_member(replace(member.record, node=node))
 
     # Responsibilities
 

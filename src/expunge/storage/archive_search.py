@@ -134,7 +134,14 @@ def describe_layout_conflict(layout: ShardLayout, archive: LedgerArchive, record
 async def find_nonempty_archives(
     settings: ProcessSettings, is_selected: Callable[[ShardLayout, Owner], bool]
 ) -> list[tuple[ShardLayout, LedgerArchive]]:
-    """Return the selected archives of the tombstone key in the configured location that have entries, of any layout."""
+    archives = await find_archives_by_key(settings, is_selected)
+    return [(layout, archive) for layout, archive in archives if archive.last_sequence]
+
+
+async def find_archives_by_key(
+    settings: ProcessSettings, is_selected: Callable[[ShardLayout, Owner], bool]
+) -> list[tuple[ShardLayout, LedgerArchive]]:
+    """Return the selected archives of the tombstone key in the configured location, of any layout."""
     configured, results = create_archive_record(settings), []
     if configured.location == NO_LOCATION:
         return []
@@ -142,8 +149,8 @@ async def find_nonempty_archives(
     for layout in dict.fromkeys([get_shard_layout(settings.config), *layouts]):
         location = open_location(settings, configured, layout)
         for archive_id, owner in (await location.read_owners()).items():
-            if is_selected(layout, owner) and (archive := await location.open_archive(archive_id, owner)).last_sequence:
-                results.append((layout, archive))
+            if is_selected(layout, owner):
+                results.append((layout, await location.open_archive(archive_id, owner)))
     return results
 
 
