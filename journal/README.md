@@ -167,6 +167,8 @@ iteration, individual erasure and ingest job.
 - [A promotion succeeds although no predictor serves it](bug-ensembles-promotion-returns-unserved-version.md)
 - [An erasure started although part of its request was invalid](bug-erasure-starts-before-request-is-checked.md)
 - [A start or a restore ignored the absence of its ledger archive](bug-identity-absent-archive-ignored.md)
+- [`adopt-prefix` transferred the records, and not their erasures](bug-identity-adoption-leaves-archive.md)
+- [A copied data directory took over the running original](bug-identity-copy-takes-over-original.md)
 - [A moved data directory, or an omitted `shard_count`, hid archived erasures](bug-identity-moved-directory-or-layout.md)
 - [A new node joined the cluster with another bucket prefix](bug-identity-new-node-other-prefix.md)
 - [A rehearsal on removed machines took over production's bucket prefix and archive](bug-identity-rehearsal-on-removed-machines.md)

@@ -265,6 +265,8 @@ class GrantorUpdate(Message, frozen=True):
     countdown_seconds: float
     # The longest lease that any process of this grantor may have granted, and that may be unexpired.
     max_lease_seconds: float
+    # The value of `CLUSTER_ID_KEY`.
+    cluster_id: bytes = b""
 
 
 class PollGrantor(Request[GrantorUpdate], frozen=True):
@@ -645,3 +647,6 @@ class WatchLeader(Request[int | None], frozen=True):
 
 class ProbeLeader(Request[ClusterIdentity], frozen=True):
     """Raises NotLeaderError unless this controller leads, and no commit of it is overdue."""
+
+    # The caller's `describe_object_store`. A node with another one than the controller's finds no leader.
+    object_store: str | None = None

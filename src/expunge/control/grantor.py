@@ -36,6 +36,8 @@ class LeaseReply(Message, frozen=True):
     max_version: int
     # 0 if the grantor refuses.
     granted_seconds: float
+    # See `GrantorUpdate.cluster_id`.
+    cluster_id: bytes = b""
 
 
 class RenewLease(Request[LeaseReply], frozen=True):
@@ -172,7 +174,13 @@ class Grantor:
         if grant is not None:
             grant.confirmed_version = max(grant.confirmed_version, request.confirmed_version)
         return LeaseReply(
-            self._node_name, update.generation, update.member_names, self.min_version, self.max_version, granted_seconds
+            self._node_name,
+            update.generation,
+            update.member_names,
+            self.min_version,
+            self.max_version,
+            granted_seconds,
+            update.cluster_id,
         )
 
     def compute_granted_seconds(self, request: RenewLease, now: float) -> float:

@@ -9,6 +9,8 @@ from expunge.formats import ClusterIdentity
 
 # In the metadata store. The first leader writes it, and a restore replaces it.
 IDENTITY_KEY = "control/identity"
+# In the metadata store: random bytes from its first leader. Versions are comparable only under one value.
+CLUSTER_ID_KEY = "control/cluster-id"
 
 
 def create_identity(settings: ProcessSettings) -> ClusterIdentity:

@@ -7,7 +7,7 @@ from typing import Protocol
 from expunge.config import NodeConfig, ProcessSettings
 from expunge.errors import NotLeaderError, RolledBackError, UnavailableError
 from expunge.protocol import ProbeLeader, Reply, Request
-from expunge.services.identity import check_identity, create_identity
+from expunge.services.identity import check_identity, create_identity, describe_object_store
 from expunge.storage.quorum_view import open_quorum_view
 from expunge.transport.rpc import RpcPool
 
@@ -28,6 +28,7 @@ class LeaderClient:
         self._pool = pool
         self._view = open_quorum_view(settings)
         self._identity = create_identity(settings)
+        self._probe = ProbeLeader(describe_object_store(settings))
         self._leader: NodeConfig | None = None
         self._search: asyncio.Task[NodeConfig | UnavailableError] | None = None
         # A standby's answer to the last search, if that found no leader. It names the processes that do not answer.
@@ -121,9 +122,7 @@ class LeaderClient:
 
     async def _probe_controller(self, node: NodeConfig) -> NodeConfig | UnavailableError:
         try:
-            identity = await self._pool.call(
-                node.host, node.get_port("controller"), ProbeLeader(), PROBE_TIMEOUT_SECONDS
-            )
+            identity = await self._pool.call(node.host, node.get_port("controller"), self._probe, PROBE_TIMEOUT_SECONDS)
         except UnavailableError as error:
             return error
         check_identity(self._identity, identity)

@@ -109,8 +109,11 @@ class RelayedLedger:
 class RelayedGrantors:
     """Implements `GrantorCaller`. The relay calls every grantor, whatever `node_names` says."""
 
-    def __init__(self, relay: RelayClient) -> None:
+    def __init__(self, relay: RelayClient, stop_predictor: Callable[[], None]) -> None:
+        """`stop_predictor` is called if another cluster answers, whose version numbers name other models."""
         self._relay = relay
+        self._stop_predictor = stop_predictor
+        self._cluster_id = b""
 
     def start_calls(
         self, request: RenewLease, handle_reply: Callable[[LeaseReply], None], node_names: Collection[str] | None
@@ -118,7 +121,11 @@ class RelayedGrantors:
         async def call_relay() -> None:
             with contextlib.suppress(ExpungeError):
                 for reply in await self._relay.call(RelayRound(request), SERVING_HEDGE_SECONDS, ROUND_TIMEOUT_SECONDS):
-                    handle_reply(reply)
+                    self._cluster_id = self._cluster_id or reply.cluster_id
+                    if reply.cluster_id == self._cluster_id:
+                        handle_reply(reply)
+                    else:
+                        self._stop_predictor()
 
         return [asyncio.create_task(call_relay())]
 

@@ -54,7 +54,7 @@ class WorkerServices:
         relay = self._create_relay_client(settings)
         token_digests = await _fetch_token_digests(relay)
         leader, metadata, objects = RelayedLeader(relay), RelayedMetadata(relay), RelayedObjectStore(relay)
-        grantors = RelayedGrantors(relay)
+        grantors = RelayedGrantors(relay, stop.set)  # The worker then starts a predictor without any model.
         predictor = Predictor(
             settings, leader, grantors, metadata, objects, relay.pool, limits, WaitLimits(), token_digests
         )
