@@ -152,6 +152,7 @@ iteration, individual erasure and ingest job.
 ## Open bugs
 
 - [A restore needs the plug-in of a deleted ensemble](bug-backup-restore-needs-deleted-plug-in.md)
+- [Two failed S3 listings in a row hide files of the archive or owner records](bug-disks-repeated-listing-errors.md)
 - [An erasure over HTTP does not report records under a damaged spelling of its id](bug-ids-http-erasure-misses-damaged-spelling.md)
 - [`erase --file` can misread a number with an unknown label](bug-lists-labeled-number-is-misread.md)
 - [An automatic recovery deletes the batch of an ingest that was in progress at the snapshot](bug-sweep-ingest-in-progress-at-snapshot.md)
@@ -159,6 +160,7 @@ iteration, individual erasure and ingest job.
 ## Fixed bugs
 
 - [A backup identifies purged users without the secrets](bug-backup-identifies-purged-users.md)
+- [One failed S3 listing counted as an empty bucket](bug-disks-listing-error-with-status-200.md)
 - [`audit --ensemble` passes a build that has no model](bug-ensembles-audit-passes-empty-build.md)
 - [`ensemble create` builds another model without a word](bug-ensembles-create-builds-another-model.md)
 - [An abandoned request undoes a later change](bug-ensembles-late-request-undoes-change.md)

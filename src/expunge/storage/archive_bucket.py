@@ -7,7 +7,7 @@ import obstore
 
 from expunge.config import S3Config
 from expunge.errors import NotFoundError, UnavailableError
-from expunge.storage.s3_client import create_store, translate_errors
+from expunge.storage.s3_client import LISTING_COUNT, create_store, translate_errors
 
 
 class BucketFiles:
@@ -29,9 +29,12 @@ class BucketFiles:
             return bytes(await (await obstore.get_async(self._store, key)).bytes_async())
 
     async def list_names(self, directory: str) -> list[str]:
+        keys = set[str]()
         with _raise_unavailable():
-            pages = obstore.list(self._store, directory, chunk_size=1000)
-            return [item["path"].removeprefix(f"{directory}/") async for page in pages for item in page]
+            for _ in range(LISTING_COUNT):
+                items = await obstore.list(self._store, directory, offset=max(keys, default=None)).collect_async()
+                keys.update(item["path"] for item in items)
+        return [key.removeprefix(f"{directory}/") for key in sorted(keys)]
 
     async def delete_files(self, keys: list[str]) -> None:
         with _raise_unavailable():

@@ -26,6 +26,8 @@ _DISABLED_TIMEOUT_SECONDS = 86400
 # The client errors after which a PUT was not applied, and a repetition may succeed.
 _TRANSIENT_STATUSES = (HTTPStatus.REQUEST_TIMEOUT, HTTPStatus.TOO_MANY_REQUESTS)
 _TRANSIENT_ERROR_CODES = ("RequestTimeout", "OperationAborted")
+# The keys of empty, temporary objects. They sort after every other key of a cluster.
+_PROBE_KEY_PREFIX = "versioning-check-"
 
 
 def compute_transfer_timeout(size: int) -> float:
@@ -35,6 +37,10 @@ def compute_transfer_timeout(size: int) -> float:
 
 def _compute_request_timeout(size: int) -> float:
     return s3_client.REQUEST_TIMEOUT_SECONDS + size / MIN_BYTES_PER_SECOND
+
+
+def _create_probe_key() -> str:
+    return _PROBE_KEY_PREFIX + uuid.uuid4().hex
 
 
 class Bucket:
@@ -95,8 +101,18 @@ class Bucket:
         return memoryview(data)[:size]
 
     async def list_keys(self) -> list[str]:
+        """obstore parses an error document with status 200 as an empty last page, so a listing must reach a probe."""
+        probe_key = _create_probe_key()
         with translate_errors():
-            return [item["path"] async for page in obstore.list(self._store, chunk_size=1000) for item in page]
+            await obstore.put_async(self._store, probe_key, b"")
+        try:
+            with translate_errors():
+                keys = [item["path"] async for page in obstore.list(self._store, chunk_size=1000) for item in page]
+        finally:
+            await self._delete_keys([probe_key])
+        if probe_key not in keys:
+            raise S3Error(f"S3: the listing of {len(keys)} keys is incomplete, because it lacks {probe_key=}")
+        return [key for key in keys if not key.startswith(_PROBE_KEY_PREFIX)]
 
     async def delete(self, keys: Sequence[str]) -> None:
         """Delete `keys`, some of which may be absent."""
@@ -127,7 +143,7 @@ class Bucket:
 
         A version id alone proves nothing: some services return one although they keep no versions.
         """
-        key = f"versioning-check-{uuid.uuid4().hex}"
+        key = _create_probe_key()
         with translate_errors():
             version = (await obstore.put_async(self._store, key, b""))["version"]
         await self._delete_keys([key])

@@ -19,7 +19,7 @@ from expunge.config import BucketPrefix, S3Config, Secrets
 from expunge.data.keys import compute_key_fingerprint
 from expunge.errors import NotFoundError, UnavailableError
 from expunge.storage.owner import ClusterLocation, Owner
-from expunge.storage.s3_client import RETRY_TIMEOUT_SECONDS, create_store, translate_errors
+from expunge.storage.s3_client import LISTING_COUNT, RETRY_TIMEOUT_SECONDS, create_store, translate_errors
 
 
 class OwnerRecords:
@@ -32,10 +32,12 @@ class OwnerRecords:
 
     def read_owners(self) -> dict[str, Owner]:
         """Return the owners by prefix name."""
-        owners = {}
+        owners, names = {}, set[str]()
         with translate_errors():
-            items = obstore.list(self._store).collect()
-        for name in sorted(item["path"] for item in items):
+            for _ in range(LISTING_COUNT):
+                items = obstore.list(self._store, offset=max(names, default=None)).collect()
+                names.update(item["path"] for item in items)
+        for name in sorted(names):
             try:
                 with contextlib.suppress(NotFoundError), translate_errors():
                     owners[name] = msgspec.json.decode(obstore.get(self._store, name).bytes(), type=Owner)
@@ -85,7 +87,8 @@ class OwnerRecords:
 
     def has_objects(self, prefix_name: str) -> bool:
         with translate_errors():
-            return any(obstore.list(create_store(self._config, prefix_name), chunk_size=1))
+            store = create_store(self._config, prefix_name)
+            return any(any(obstore.list(store, chunk_size=1)) for _ in range(LISTING_COUNT))
 
 
 def is_prefix_owner(prefix: BucketPrefix, cluster: ClusterLocation, recorded: Owner) -> bool:
