@@ -200,6 +200,10 @@ iteration, individual erasure and ingest job.
 - [A restarted process uses another version of the founding plug-in](bug-models-restarted-process-other-version.md)
 - [Behind nginx, erasures hang on a frozen node, and one client's 503s fail the others](bug-nginx-frozen-node-and-503.md)
 - [A repeated `remove-node` gets 404 after a failover](bug-nodes-repeated-removal-fails.md)
+- [An interrupted restore into a new directory starts as an empty cluster](bug-restore-interrupted-new-directory.md)
+- [One interruption of a restore fills the disk](bug-restore-interruption-fills-disk.md)
+- [An interrupted restore of an upgraded cluster cannot be repeated on new machines](bug-restore-not-repeatable-on-new-machines.md)
+- [Two restores at once lose records](bug-restore-two-at-once.md)
 - [The merge of unread data deleted it if its ensemble had been replaced](bug-restore-unread-data-of-replaced-ensemble.md)
 - [`Client.erase` of a data frame erased its column labels](bug-sdk-data-frame-erases-column-labels.md)
 - [A client returns a prediction below a version that it has already returned](bug-sdk-prediction-older-than-erasure.md)

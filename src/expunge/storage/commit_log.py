@@ -220,13 +220,16 @@ class CommitLog:
     def _encode_last_entry(self, commit_number: int) -> bytes:
         return commit_number.to_bytes(_INTEGER_BYTES) + self._state_checksum.to_bytes(_INTEGER_BYTES)
 
-    async def stop_serving(self) -> None:
-        """Depose the leader, and remove the version, so that no predictor that starts can load it.
+    async def depose_leader(self) -> None:
+        """Take the leader's key, so that of two concurrent restores only one can continue. The state stays valid."""
+        await self._write({}, [], self._create_restore_position())
 
-        The caller takes the leader's key, so that of two concurrent restores only one can continue.
-        """
-        owner_id = f"restore/{uuid.uuid4()}".encode()
-        await self._write({}, [SERVING_KEY_RANGE], Position(owner_id, self.position.commit_number))
+    async def stop_serving(self) -> None:
+        """Depose the leader, and remove the version, so that no predictor that starts can load it."""
+        await self._write({}, [SERVING_KEY_RANGE], self._create_restore_position())
+
+    def _create_restore_position(self) -> Position:
+        return Position(f"restore/{uuid.uuid4()}".encode(), self.position.commit_number)
 
     async def replace_state(self, commit_number: int, changes: Changes) -> None:
         """Make `changes` the whole state, as commit `commit_number`. Call `stop_serving` first."""

@@ -7,6 +7,7 @@ from expunge.config import TrainingSpecification
 from expunge.formats import Message, ObjectReference
 from expunge.protocol import Request
 from expunge.storage.io_classes import IoClass
+from expunge.storage.restore_files import RestoreAttempt
 from expunge.transport.rpc import BulkRead, BulkRequest
 
 # Objects of one group, with their bytes.
@@ -102,6 +103,11 @@ class DiskDescription(Message, frozen=True):
     groups: list[str]
     catalog: Catalog | None = None
     deleted_ensembles: tuple[EnsembleDefinition, ...] = ()
+    # None once the store has reached a leader.
+    restore_attempt: RestoreAttempt | None = None
+    free_bytes: int = 0
+    # Identifies the file system among those of its machine.
+    device_id: int = 0
 
 
 class DescribeDisk(Request[DiskDescription], frozen=True):
@@ -118,3 +124,12 @@ class ReadUnverifiedObject(BulkRequest[memoryview], frozen=True):
     """Return the file of `key` as it is. Raises NotFoundError if it cannot be read."""
 
     key: str
+
+
+class DeleteObjects(BulkRequest[None], frozen=True):
+    group: str
+    keys: list[str]
+
+
+class SaveRestoreAttempt(Request[None], frozen=True):
+    attempt: RestoreAttempt

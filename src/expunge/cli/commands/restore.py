@@ -22,6 +22,7 @@ from expunge.cluster.files import lock_data_directory
 from expunge.config import ClusterConfig
 from expunge.control.recovery_report import describe_findings, join_names
 from expunge.errors import InvalidInputError
+from expunge.storage.restore_files import write_restore_marker
 
 
 def run_restore(
@@ -102,6 +103,8 @@ def run_restore(
                     f" multi-machine cluster. A new directory needs --backup and the cluster's {SECRETS_FILE_NAME}"
                 )
             stack.enter_context(lock_data_directory(data_directory))
+            if stored is None:
+                write_restore_marker(data_directory)
             deployment = resolve_local_deployment(data_directory, config, nodes, metadata, base_port)
         deployment = dataclasses.replace(deployment, skips_archive_check=skip_archive_check)
         progress = stack.enter_context(create_progress())

@@ -6,8 +6,10 @@ from typing import Literal
 
 from expunge.cli.connection import DEFAULT_DATA_DIRECTORY
 from expunge.cli.foreground import run_in_foreground
-from expunge.cluster.deployment import resolve_local_deployment
+from expunge.cluster.deployment import read_stored_cluster, resolve_local_deployment
 from expunge.cluster.files import lock_data_directory
+from expunge.errors import InvalidInputError
+from expunge.storage.restore_files import describe_pending_restore
 
 
 def run_up(
@@ -45,5 +47,7 @@ def run_up(
         Print the URLs as JSON.
     """
     with lock_data_directory(data_directory):
+        if read_stored_cluster(data_directory) is None and (reason := describe_pending_restore(data_directory)):
+            raise InvalidInputError(reason)
         deployment = resolve_local_deployment(data_directory, config, nodes, metadata, base_port, zones)
         run_in_foreground(dataclasses.replace(deployment, skips_archive_check=skip_archive_check), json)

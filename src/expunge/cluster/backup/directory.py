@@ -21,6 +21,7 @@ from expunge.cluster.backup.ledger_copy import LedgerCut
 from expunge.cluster.files import create_private_directory, open_private, read_versioned_json, write_private_file
 from expunge.config import TrainingSpecification
 from expunge.data.parallel import map_in_threads
+from expunge.data.shard_manifest import ShardManifest
 from expunge.errors import InvalidInputError, OverloadedError, UnavailableError
 from expunge.format_versions import BACKUP_FORMAT
 from expunge.formats import ShardCopy
@@ -178,8 +179,8 @@ class Backup:
         )
         if [shard.shard_index for shard in self.shards] != shard_indexes:
             raise InvalidInputError(f"the backup is damaged: the shard files in {directory} were renamed")
-        for shard in self.shards:
-            self._verify_references(shard)
+        # By shard index.
+        self.manifests = {shard.shard_index: self._verify_references(shard) for shard in self.shards}
         self._cut = LedgerCut(
             itertools.chain.from_iterable(self._read_ledger_pages()),
             [shard.ledger_head for shard in self.shards],
@@ -216,7 +217,7 @@ class Backup:
             for part in archive.parts.values():
                 yield msgspec.msgpack.decode(archive.read_part(part), type=list[LedgerItem])
 
-    def _verify_references(self, shard: ShardCopy) -> None:
+    def _verify_references(self, shard: ShardCopy) -> ShardManifest:
         with self.open_shard(shard.shard_index) as archive:
             manifest = decode_manifest(
                 archive.start_get(shard.manifest).result(), shard.manifest.key, InvalidInputError
@@ -225,6 +226,7 @@ class Backup:
                 part = archive.parts.get(reference.key)
                 if part is None or part.digest != reference.digest:
                     raise InvalidInputError(f"the backup is damaged: it lacks the object {reference.key}")
+        return manifest
 
     def _verify_archive(self, file_name: str, contents_type: type[Contents]) -> Contents:
         with ArchiveReader(self._directory / file_name, contents_type) as archive:

@@ -18,6 +18,7 @@ from msgspec.structs import replace
 
 from expunge.api import RecoveryReport
 from expunge.cluster.backup.directory import Backup
+from expunge.cluster.backup.free_space import check_free_space
 from expunge.cluster.backup.record_merge import RecordMerge, ReportProgress
 from expunge.cluster.backup.surviving_disks import SurvivingDisks
 from expunge.config import NodeConfig, ProcessSettings, TrainingSpecification
@@ -39,19 +40,20 @@ from expunge.recovery.evidence import (
     OldState,
 )
 from expunge.recovery.execution import PlanExecutor
-from expunge.recovery.history import SKIPPED_EPOCH_COUNT
+from expunge.recovery.history import SKIPPED_EPOCH_COUNT, get_attempt_id
 from expunge.recovery.ledger_copies import LedgerCopies
 from expunge.recovery.nodes import call_available_nodes
 from expunge.recovery.plan import RecoveryPlan, plan_recovery
 from expunge.services.ensemble_models import load_ensemble_model
 from expunge.services.identity import IDENTITY_KEY
 from expunge.storage.archive_search import find_archives
-from expunge.storage.commit_log import CommitLog, read_position
+from expunge.storage.commit_log import CommitLog, Position, read_position
 from expunge.storage.ledger import WATERMARK_KEY, Ledger
 from expunge.storage.ledger_protocol import ReadItems
 from expunge.storage.metadata import MetadataStore
 from expunge.storage.object_backends import open_bucket
 from expunge.storage.object_protocol import DescribeDisk, DiskDescription
+from expunge.storage.restore_files import RestoreAttempt
 from expunge.transport.rpc import RpcPool
 
 logger = logging.getLogger(__name__)
@@ -129,6 +131,7 @@ class Restoration:
         """
         nodes, self._disks = await asyncio.gather(self._read_node_ledger(), self._scan_disks())
         backup, inventory, options = self._read_backup(), self._disks.create_inventory(), self._options
+        self._check_interrupted_attempts()
         self._check_specifications(stored_specification, nodes, backup, inventory)
         if backup is None and inventory.last_attempt_id == 0 and not nodes.commit_number:
             raise InvalidInputError("the disks hold nothing to restore from: pass --backup")
@@ -151,27 +154,81 @@ class Restoration:
         )
         _create_plan(self._evidence)
 
-    async def restore_cluster(self, store: MetadataStore, observer: RestoreObserver) -> None:
-        log, ledger = CommitLog(store, await read_position(store)), Ledger(self._pool, self._quorum_nodes)
+    async def restore_cluster(self, store: MetadataStore, position: Position, observer: RestoreObserver) -> None:
+        """If another restore can run, `position` must precede `read_sources`, whose listing would lack its objects."""
+        log = CommitLog(store, position)
         old_state = await self._read_old_state(log)
         # The ledger is read again, because only now is it known that no leader appends to it.
         nodes, _ = await asyncio.gather(self._read_node_ledger(), self._wait_for_commit(old_state))
         if await read_position(store) != log.position:
-            raise InvalidInputError("the cluster is running: a leader commits to its metadata store. Stop it first")
+            raise InvalidInputError(
+                "the cluster is running, or another restore is: the metadata store has changed. Stop the cluster first"
+            )
         evidence = dataclasses.replace(self._evidence, nodes=nodes, metadata=old_state)
         self._check_metadata_owner(evidence.metadata)
         plan = _create_plan(evidence)
         for ensemble in plan.shards.catalog.ensembles:
             load_ensemble_model(ensemble, self._identity)  # A missing plug-in must fail before anything has changed.
 
+        # A restore that has been overtaken fails here, before its epoch would invalidate the other one's commit.
+        await log.depose_leader()
+        try:
+            await self._execute_plan(store, log, evidence, plan, observer)
+        except DiskFullError as error:
+            raise DiskFullError(
+                f"{error}. A restore needs room for the old and the new objects: free space or add nodes, and run it"
+                " again"
+            ) from error
+
+    async def _execute_plan(
+        self, store: MetadataStore, log: CommitLog, evidence: Evidence, plan: RecoveryPlan, observer: RestoreObserver
+    ) -> None:
+        disks, marker_key = self._disks, self._backup.ledger.marker_key if self._backup else None
+        if redundant_keys := disks.find_redundant_keys(marker_key, evidence.metadata.commit_number):
+            await disks.delete_objects(redundant_keys)
+            await disks.scan_objects()
+            last_attempt_id = evidence.inventory.last_attempt_id  # The deleted keys must not be used again.
+            inventory = dataclasses.replace(disks.create_inventory(), last_attempt_id=last_attempt_id)
+            evidence = dataclasses.replace(evidence, inventory=inventory)
+            plan = _create_plan(evidence)
+        if not self._cluster.s3:
+            sizes = {index: self._estimate_replica_size(index) for index in plan.shards.conditions}
+            check_free_space(disks.descriptions, sizes)
+        source_digest = disks.compute_source_digest(plan.first_number)
+        attempt = RestoreAttempt(self._identity.specification, plan.first_number, source_digest, marker_key)
+        await disks.save_attempt(attempt)
         # An empty cluster that was founded only to be restored may have recorded other defaults than the backup's.
         await store.compare_and_write({}, {IDENTITY_KEY: msgspec.json.encode(self._identity)})
-        await PlanExecutor(ledger, log, self._copies).execute_restore(
+        await PlanExecutor(Ledger(self._pool, self._quorum_nodes), log, self._copies).execute_restore(
             evidence,
             plan,
             functools.partial(self._write_shards, report_progress=observer.report_progress),
             lambda evidence, plan: observer.report_result(self._create_result(evidence, plan)),
         )
+        try:
+            await disks.save_attempt(replace(attempt, is_committed=True))
+        except UnavailableError as error:
+            logger.warning("the restore is committed, but a store has not recorded that: %s", error)
+
+    def _estimate_replica_size(self, shard_index: int) -> int:
+        """Return the bytes of the records and the durable checkpoints of the shard's largest source."""
+        manifests = [self._backup.manifests.get(shard_index)] if self._backup else []
+        if not self._options.discards_newer_records and (stored := self._disks.manifests.get(shard_index)):
+            manifests.append(stored[max(stored, key=get_attempt_id)])
+        sizes = (
+            sum(item.size for item in manifest.list_irreplaceable_objects())
+            + sum(entry.size for entry in manifest.checkpoints if entry.is_durable)
+            for manifest in filter(None, manifests)
+        )
+        return max(sizes, default=0)
+
+    def _check_interrupted_attempts(self) -> None:
+        needs_backup = any(attempt.backup_marker_key for attempt in self._disks.list_uncommitted_attempts())
+        if needs_backup and self._backup is None and not self._options.discards_unread_data:
+            raise InvalidInputError(
+                "another restore, of a backup, is running or was interrupted, so the disks may lack records of that"
+                " backup. Let it finish, or run it again. If the backup is lost, pass --discard-unread"
+            )
 
     def _create_result(self, evidence: Evidence, plan: RecoveryPlan) -> RestoreResult:
         catalog, all_copies = plan.shards.catalog, evidence.inventory.copies
@@ -311,13 +368,7 @@ class Restoration:
     ) -> Inventory:
         disks = None if self._options.discards_newer_records else self._disks
         merge = RecordMerge(self._settings, plan, inventory, self._backup, disks)
-        try:
-            return await merge.write_shards(list(self._disks.descriptions), report_progress)
-        except DiskFullError as error:
-            raise DiskFullError(
-                f"{error}. A restore needs room for the old and the new objects: free space or add nodes, and run it"
-                " again"
-            ) from error
+        return await merge.write_shards(list(self._disks.descriptions), report_progress)
 
 
 async def describe_disks(pool: RpcPool, nodes: Sequence[NodeConfig]) -> dict[NodeConfig, DiskDescription]:

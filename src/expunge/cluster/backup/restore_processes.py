@@ -114,16 +114,19 @@ async def _restore_with_running_processes(
     async with contextlib.AsyncExitStack() as stack:
         pool = await stack.enter_async_context(_open_pool(settings))
         restoration = Restoration(settings, identity, pool, backup, options)
-        await restoration.read_sources()
         try:
             store = await stack.enter_async_context(connect_to_metadata(settings))
         except UnavailableError as error:
+            await restoration.read_sources()  # Its errors are more specific: a node may merely not have been started.
             raise UnavailableError(
                 f"{error}. If managed etcd has lost its majority, stop the quorum's members, rename the `etcd`"
                 " directory of each, and start them again with --restore"
             ) from error
+        # No lock excludes a restore on another machine, so the position must precede the listing of the disks.
+        position = await read_position(store)
+        await restoration.read_sources()
         try:
-            await restoration.restore_cluster(store, observer)
+            await restoration.restore_cluster(store, position, observer)
         except LeadershipLostError as error:
             raise ConflictError(
                 f"this restore did not commit: {error}. If another restore is running, let it finish. Unless the"
@@ -151,7 +154,7 @@ async def _restore_with_own_processes(
         store = await stack.enter_async_context(
             start_local_metadata(deployment, replaces_metadata=options.replaces_metadata)
         )
-        await restoration.restore_cluster(store, observer)
+        await restoration.restore_cluster(store, await read_position(store), observer)
 
 
 def _open_pool(settings: ProcessSettings) -> RpcPool:

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import itertools
 from collections import defaultdict
-from collections.abc import Coroutine, Iterator, Mapping, Sequence
+from collections.abc import Coroutine, Iterator, Mapping, Sequence, Set
 from concurrent.futures import Future
 from typing import Any, TypeVar
 
@@ -34,8 +34,17 @@ from expunge.recovery.history import get_attempt_id
 from expunge.services.store.catalog_copy import read_bucket_catalog
 from expunge.storage.bucket import Bucket
 from expunge.storage.object_files import KEY_PATTERN
-from expunge.storage.object_protocol import DiskDescription, ListObjects, ObjectRange, ReadUnverifiedObject
+from expunge.storage.object_protocol import (
+    DeleteObjects,
+    DiskDescription,
+    ListObjects,
+    ObjectRange,
+    ReadUnverifiedObject,
+    SaveRestoreAttempt,
+)
+from expunge.storage.objects import compute_digest
 from expunge.storage.partial_copies import get_partial_copy_key, split_partial_copy
+from expunge.storage.restore_files import RestoreAttempt
 from expunge.training.disk_records import read_stored_batch, read_stored_manifests
 from expunge.training.objects import Data
 from expunge.transport.frames import MAX_BODY_BYTES
@@ -73,6 +82,7 @@ class SurvivingDisks:
             for group in self.descriptions[node].groups:
                 self._add_keys(node, await self._call_store(node, ListObjects(group)))
 
+        self._holders.clear()
         await asyncio.gather(*map(list_node, self.descriptions))
         if self._bucket:
             self._add_keys(self._bucket, list(filter(KEY_PATTERN.fullmatch, await self._bucket.list_keys())))
@@ -80,6 +90,51 @@ class SurvivingDisks:
         shard_indexes = sorted(index for index in map(parse_shard_group, self._holders) if index is not None)
         manifests = map_in_threads(lambda shard_index: read_stored_manifests(self, shard_index), shard_indexes)
         self.manifests = await asyncio.to_thread(dict, zip(shard_indexes, manifests, strict=True))
+
+    async def delete_objects(self, keys: Set[str]) -> None:
+        """Delete every listed copy of `keys`. The listing keeps them until the next `scan_objects`."""
+
+        async def delete_copies(holder: NodeConfig | Bucket) -> None:
+            for group, holders in self._holders.items():
+                if not (group_keys := [key for key in holders if key in keys and holder in holders[key]]):
+                    continue
+                if isinstance(holder, Bucket):
+                    await holder.delete(group_keys)
+                else:
+                    await self._call_store(holder, DeleteObjects(group, group_keys))
+
+        await asyncio.gather(*map(delete_copies, {holder for key in keys for holder in self._list_holders(key)}))
+
+    async def save_attempt(self, attempt: RestoreAttempt) -> None:
+        await asyncio.gather(*(self._call_store(node, SaveRestoreAttempt(attempt)) for node in self.descriptions))
+
+    def list_uncommitted_attempts(self) -> list[RestoreAttempt]:
+        attempts = (description.restore_attempt for description in self.descriptions.values())
+        return [attempt for attempt in attempts if attempt and not attempt.is_committed]
+
+    def compute_source_digest(self, first_attempt_id: int) -> str:
+        """See `RestoreAttempt.source_digest`."""
+        keys = (key for holders in self._holders.values() for key in holders if get_attempt_id(key) < first_attempt_id)
+        recomputable_kinds = (ObjectKind.MANIFEST, ObjectKind.CHECKPOINT, ObjectKind.MODEL)
+        record_keys = sorted(key for key in keys if get_object_kind(key) not in recomputable_kinds)
+        return compute_digest("\n".join(record_keys).encode()).hex()
+
+    def find_redundant_keys(self, backup_marker_key: str | None, commit_number: int) -> set[str]:
+        """Return the objects of an interrupted restore, if this one has every source from which they were written.
+
+        Otherwise they may hold the only copy of a record. `commit_number` is that of the metadata store.
+        """
+        attempts = self.list_uncommitted_attempts()
+        if len(attempts) < len(self.descriptions) or any(attempt != attempts[0] for attempt in attempts):
+            return set()
+        first_id = attempts[0].first_attempt_id
+        if (
+            commit_number >= first_id
+            or attempts[0].backup_marker_key not in (None, backup_marker_key)
+            or attempts[0].source_digest != self.compute_source_digest(first_id)
+        ):
+            return set()
+        return {key for holders in self._holders.values() for key in holders if get_attempt_id(key) >= first_id}
 
     def list_unknown_segments(self, catalog: Catalog, has_complete_ensemble: bool) -> list[str]:
         """Return the keys of the segments outside `catalog`. Only a complete ensemble supersedes a deleted one."""

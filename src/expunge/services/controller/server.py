@@ -6,6 +6,7 @@ import logging
 import secrets
 import time
 from collections.abc import Awaitable
+from pathlib import Path
 from typing import Any, cast
 
 import msgspec
@@ -27,6 +28,7 @@ from expunge.storage.commit_log import CommitLog, LeadershipLostError, Position,
 from expunge.storage.ledger import Ledger
 from expunge.storage.metadata_backends import open_metadata_store
 from expunge.storage.quorum_view import open_quorum_view
+from expunge.storage.restore_files import describe_pending_restore, read_restore_attempt
 from expunge.transport.rpc import Handler, RpcPool, RpcServer
 
 logger = logging.getLogger(__name__)
@@ -154,7 +156,12 @@ class Controller:
         """A watermark is written after its commit, so a store that is read later and is behind it was rolled back."""
         commit_watermark, _ = await self._ledger.read_watermark()
         commit_number = (await read_position(self._store)).commit_number
+        node_directory = Path(self._settings.node_directory)
+        if commit_number == 0 and (reason := describe_pending_restore(node_directory.parent)):
+            raise RolledBackError(reason)
         if commit_number < commit_watermark:
+            if (attempt := read_restore_attempt(node_directory)) and not attempt.is_committed:
+                raise RolledBackError("a restore was interrupted. Stop the cluster and run that command again.")
             raise RolledBackError(
                 f"the metadata store was rolled back: it is at commit {commit_number}, and the ledger has seen commit"
                 f" {commit_watermark}. Stop the cluster and run `expunge restore --from-disks`."

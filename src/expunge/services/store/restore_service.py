@@ -1,4 +1,4 @@
-"""Lets a restore list and read this node's objects without their references. Only a restoring store answers."""
+"""Lets a restore list, read and delete this node's objects without their references. Only a restoring store answers."""
 
 import asyncio
 from pathlib import Path
@@ -11,22 +11,36 @@ from expunge.services.readiness import Readiness
 from expunge.services.store.catalog_copy import read_deleted_ensembles, read_disk_catalog
 from expunge.services.store.directory import ObjectDirectory
 from expunge.storage.object_files import get_object_path, get_objects_directory
-from expunge.storage.object_protocol import DescribeDisk, DiskDescription, ListObjects, ReadUnverifiedObject
+from expunge.storage.object_protocol import (
+    DeleteObjects,
+    DescribeDisk,
+    DiskDescription,
+    ListObjects,
+    ReadUnverifiedObject,
+    SaveRestoreAttempt,
+)
+from expunge.storage.restore_files import read_restore_attempt, write_restore_attempt
 from expunge.transport.rpc import Handler
 
 
 def create_restore_handlers(
     settings: ProcessSettings, disk_id: str, directory: ObjectDirectory, is_open: Readiness
 ) -> dict[type[Request[Any]], Handler]:
+    node_directory = Path(settings.node_directory)
+
     async def describe_disk(request: DescribeDisk) -> DiskDescription:
         await is_open.wait()
         groups = [group for group, sizes in directory.sizes.items() if sizes]
+        attempt = read_restore_attempt(node_directory)
         return DiskDescription(
             disk_id,
-            settings.config.get_specification(),
+            attempt.specification if attempt else settings.config.get_specification(),
             groups,
             read_disk_catalog(settings.node_directory),
             read_deleted_ensembles(settings.node_directory),
+            attempt,
+            directory.get_free_bytes(),
+            Path(directory.disk.path).stat().st_dev,
         )
 
     async def list_objects(request: ListObjects) -> list[str]:
@@ -40,4 +54,16 @@ def create_restore_handlers(
         except OSError as error:
             raise NotFoundError(f"{settings.node.name} cannot read {request.key}: {error.strerror}") from error
 
-    return {DescribeDisk: describe_disk, ListObjects: list_objects, ReadUnverifiedObject: read_object}
+    async def delete_objects(request: DeleteObjects) -> None:
+        await directory.delete(request.group, directory.sizes[request.group].keys() & request.keys)
+
+    async def save_attempt(request: SaveRestoreAttempt) -> None:
+        write_restore_attempt(node_directory, request.attempt)
+
+    return {
+        DescribeDisk: describe_disk,
+        ListObjects: list_objects,
+        ReadUnverifiedObject: read_object,
+        DeleteObjects: delete_objects,
+        SaveRestoreAttempt: save_attempt,
+    }

@@ -32,6 +32,7 @@ from expunge.storage.object_backends import open_bucket, open_object_store
 from expunge.storage.object_files import get_objects_directory
 from expunge.storage.object_inventory import find_last_attempt_id
 from expunge.storage.object_protocol import UploadObject
+from expunge.storage.restore_files import delete_restore_files, write_restore_marker
 from expunge.transport.rpc import Handler, RpcPool, RpcServer
 
 logger = logging.getLogger(__name__)
@@ -53,6 +54,8 @@ class Store:
         node, cluster = settings.node, settings.config.cluster
         self._settings = settings
         self._poll_leader = poll_leader
+        if settings.is_restoring and not Path(settings.node_directory, "disk_id").exists():
+            write_restore_marker(Path(settings.node_directory).parent)
         self._disk_id = load_disk_id(Path(settings.node_directory))
         self._objects = open_object_store(settings, pool)
         self._references = References()
@@ -129,6 +132,8 @@ class Store:
                 if view is None or not self._references.apply_view(view):
                     await asyncio.sleep(_RETRY_SECONDS)
                     continue
+                if not self._service.is_swept.is_set():
+                    delete_restore_files(Path(self._settings.node_directory))
                 self._objects.set_nodes(view.nodes)
                 if view.is_draining and not self._is_draining:
                     self._start_draining(tasks)

@@ -1,0 +1,30 @@
+"""Refuses a restore that cannot fit on the disks, before it has invalidated the old state."""
+
+from collections import Counter
+from collections.abc import Mapping
+
+from expunge.config import NodeConfig
+from expunge.control.replicas import compute_quorum_size, get_layout
+from expunge.errors import DiskFullError
+from expunge.formats import get_shard_group
+from expunge.storage.object_protocol import DiskDescription
+
+
+def check_free_space(disks: Mapping[NodeConfig, DiskDescription], replica_sizes: Mapping[int, int]) -> None:
+    """Raise DiskFullError if too few nodes have room to confirm a write.
+
+    `replica_sizes` gives, by shard index, the bytes that each owner of the shard gets. Nodes may share a file system.
+    """
+    layout = get_layout(list(disks))
+    file_systems = {node.name: (node.host, disk.device_id) for node, disk in disks.items()}
+    required_bytes: Counter[tuple[str, int]] = Counter()
+    for shard_index, size in replica_sizes.items():
+        for name in layout.select_owners(get_shard_group(shard_index)):
+            required_bytes[file_systems[name]] += size
+    errors = [
+        f"{node.name} has free_bytes={disk.free_bytes} and needs {required_bytes[file_systems[node.name]]}"
+        for node, disk in disks.items()
+        if required_bytes[file_systems[node.name]] > disk.free_bytes
+    ]
+    if len(disks) - len(errors) < compute_quorum_size(len(disks)):
+        raise DiskFullError(f"no room: {'; '.join(errors)}")
