@@ -34,6 +34,7 @@ class NodeSet:
     def __init__(self, directory, resources):
         self.directory = directory
         self.cluster_keys = 'ledger_archive = "archive"\n'
+        self.ensemble_keys = ""
         self.client_name = "c"
         self.ports = {name: reserve_ports(1, resources) for name in "abcdex"}
         self.supervisors = {}
@@ -47,7 +48,8 @@ class NodeSet:
         tables = f'[serving]\nlease_seconds = 1\n[cluster]\nnodes = [{nodes}]\nsecrets_file = "secrets.json"\n'
         for name in names:
             config_path = self.directory / f"{name}.toml"
-            config_path.write_text(create_config(extra=tables + self.cluster_keys))
+            config_text = create_config(extra=tables + self.cluster_keys)
+            config_path.write_text(config_text.replace("[ensemble]\n", f"[ensemble]\n{self.ensemble_keys}"))
             (self.directory / name / "cluster.json").unlink(missing_ok=True)
             arguments = ["--config", config_path, "--name", name, "--data-directory", self.directory / name, *flags]
             arguments += [] if name == self.client_name else ["--roles", "store", "controller", "etcd"]
@@ -211,6 +213,28 @@ def test_adoption_of_a_prefix_transfers_the_archive(nodes, garage, tmp_path):
     nodes.start_nodes("x", "x")
     assert count_suppressed_records(nodes, "u1") == 1
     assert refusal.returncode == 1 and "--skip-archive-check" in refusal.stderr
+
+
+def test_archive_without_id_rules_stops_a_cluster_that_has_stored_the_defaults(nodes, tmp_path):
+    """Release 0.2.0 archived no id rules. The cluster has `string` ids, and its file omits the key."""
+    nodes.ensemble_keys = ensemble_keys = 'user_id_type = "string"\n'
+    nodes.start_nodes("c", "c")
+    purge_user_without_records(nodes, "Ann@canary.example")
+    nodes.wipe_nodes("c")
+    (id_rules_path,) = (tmp_path / "archive").glob("*/*/settings/id-rules")
+    id_rules_path.unlink()
+    nodes.ensemble_keys = ""
+    # This start stores the defaults of a new cluster, so the next one finds no empty directory.
+    nodes.start_nodes("c", "c", "--restore")
+    nodes.stop_nodes("c")
+    nodes.start_nodes("c", "c")
+    log_path = tmp_path / "c" / "c" / "logs" / "controller.log"
+    wait_until(lambda: "set [ensemble] user_id_type" in log_path.read_text() or id_rules_path.exists())
+    assert not id_rules_path.exists()
+    nodes.wipe_nodes("c")
+    nodes.ensemble_keys = ensemble_keys
+    nodes.start_nodes("c", "c")
+    assert count_suppressed_records(nodes, "Ann@canary.example") == 1
 
 
 def test_copy_on_other_ports_leaves_the_running_original_alone(start_cluster, tmp_path):

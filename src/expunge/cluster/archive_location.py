@@ -12,6 +12,7 @@ from expunge.cluster.ports import is_listening
 from expunge.config import Config, ProcessSettings
 from expunge.errors import InvalidInputError, UnavailableError
 from expunge.storage.archive_search import (
+    UNKNOWN_ID_RULES_MESSAGE,
     create_archive_record,
     describe_id_rule_conflict,
     describe_layout_conflict,
@@ -87,12 +88,9 @@ async def inherit_id_rules(settings: ProcessSettings, omitted_keys: Collection[s
     if get_shard_layout(config) != layout:
         raise InvalidInputError(describe_layout_conflict(layout, archive, record))
     if (id_rules := await archive.read_id_rules()) is None:
-        if is_type_omitted:
-            raise InvalidInputError(
-                f"the ledger archive at {record.location} has erasures, and not the id rules with which they match:"
-                ' set [ensemble] user_id_type to the cluster\'s. The default was "string" for a cluster that release'
-                ' 0.1.0 founded, and "auto" since'
-            )
+        # Beside a peer, this node inherits the rules from the metadata. If that is lost too, no controller leads.
+        if is_type_omitted and not await _has_running_peer(settings):
+            raise InvalidInputError(f"{record.location}: {UNKNOWN_ID_RULES_MESSAGE}")
         return config
     config = _fill_ensemble_keys(config, omitted_keys, id_rules)
     if get_id_rules(config) != id_rules:

@@ -163,6 +163,7 @@ class Deployment:
                 model_error=self.model_error,
                 is_restoring=self.is_restoring,
                 start_id=self.start_id,
+                omitted_keys=self.omitted_keys,
                 node_roles=self.roles,
                 trainer_count=self.trainer_count,
                 memory_bytes=memory_bytes,

@@ -30,6 +30,10 @@ from expunge.storage.owner import ClusterLocation, Owner, read_cluster_location
 
 NO_LOCATION = "none"
 ABSENT_ARCHIVE_MESSAGE = "this cluster's archive is not there; is the directory mounted?"
+UNKNOWN_ID_RULES_MESSAGE = (
+    "the ledger archive has erasures, and not the id rules with which they match: set [ensemble] user_id_type to the"
+    ' cluster\'s. The default was "string" for a cluster that release 0.1.0 founded, and "auto" since'
+)
 _BUCKET_SCHEME = "s3://"
 # Each client has threads or connections, and a stalled mount never releases its threads.
 _open_shared_files = functools.cache(open_archive_files)

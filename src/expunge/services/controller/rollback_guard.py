@@ -23,7 +23,7 @@ from expunge.recovery.plan import plan_recovery
 from expunge.services.controller.archive_client import ArchiveClient, RollbackSuspectedError, is_archive_on_chain
 from expunge.services.controller.object_inventory import collect_inventory
 from expunge.services.identity import create_identity
-from expunge.storage.archive_search import ArchiveSearch
+from expunge.storage.archive_search import UNKNOWN_ID_RULES_MESSAGE, ArchiveSearch
 from expunge.storage.commit_log import CommitLog, LeadershipLostError, Position, read_position
 from expunge.storage.ledger import Ledger
 from expunge.storage.ledger_check import find_missing_entry
@@ -65,6 +65,8 @@ class RollbackGuard:
         if await read_position(self._store) != position:
             raise LeadershipLostError("another controller has taken over")
         state = OldState(self._settings.config, log.state, position.commit_number)
+        if not log.state:
+            await self._check_id_rules(search)
         # The evidence includes the whole ledger, so it is collected only if the ends of the chains differ.
         if search.error or not await self._is_state_current(state, search):
             state = await self._recover_cluster(log, leader_id, state, search)
@@ -83,6 +85,16 @@ class RollbackGuard:
                 if missing_head := await find_missing_entry(self._ledger, get_head(), log.position.commit_number):
                     raise RollbackSuspectedError(f"the ledger lacks the entry with sequence={missing_head.sequence}")
             await asyncio.sleep(LEDGER_CHECK_INTERVAL_SECONDS)
+
+    async def _check_id_rules(self, search: ArchiveSearch) -> None:
+        """Without a state, the omitted keys may have the defaults of a new cluster, under which erased users return."""
+        if "ensemble.user_id_type" in self._settings.omitted_keys:
+            for archive in search.archives:
+                if archive.last_sequence and await archive.read_id_rules() is None:
+                    raise ArchiveUnreadableError(
+                        f"{UNKNOWN_ID_RULES_MESSAGE}. Then empty only the data directories that were empty before this"
+                        " start, because any other may hold the last copy of records"
+                    )
 
     async def _is_state_current(self, state: OldState, search: ArchiveSearch) -> bool:
         """Return whether the ledger has the state's chain, and no archive has anything else."""
