@@ -170,7 +170,9 @@ iteration, individual erasure and ingest job.
 - [An erasure started although part of its request was invalid](bug-erasure-starts-before-request-is-checked.md)
 - [A start or a restore ignored the absence of its ledger archive](bug-identity-absent-archive-ignored.md)
 - [`adopt-prefix` transferred the records, and not their erasures](bug-identity-adoption-leaves-archive.md)
+- [A cluster that was founded again with the same secrets served a purged user](bug-identity-cluster-founded-again.md)
 - [A copied data directory took over the running original](bug-identity-copy-takes-over-original.md)
+- [Empty disks applied an archive of 0.2.0 under the default id rules](bug-identity-default-id-rules.md)
 - [A moved data directory, or an omitted `shard_count`, hid archived erasures](bug-identity-moved-directory-or-layout.md)
 - [A new node joined the cluster with another bucket prefix](bug-identity-new-node-other-prefix.md)
 - [A rehearsal on removed machines took over production's bucket prefix and archive](bug-identity-rehearsal-on-removed-machines.md)

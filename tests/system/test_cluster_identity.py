@@ -3,20 +3,27 @@
 import json
 import shutil
 import subprocess
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 
 import pytest
+from msgspec.structs import replace
 
 from expunge import Client
 from expunge.cluster.credentials import generate_secrets, write_secrets
+from expunge.cluster.deployment import resolve_local_deployment
 from expunge.cluster.ports import reserve_ports
 from expunge.cluster.process_group import ProcessGroup
 from expunge.cluster.temporary import EXPUNGE_COMMAND, TEMPORARY_ARCHIVE_NAME
-from expunge.errors import ExpungeError
+from expunge.config import BucketPrefix, S3Config
+from expunge.errors import ExpungeError, UnavailableError
+from expunge.protocol import GetLedgerHead
+from expunge.services.leader_client import LeaderClient
+from expunge.transport.rpc import RpcPool
 from tests.support.commands import get_json_output, run_expunge
 from tests.support.disks import create_canary, replace_directory
-from tests.support.system import SHARD_COUNT, create_config
+from tests.support.system import SHARD_COUNT, create_config, send_request
 from tests.support.waiting import WAIT_SECONDS, wait_until
+from tests.support.workers import run_worker
 from tests.system.test_ledger_archive_checks import purge_user_without_records
 from tests.system.test_ledger_archive_recovery import (
     check_erased_users,
@@ -305,3 +312,41 @@ def test_cluster_with_empty_disks_takes_the_shard_layout_from_the_archive(start_
     cluster.config_text = config_text.replace(f"shard_count = {SHARD_COUNT}", "shard_count = 7")
     with pytest.raises(ExpungeError, match=f"shard_count = {SHARD_COUNT}"):
         cluster.start()
+
+
+async def test_process_with_another_object_store_finds_no_leader(start_cluster):
+    settings = resolve_local_deployment(start_cluster(create_config(), node_count=1).data_directory).list_processes()[0]
+    s3_cluster = replace(settings.config.cluster, s3=S3Config("http://127.0.0.1:1", "bucket"))
+    s3_config, prefix = replace(settings.config, cluster=s3_cluster), BucketPrefix("name", ())
+    async with RpcPool(settings.secrets.internal_token, None) as pool:
+        await LeaderClient(pool, settings).call(GetLedgerHead(), WAIT_SECONDS)
+        with pytest.raises(UnavailableError, match="no leader answered"):
+            await LeaderClient(pool, replace(settings, config=s3_config, bucket_prefix=prefix)).call(GetLedgerHead(), 2)
+
+
+def test_worker_serves_no_model_of_a_cluster_that_was_founded_again(start_cluster, tmp_path):
+    write_secrets(tmp_path / "secrets.json", generate_secrets())
+    tables = f'[serving]\nlease_seconds = 2\n[cluster]\nsecrets_file = "{tmp_path / "secrets.json"}"\n'
+    cluster = start_cluster(create_config(extra=tables), node_count=1)
+    description, texts = cluster.read_description(), ["word1 word2"]
+    variables = {"EXPUNGE_GATEWAY_URLS": description.gateway_urls[0], "EXPUNGE_TOKEN": description.worker_token}
+    with run_worker(tmp_path / "worker", variables, "--slots=0", "--predictors=1") as worker:
+        url, predictions = worker.read_announcement()["predictor_url"], []
+
+        def predict_on_worker():
+            with suppress(OSError):  # The predictor restarts.
+                reply = send_request(url, "POST", "/v1/predict", description.predict_token, {"texts": texts})
+                return reply.body if reply.status == 200 else None
+
+        for label in (0, 1):
+            if predictions:
+                cluster.stop()
+                shutil.rmtree(cluster.data_directory)  # With the archive.
+                wait_until(lambda: not predict_on_worker())
+                cluster.start()
+            with cluster.create_client() as client:
+                client.ingest([{"user_id": f"u{label}", "text": texts[0], "label": label}])
+                client.wait_until_settled(WAIT_SECONDS)
+                predictions.append(client.predict(texts))
+            assert wait_until(predict_on_worker)["scores"] == predictions[-1].scores
+    assert predictions[0].scores != predictions[1].scores

@@ -22,7 +22,13 @@ from expunge.services.controller.quorum_driver import QuorumDriver
 from expunge.services.controller.quorum_probe import QuorumProbe
 from expunge.services.controller.rollback_guard import RollbackGuard
 from expunge.services.controller.standby import POLL_SECONDS, TAKEOVER_SECONDS, Standby
-from expunge.services.identity import IDENTITY_KEY, check_identity, create_identity
+from expunge.services.identity import (
+    CLUSTER_ID_KEY,
+    IDENTITY_KEY,
+    check_identity,
+    create_identity,
+    describe_object_store,
+)
 from expunge.services.store.concurrency import run_until_stopped
 from expunge.storage.commit_log import CommitLog, LeadershipLostError, Position, read_position
 from expunge.storage.ledger import Ledger
@@ -42,6 +48,8 @@ class Controller:
         self._pool = pool
         self._view = open_quorum_view(settings)
         self._identity = create_identity(settings)
+        self._object_store = describe_object_store(settings)
+        self._cluster_id = b""
         self._store = open_metadata_store(settings)
         self._ledger = Ledger(pool, self._view)
         self._quorum_driver = QuorumDriver(settings, self._store)
@@ -58,7 +66,13 @@ class Controller:
     def handle_request(self, request: protocol.Request[Any]) -> Awaitable[Any]:
         return self._get_leadership().handle_request(request)
 
+    async def answer_grantor(self, request: protocol.PollGrantor) -> protocol.GrantorUpdate:
+        update: protocol.GrantorUpdate = await self.handle_request(request)
+        return msgspec.structs.replace(update, cluster_id=self._cluster_id)
+
     async def answer_probe(self, request: protocol.ProbeLeader) -> formats.ClusterIdentity:
+        if request.object_store not in (None, self._object_store):
+            raise self._create_refusal(f"uses the object store {self._object_store}, not {request.object_store}")
         if self._get_leadership().leader.get_commit_seconds(time.monotonic()) > MAX_COMMIT_SECONDS:
             raise self._create_refusal("cannot commit to the metadata store")
         return self._identity
@@ -171,8 +185,12 @@ class Controller:
     async def _check_identity(self) -> None:
         """The first leader records the cluster's identity, and no controller with another one may lead."""
         await self._store.compare_and_write({IDENTITY_KEY: None}, {IDENTITY_KEY: msgspec.json.encode(self._identity)})
-        (data,) = await self._store.read([IDENTITY_KEY])
+        data, cluster_id = await self._store.read([IDENTITY_KEY, CLUSTER_ID_KEY])
         check_identity(self._identity, msgspec.json.decode(data or b"", type=formats.ClusterIdentity))
+        while cluster_id is None:
+            await self._store.compare_and_write({CLUSTER_ID_KEY: None}, {CLUSTER_ID_KEY: secrets.token_bytes(8)})
+            (cluster_id,) = await self._store.read([CLUSTER_ID_KEY])
+        self._cluster_id = cluster_id
 
     async def _resign(self) -> None:
         if self._log is not None and (self._log.position.leader_id or b"").startswith(self._leader_prefix):
@@ -195,6 +213,7 @@ async def run_controller(settings: ProcessSettings, stop: asyncio.Event) -> None
         if request_type.__module__ == protocol.__name__
     }
     handlers[protocol.ProbeLeader] = controller.answer_probe
+    handlers[protocol.PollGrantor] = controller.answer_grantor
     handlers[VerifyArchiveAccess] = ArchiveVerifier(settings).verify_access
     handlers[protocol.WatchLeader] = controller.answer_standby
     server = RpcServer(settings.secrets.list_accepted_values("internal_token"), tls, handlers)
