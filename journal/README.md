@@ -151,7 +151,6 @@ iteration, individual erasure and ingest job.
 
 ## Open bugs
 
-- [A restore needs the plug-in of a deleted ensemble](bug-backup-restore-needs-deleted-plug-in.md)
 - [Two failed S3 listings in a row hide files of the archive or owner records](bug-disks-repeated-listing-errors.md)
 - [An erasure over HTTP does not report records under a damaged spelling of its id](bug-ids-http-erasure-misses-damaged-spelling.md)
 - [`erase --file` can misread a number with an unknown label](bug-lists-labeled-number-is-misread.md)
@@ -160,6 +159,7 @@ iteration, individual erasure and ingest job.
 ## Fixed bugs
 
 - [A backup identifies purged users without the secrets](bug-backup-identifies-purged-users.md)
+- [A restore needs the plug-in of a deleted ensemble](bug-backup-restore-needs-deleted-plug-in.md)
 - [One failed S3 listing counted as an empty bucket](bug-disks-listing-error-with-status-200.md)
 - [`audit --ensemble` passes a build that has no model](bug-ensembles-audit-passes-empty-build.md)
 - [`ensemble create` builds another model without a word](bug-ensembles-create-builds-another-model.md)

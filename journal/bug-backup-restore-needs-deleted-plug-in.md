@@ -1,8 +1,8 @@
 # A restore needs the plug-in of a deleted ensemble
 
-`expunge restore` refuses to run without the founding ensemble's plug-in, even after that ensemble is deleted.
+`expunge restore` refused to run without the founding ensemble's plug-in, even after that ensemble was deleted.
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -18,11 +18,12 @@ The restore imports the plug-in to learn its version, which is part of the clust
 
 ## Fix
 
-Take the version from the backup, or from the data directory.
+It takes the version from a backup without the founding ensemble, and with `--from-disks` from the data directory. Every restored ensemble's plug-in is still checked.
+`--from-disks` with a data directory that no node has started in has no stored version, and still imports the plug-in.
 
 ## Cost
 
-None.
+With `--from-disks`, a missing founding plug-in is reported later, together with those of the other ensembles.
 
 ## Tests
 

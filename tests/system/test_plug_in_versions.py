@@ -143,7 +143,6 @@ def test_cluster_starts_without_the_plug_in_of_a_deleted_ensemble(start_cluster,
         check_ensembles(client, RECORDS, ["second"])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-backup-restore-needs-deleted-plug-in.md")
 def test_restore_needs_no_plug_in_of_a_deleted_ensemble(start_cluster, plug_in_directory, tmp_path):
     cluster = start_cluster(create_config(extra=PLUG_IN_TABLE), node_count=1)
     with cluster.create_client() as client:

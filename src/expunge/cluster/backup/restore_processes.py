@@ -4,10 +4,11 @@ import asyncio
 import contextlib
 import dataclasses
 
+from expunge.catalog import FOUNDING_ENSEMBLE_ID
 from expunge.cluster.backup.directory import Backup
 from expunge.cluster.backup.metadata_recovery import connect_to_metadata, start_local_metadata
 from expunge.cluster.backup.restoration import LedgerLoss, Restoration, RestoreObserver, RestoreOptions, describe_disks
-from expunge.cluster.deployment import Deployment, read_stored_cluster, store_deployment
+from expunge.cluster.deployment import Deployment, read_model_version, read_stored_cluster, store_deployment
 from expunge.cluster.ports import is_listening
 from expunge.cluster.quorum_keeper import fetch_current_quorum
 from expunge.cluster.supervisor import Supervisor
@@ -38,7 +39,7 @@ def restore_deployment(
         deployment = deployment.inherit_specification(asyncio.run(_fetch_disk_specification(deployment)))
     specification = deployment.config.get_specification()
     key_fingerprint = compute_key_fingerprint(bytes.fromhex(deployment.secrets.tombstone_key))
-    identity = ClusterIdentity(specification, load_model(specification).version, key_fingerprint)
+    identity = ClusterIdentity(specification, _find_model_version(deployment, backup), key_fingerprint)
     if backup:
         _check_backup_identity(backup.ledger.identity, identity)
     if deployment.node_name:
@@ -47,6 +48,14 @@ def restore_deployment(
     _check_ledger_directories(deployment, options.accepted_loss)
     check_machine(deployment.list_processes())
     asyncio.run(_restore_with_own_processes(deployment, identity, backup, options, observer))
+
+
+def _find_model_version(deployment: Deployment, backup: Backup | None) -> str:
+    """Return the version of the founding ensemble's model, whose plug-in is needed only to restore that ensemble."""
+    if backup and backup.catalog.find_ensemble(FOUNDING_ENSEMBLE_ID) is None:
+        return backup.ledger.identity.model_version
+    stored_version = "" if backup else read_model_version(deployment)
+    return stored_version or load_model(deployment.config.get_specification()).version
 
 
 async def _fetch_disk_specification(deployment: Deployment) -> TrainingSpecification | None:
