@@ -158,6 +158,7 @@ iteration, individual erasure and ingest job.
 
 ## Fixed bugs
 
+- [A backup soon after a restore lacks acknowledged records](bug-backup-during-copy-jobs.md)
 - [A backup identifies purged users without the secrets](bug-backup-identifies-purged-users.md)
 - [A restore needs the plug-in of a deleted ensemble](bug-backup-restore-needs-deleted-plug-in.md)
 - [One failed S3 listing counted as an empty bucket](bug-disks-listing-error-with-status-200.md)
@@ -202,9 +203,16 @@ iteration, individual erasure and ingest job.
 - [A restarted process uses another version of the founding plug-in](bug-models-restarted-process-other-version.md)
 - [Behind nginx, erasures hang on a frozen node, and one client's 503s fail the others](bug-nginx-frozen-node-and-503.md)
 - [A repeated `remove-node` gets 404 after a failover](bug-nodes-repeated-removal-fails.md)
+- [A restore changes `purged_at` of every erasure](bug-restore-changes-purged-at.md)
+- [A restored ensemble keeps superseded records](bug-restore-ensembles-with-different-corrections.md)
+- [A restore uses the checkpoints of a shard that failed its audit](bug-restore-forgets-failed-audit.md)
 - [An interrupted restore into a new directory starts as an empty cluster](bug-restore-interrupted-new-directory.md)
 - [One interruption of a restore fills the disk](bug-restore-interruption-fills-disk.md)
 - [An interrupted restore of an upgraded cluster cannot be repeated on new machines](bug-restore-not-repeatable-on-new-machines.md)
+- [An erasure directly after a restore never gets its counts](bug-restore-null-counts.md)
+- [An old disk keeps a purged user's checkpoint after a restore](bug-restore-old-disk-keeps-checkpoint.md)
+- [A restore merges two ensembles that have one id](bug-restore-reused-ensemble-id.md)
+- [A restore without a ledger or an archive does not warn of lost erasures](bug-restore-silent-about-unknown-erasures.md)
 - [Two restores at once lose records](bug-restore-two-at-once.md)
 - [The merge of unread data deleted it if its ensemble had been replaced](bug-restore-unread-data-of-replaced-ensemble.md)
 - [`Client.erase` of a data frame erased its column labels](bug-sdk-data-frame-erases-column-labels.md)

@@ -252,6 +252,8 @@ class RecoveryReport(Struct, frozen=True):
     undeleted_ensembles: list[str]
     # The operator has continued without a ledger archive, so more may be lost.
     has_unread_archive: bool
+    # The ledger was lost without an archive, so any erasure since this time may be lost.
+    erasures_unknown_since: datetime | None = None
 
 
 class RecoveryAcceptance(Struct, frozen=True):

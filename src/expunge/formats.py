@@ -212,6 +212,8 @@ class ShardCopy(Message, frozen=True):
     results: list[ShardResult]
     undated_count: int = 0
     has_markers: bool = False
+    # The shard awaited the repair of a failed audit, so the copy has no model and no checkpoint.
+    has_failed_audit: bool = False
 
 
 # The metadata store, and the history of versions

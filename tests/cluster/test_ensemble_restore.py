@@ -68,7 +68,15 @@ def test_restores_keep_every_ensemble(start_cluster, tmp_path):
 
     # Only a backup from before the second ensemble has any records. Its deleted ensemble only supplies them.
     delete_objects()
-    run_restore(cluster, tmp_path / "first-backup", "--discard-unread")
+    result = run_restore(cluster, tmp_path / "first-backup", "--discard-unread")
+    # The restore has filled the promoted ensemble, so the first erasure after the start counts every record.
+    assert result["record_count"] == len(remove_users(RECORDS, erased_ids))
+    cluster.start()
+    with cluster.create_client() as client:
+        expected_count = len(RECORDS) - len(remove_users(RECORDS, ["u3"]))
+        assert client.erase(["u3"], wait="retrained").matched_records == expected_count > 0
+    erased_ids.append("u3")
+    cluster.stop()
     check_cluster(RECORDS, ["default", "second"])
 
     # Without any copy of the catalog, the segments of the second ensemble are kept as unread.

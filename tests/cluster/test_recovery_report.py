@@ -95,7 +95,7 @@ def test_start_on_empty_disks_is_unhealthy_and_a_restore_corrects_the_receipts_o
         erasure = client.erase(["u0"], wait="purged")
     assert erasure.matched_records == 0
     result = run_expunge("status", "--wait-healthy", "--wait-seconds", 0, "--data-directory", cluster.data_directory)
-    assert result.returncode == 1 and "whole history are lost" in result.stderr
+    assert result.returncode == 1 and "since an unknown time are lost" in result.stderr
     cluster.stop()
 
     run_restore(cluster, tmp_path / "backup")

@@ -12,7 +12,7 @@ import pyarrow.parquet as pq
 from expunge.cluster.temporary import TemporaryCluster
 from tests.cluster.test_restore import CRASHING_COMMAND
 from tests.support.commands import get_json_output
-from tests.support.disks import create_canary, find_canary, list_metadata_directories, replace_directory
+from tests.support.disks import create_canary, find_canary, list_metadata_directories, read_files, replace_directory
 from tests.support.restores import (
     NO_ARCHIVE_CONFIG,
     RECORDS,
@@ -24,7 +24,7 @@ from tests.support.restores import (
     start_with_backup,
     write_cluster_config,
 )
-from tests.support.system import SHARD_COUNT, create_config, remove_users
+from tests.support.system import SHARD_COUNT, create_config, get_shard_index, remove_users
 from tests.support.waiting import WAIT_SECONDS, wait_until
 
 
@@ -260,4 +260,28 @@ def test_rehearsal_beside_the_running_cluster_leaves_it_unchanged(start_cluster,
             rehearsal_client.erase(["u1"], wait="purged")
             check_cluster(rehearsal_client, RECORDS, ["u0", "u1"])
         assert client.get_status().version == version
+        check_cluster(client, RECORDS, ["u0"])
+
+
+def test_old_disk_without_records_keeps_no_checkpoint_of_a_purged_erasure(start_cluster, tmp_path):
+    """Without a ledger or metadata, nothing shows that the only disk predates the purge."""
+    cluster = start_with_backup(start_cluster, tmp_path / "backup", node_count=1)
+    objects_directory = cluster.data_directory / "node-0" / "objects"
+    shard_directory = objects_directory / f"shard-{get_shard_index('u0')}"
+    wait_until(lambda: list(shard_directory.glob("[0-9]*-checkpoint*")) and list(shard_directory.glob("[0-9]*-model")))
+    tainted_files = read_files(shard_directory, "[0-9]*-checkpoint*") | read_files(shard_directory, "[0-9]*-model")
+    with cluster.create_client() as client:
+        erasure = client.erase(["u0"], wait="purged")
+    cluster.stop()
+    for name in ("node-0", "metadata"):
+        shutil.rmtree(cluster.data_directory / name)
+    shard_directory.mkdir(parents=True)
+    for path, data in tainted_files.items():
+        path.write_bytes(data)
+
+    run_restore(cluster, tmp_path / "backup", "--allow-lost-ledger")
+    assert not any(path.exists() for path in tainted_files)
+    cluster.start()
+    with cluster.create_client() as client:
+        assert client.get_erasure(erasure.id).info == erasure.info
         check_cluster(client, RECORDS, ["u0"])

@@ -158,3 +158,18 @@ def test_restore_changes_a_final_count_only_if_the_backup_has_more_records(match
 def test_snapshot_between_an_append_and_its_commit_revokes_nothing(has_archive, commit_number, is_revoked):
     nodes = LedgerContents(OLD.entries, commit_number, has_archive=has_archive)
     assert bool(create_plan(nodes, [OLD]).erasures.revoked_statuses) == is_revoked
+
+
+@pytest.mark.parametrize(("stored_ids", "expected_state"), [(set(), "purged"), ({ERASURE.id}, "retrained")])
+def test_restore_without_ledger_and_metadata_reopens_only_purges_with_stored_records(stored_ids, expected_state):
+    """The objects are in a bucket, or on a node outside the quorum."""
+    driver, purged = ControlDriver(), create_purged_details(3)
+    evidence = collect_evidence(
+        driver,
+        nodes=LedgerContents(),
+        metadata=OldState(driver.config, {}, 0),
+        archives=[create_later_archive([purged])],
+        inventory=Inventory(last_attempt_id=1, erasure_ids=stored_ids),
+    )
+    details = plan_restore(evidence, accepts_lost_ledger=True)[1].erasures.erasures[ERASURE.id]
+    assert (details.status.get_state(), details == purged) == (expected_state, expected_state == "purged")

@@ -6,6 +6,7 @@ import math
 import pytest
 from msgspec import msgpack
 
+from expunge.control.recovery_report import describe_findings
 from expunge.control.state import UNREAD_DATA_KEY
 from expunge.errors import ArchiveForkedError, InvalidInputError, RolledBackError
 from expunge.formats import EPOCH_SHIFT, ErasureDetails, ErasureStatus, LedgerEntry, LedgerHead
@@ -19,7 +20,14 @@ from tests.recovery.test_ledger_merge import append_entries, join_erasure_ids
 from tests.simulation.recovery.execution import DirectStorage, run_without_waiting
 from tests.simulation.recovery.survivors import Disks
 from tests.support.control import ControlDriver
-from tests.support.recovery import USED_DISKS, collect_evidence, create_archive, create_evidence, plan_restore
+from tests.support.recovery import (
+    USED_DISKS,
+    collect_evidence,
+    create_archive,
+    create_backup,
+    create_evidence,
+    plan_restore,
+)
 
 EPOCH = 1 << EPOCH_SHIFT
 
@@ -211,3 +219,14 @@ def test_interrupted_restore_leaves_the_old_metadata_current():
         assert plan_recovery(evidence).shards.is_metadata_current
     run_without_waiting(storage.write_watermark(evidence.nodes.commit_number + 5, LedgerHead()))
     assert not plan_recovery(read_evidence()).shards.is_metadata_current
+
+
+@pytest.mark.parametrize("has_archive", [False, True])
+def test_restore_whose_newest_ledger_is_the_backup_says_that_later_erasures_are_unknown(has_archive):
+    driver = ControlDriver()
+    backup = dataclasses.replace(create_backup(driver), started_at=86_400, is_known=False)
+    backup.ledger.has_archive = has_archive
+    evidence = create_evidence(LedgerContents(), [backup.ledger] * has_archive, inventory=Inventory())
+    evidence = dataclasses.replace(evidence, config=driver.config, backup=backup)
+    findings = " ".join(describe_findings(plan_restore(evidence, accepts_lost_ledger=True)[1].record.report))
+    assert ("Any erasures since 1970-01-02 00:00:00 UTC are lost" in findings) == (not has_archive)

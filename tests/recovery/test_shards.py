@@ -3,11 +3,12 @@
 import dataclasses
 
 import pytest
+from msgspec.structs import replace
 
 from expunge.catalog import get_ensemble_id
 from expunge.control.status import create_status
 from expunge.protocol import AcceptRecovery, DeleteEnsemble, PromoteEnsemble, UnreadData
-from expunge.recovery.evidence import LedgerContents, OldState
+from expunge.recovery.evidence import Inventory, LedgerContents, OldState
 from expunge.recovery.shards import ShardCondition
 from tests.control.test_restored_ensembles import create_driver
 from tests.support.control import ControlDriver
@@ -60,8 +61,9 @@ def test_earlier_restore_causes_copies_only_while_an_object_that_it_could_not_re
     evidence.metadata.unread_data = UnreadData(1, frozenset(read_disk_ids), frozenset(damaged_keys))
     keys = {*evidence.inventory.readable_keys, *old_keys}
     inventory = dataclasses.replace(evidence.inventory, readable_keys=keys, disk_ids=frozenset("a"))
-    _, plan = plan_restore(dataclasses.replace(evidence, inventory=inventory), put_records_in_first_shards(100, 100))
-    assert plan.shards.find_incomplete_ids() == incomplete_ids
+    evidence = dataclasses.replace(evidence, inventory=inventory)
+    evidence, plan = plan_restore(evidence, put_records_in_first_shards(100, 100))
+    assert plan.shards.find_incomplete_ids() | evidence.inventory.fill_attempt_ids.keys() == incomplete_ids
 
 
 @pytest.mark.parametrize(
@@ -72,12 +74,16 @@ def test_only_the_ensemble_with_a_lost_shard_gets_copies(driver, lost_id, record
     lost_index = driver.machine.shards.catalog.find_ensemble(lost_id).shard_indexes[1]
     evidence = lose_shard(collect_evidence(driver), lost_index)
     evidence, plan = plan_restore(evidence, put_records_in_first_shards(*record_counts))
-    assert [key for key, item in plan.shards.conditions.items() if item is ShardCondition.LOST] == [lost_index]
+    # The restore fills the promoted ensemble, and leaves any other to copy jobs.
+    is_filled = lost_id == plan.shards.catalog.promoted_id
+    assert list(evidence.inventory.fill_attempt_ids) == [lost_id] * is_filled
+    lost_indexes = [key for key, item in plan.shards.conditions.items() if item is ShardCondition.LOST]
+    assert lost_indexes == [lost_index] * (not is_filled)
     report = plan.record.report
     assert (report.ensemble, report.rebuilt_ensembles) == (promoted_name, rebuilt_names)
     assert report.previous_ensemble == (None if promoted_name == "default" else "default")
     execute_plan(driver, evidence)
-    assert +driver.machine.shards.pending_copy_counts == {lost_id: 1}
+    assert +driver.machine.shards.pending_copy_counts == ({} if is_filled else {lost_id: 1})
 
 
 @pytest.mark.parametrize("damage", ["none", "lost shard", "lost metadata", "discarded records"])
@@ -97,7 +103,8 @@ def test_deleted_ensemble_returns_only_as_a_source_and_is_never_promoted(driver,
     assert (report.ensemble, report.previous_ensemble) == ("second", None)
     assert report.undeleted_ensembles == ([] if damage == "none" else ["default"])
     execute_plan(driver, evidence)
-    assert driver.machine.shards.pending_copy_counts[1] == (damage != "none")
+    assert (1 in evidence.inventory.fill_attempt_ids) == (damage != "none")
+    assert not driver.machine.shards.pending_copy_counts[1]
     _, repeated_plan = plan_restore(collect_evidence(driver, backup=backup), count_records)
     assert (repeated_plan.record.report.ensemble, repeated_plan.record.report.previous_ensemble) == ("second", None)
 
@@ -119,3 +126,48 @@ def test_rollback_is_a_problem_until_it_is_accepted_unless_it_lost_nothing(chang
     driver.run_iteration(AcceptRecovery())
     driver.replace_leader()
     assert not has_problem(driver)
+
+
+@pytest.mark.parametrize("is_source_deleted", [False, True])
+def test_first_erasure_after_a_restore_without_the_ledger_has_counts(driver, is_source_deleted):
+    """The backup lacks the promoted ensemble, so no evidence shows that this one has the backup's records."""
+    backup = create_backup(ControlDriver())
+    driver.run_iteration(PromoteEnsemble("second"))
+    if is_source_deleted:
+        driver.run_iteration(DeleteEnsemble(0))
+    evidence, _ = plan_restore(
+        collect_evidence(driver, backup=backup), put_records_in_first_shards(100, 100), accepts_lost_ledger=True
+    )
+    execute_plan(driver, evidence)
+    erasure_id = driver.erase(0)
+    assert not driver.machine.erasures.get_details(erasure_id).status.has_partial_counts
+    assert evidence.inventory.fill_attempt_ids.keys() == {1}
+    assert driver.machine.header.reserved_attempt_id >= evidence.inventory.fill_attempt_ids[1]
+
+
+def test_ensembles_of_a_backup_exchange_their_records_although_their_counts_are_equal(driver):
+    """A correction during the backup reaches only the ensemble that is copied later, and changes no count."""
+    evidence = collect_evidence(driver, backup=dataclasses.replace(create_backup(driver), is_known=False))
+    evidence, _ = plan_restore(evidence, put_records_in_first_shards(100, 100), accepts_lost_ledger=True)
+    execute_plan(driver, evidence)
+    assert +driver.machine.shards.pending_copy_counts == {1: 1}
+    assert evidence.inventory.fill_attempt_ids.keys() == {0}
+
+
+def test_restore_without_the_ledger_reports_the_lost_objects_of_the_intact_metadata():
+    driver = ControlDriver()
+    evidence = collect_evidence(driver, nodes=LedgerContents(), inventory=Inventory(), backup=create_backup(driver))
+    _, plan = plan_restore(evidence, accepts_lost_ledger=True)
+    assert plan.record.report.missing_keys == sorted(evidence.metadata.list_root_keys()) != []
+
+
+def test_restore_during_the_repair_of_a_failed_audit_continues_the_repair():
+    driver = ControlDriver()
+    evidence = collect_evidence(driver)
+    evidence.metadata.shards.find_shard(1).record.needs_full_retrain = True
+    evidence, plan = plan_restore(evidence)
+    assert plan.shards.failed_audit_indexes == {1}
+    evidence.inventory.copies[1] = replace(evidence.inventory.copies[1], has_failed_audit=True)
+    execute_plan(driver, evidence)
+    records = [shard.record for shard in driver.machine.shards]
+    assert [item.index for item in records if item.has_failed_audit and item.needs_repair_audit] == [1]

@@ -9,18 +9,20 @@ from types import SimpleNamespace
 import pytest
 
 from expunge.catalog import resolve_catalog
+from expunge.cluster.backup import directory
 from expunge.cluster.credentials import generate_secrets
-from expunge.errors import ExpungeError
+from expunge.errors import EnsembleBusyError, ExpungeError
 from expunge.formats import LedgerHead, ShardCopy
 from expunge.services.gateway import backups
 from expunge.storage.archives import ArchiveReader, ArchiveWriter
 from tests.support.fake_serving import create_config
+from tests.support.recovery import create_copy
 
 RECORD_TEXT = "a private message"
 
 
 async def start_shard_backup(
-    monkeypatch: pytest.MonkeyPatch, copy_shard: Callable[[ArchiveWriter], object]
+    monkeypatch: pytest.MonkeyPatch, copy_shard: Callable[[ArchiveWriter], object], awaits_copies: bool = False
 ) -> AsyncIterator[bytes]:
     """Return the body of a backup whose worker thread runs `copy_shard`."""
 
@@ -35,7 +37,13 @@ async def start_shard_backup(
 
     monkeypatch.setattr(backups, "ShardCopier", create_copier)
     pin = SimpleNamespace(id=1, snapshot=SimpleNamespace(ledger_head=LedgerHead()))
-    shards = SimpleNamespace(pin_shard=lambda shard_index: contextlib.nullcontext(pin))
+
+    def pin_shard(shard_index, needs_all_records=False):
+        if needs_all_records and awaits_copies:
+            raise EnsembleBusyError("records are still being copied")
+        return contextlib.nullcontext(pin)
+
+    shards = SimpleNamespace(pin_shard=pin_shard)
     context = SimpleNamespace(
         fetch_ensemble=fetch_ensemble,
         objects=None,
@@ -73,3 +81,14 @@ async def test_client_that_stops_reading_holds_no_thread_of_the_default_executor
     async with contextlib.aclosing(await start_shard_backup(monkeypatch, write_parts)) as body:
         await anext(body)
         assert await asyncio.wait_for(asyncio.to_thread(lambda: "finished"), 10) == "finished"
+
+
+async def test_backup_waits_until_the_ensemble_has_received_its_copies(tmp_path, monkeypatch):
+    bodies = []
+    for record_count in [99] * 5 + [100]:
+        copy = create_copy(0, record_count)
+        body = await start_shard_backup(monkeypatch, lambda writer, copy=copy: copy, awaits_copies=record_count < 100)
+        bodies.append(b"".join([part async for part in body]))
+    monkeypatch.setattr(directory, "RETRY_DELAY_SECONDS", 0)
+    archive = directory._download_archive(lambda file: file.write(bodies.pop(0)), tmp_path / "archive", ShardCopy)
+    assert archive.contents.record_count == 100

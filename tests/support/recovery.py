@@ -2,6 +2,8 @@
 
 import dataclasses
 
+from msgspec.structs import replace
+
 from expunge.config import Config
 from expunge.control.state import HEADER_KEY, ErasureRecord, HeaderRecord, get_erasure_key, get_result_key
 from expunge.control.write_batch import WriteBatch
@@ -97,6 +99,14 @@ def plan_restore(evidence, count_records=lambda shard_index: 100, results=(), **
         for index in plan.shards.conditions
     }
     evidence = dataclasses.replace(evidence, inventory=dataclasses.replace(evidence.inventory, copies=copies))
+    plan = plan_recovery(evidence)
+    if sources := plan.shards.list_fill_sources(copies):
+        target = plan.shards.catalog.get_ensemble(None)
+        missing_count = sum(copy.record_count for copy in sources) - sum(map(count_records, target.shard_indexes))
+        index = target.shard_indexes[0]
+        copies[index] = replace(copies[index], record_count=copies[index].record_count + max(missing_count, 0))
+        inventory = dataclasses.replace(evidence.inventory, fill_attempt_ids={target.id: plan.first_number + 1})
+        evidence = dataclasses.replace(evidence, inventory=inventory)
     return evidence, plan_recovery(evidence)
 
 

@@ -3,6 +3,7 @@
 import random
 
 import pytest
+from msgspec.structs import replace
 
 from expunge.catalog import Catalog, EnsembleDefinition, create_founding_catalog
 from expunge.cluster.backup.surviving_disks import SurvivingDisks
@@ -49,23 +50,25 @@ def create_catalog(ensemble_id):
     return Catalog(ensemble_id, ensemble_id, ensemble_id, (EnsembleDefinition(ensemble_id, "only", ONE_SHARD),))
 
 
-def create_backup(shard):
+def create_backup(shard, **changes):
     objects = InMemoryObjects()
     copier = ShardCopier(ONE_SHARD, load_model(ONE_SHARD), shard.tombstones, shard.objects, objects, 10_000)
-    return BackupShard(objects, copier.copy_shard(shard.create_snapshot()))
+    return BackupShard(objects, copier.copy_shard(replace(shard.create_snapshot(), **changes)))
+
+
+def create_restorer(shard):
+    head = LedgerHead(shard.tombstones.sequence)
+    return ShardRestorer(ONE_SHARD, load_model(ONE_SHARD), shard.tombstones, head, 0, FIRST_NUMBER, shard.cutoff_day)
 
 
 def restore_shard(shard, backup=None, partial_tables=()):
     """Replace the objects and references of `shard` with the restored ones."""
-    disks, head = InMemoryDisks(shard.objects.data), LedgerHead(shard.tombstones.sequence)
+    disks = InMemoryDisks(shard.objects.data)
     batches = [
         read_stored_batch(disks, key, create_founding_catalog(ONE_SHARD)) for key in disks.list_keys(BATCH_GROUP)
     ]
-    restorer = ShardRestorer(
-        ONE_SHARD, load_model(ONE_SHARD), shard.tombstones, head, 0, FIRST_NUMBER, shard.cutoff_day
-    )
     shard.objects = InMemoryObjects()
-    restored = restorer.restore_shard(
+    restored = create_restorer(shard).restore_shard(
         0, backup, DiskShard(disks, read_stored_manifests(disks, 0), batches, partial_tables), shard.objects
     )
     shard.manifest, shard.model = restored.copy.manifest, restored.copy.model
@@ -208,3 +211,39 @@ def test_records_of_a_batch_are_routed_again_only_if_all_its_ensembles_were_dele
     disks = InMemoryDisks(shard.objects.data)
     tables = disks.read_unrouted_records(catalog, [read_stored_batch(disks, key, catalog) for key in disks.data])
     assert sum(table.num_rows for shard_tables in tables.values() for table in shard_tables) == expected_count
+
+
+def test_filled_shard_has_the_union_of_both_ensembles_and_counts_it_for_a_later_erasure():
+    source, target = InMemoryShard(), InMemoryShard()
+    common, only_source, only_target, outdated = (create_record("u0", 0, f"r{index}") for index in range(4))
+    corrected, remaining = outdated | {"text": "corrected", "revision": 1}, create_record("u1", 1)
+    source.ingest([common, only_source, corrected, remaining, create_canary("erased")])
+    target.ingest([common, only_target, outdated, create_canary("erased")])
+    target.train()
+    for shard in (source, target):
+        shard.erase(early=["erased"])
+    source_copy, target_copy = restore_shard(source).copy, restore_shard(target).copy
+
+    batches = create_restorer(source).copy_to_batches(
+        source_copy, create_catalog(0).ensembles[0], FIRST_NUMBER + 1, source.objects
+    )
+    target.objects.data |= {batch.reference.key: source.objects.data[batch.reference.key] for batch in batches}
+    copy = create_restorer(target).merge_batches(target_copy, batches, FIRST_NUMBER + 2, target.objects)
+    assert (copy.record_count, [result.matched_records for result in copy.results]) == (5, [1])
+    assert create_canary("erased")["text"].encode() not in b"".join(target.objects.data.values())
+
+    target.manifest, target.model = copy.manifest, copy.model
+    expected_digest = compute_expected_digest([common, only_source, only_target, corrected, remaining])
+    assert target.train().model.weights_digest == expected_digest
+    target.erase(late=["u0"])
+    assert [result.matched_records for result in target.train().results] == [4]
+
+
+def test_backup_during_the_repair_of_a_failed_audit_restores_no_model_and_no_checkpoint():
+    shard = InMemoryShard()
+    shard.ingest([create_record(f"u{index}", index) for index in range(4)])
+    shard.train()
+    copy = restore_shard(shard, create_backup(shard, ignores_checkpoints=True)).copy
+    result = shard.train()
+    assert copy.model is None and result.trained_slice_count == result.slice_count > 0
+    assert copy.has_failed_audit

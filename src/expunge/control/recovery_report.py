@@ -1,6 +1,7 @@
 """The stored report of the last recovery. It is a health problem until an operator has seen it."""
 
 from collections.abc import Iterator, Mapping
+from datetime import datetime
 from typing import Literal
 
 from msgspec import Struct
@@ -51,11 +52,15 @@ def describe_findings(report: RecoveryReport) -> Iterator[str]:
             "A ledger archive could not be read. If disks were lost or rolled back, send the erasures since their time"
             " again."
         )
-    if (since := report.changes_lost_since) is not None:
-        period = f"since {since:%Y-%m-%d %H:%M:%S} UTC" if since.timestamp() else "of the cluster's whole history"
+    if report.erasures_unknown_since is not None:
         yield (
-            f"The records, corrections and changes of ensembles {period} are lost, and ensemble {report.ensemble} is"
-            " served. Repeat them, or restore a later backup."
+            f"Any erasures {_describe_period(report.erasures_unknown_since)} are lost, unless a surviving ledger had"
+            " them. Send them again before any traffic, and ingest the records of that time again."
+        )
+    if report.changes_lost_since is not None:
+        yield (
+            f"Any records, corrections and changes of ensembles {_describe_period(report.changes_lost_since)} are lost,"
+            f" and ensemble {report.ensemble} is served. Repeat them, or restore a later backup."
         )
     if report.missing_keys:
         yield (
@@ -71,6 +76,10 @@ def describe_findings(report: RecoveryReport) -> Iterator[str]:
             "These deleted ensembles have returned unpromoted, to supply their records. Delete them again once the"
             f" cluster has settled: {join_names(report.undeleted_ensembles)}."
         )
+
+
+def _describe_period(since: datetime) -> str:
+    return f"since {since:%Y-%m-%d %H:%M:%S} UTC" if since.timestamp() else "since an unknown time"
 
 
 def join_names(names: list[str]) -> str:

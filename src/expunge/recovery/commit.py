@@ -53,7 +53,7 @@ def create_recovery_commit(evidence: Evidence, plan: RecoveryPlan) -> Changes:
 
     header.ledger_head, header.cutoff_day = plan.history.ledger.head, plan.cutoff_day
     # The lost history used the attempt ids that follow the old state's, and object keys are never reused.
-    header.reserved_attempt_id, header.saved_at = plan.first_number, evidence.unix_time
+    header.reserved_attempt_id, header.saved_at = plan.get_last_attempt_id(evidence.inventory), evidence.unix_time
     write_batch.save(HEADER_KEY, header)
     write_batch.save(CATALOG_KEY, shards.stored_catalog)
     write_batch.save(UNREAD_DATA_KEY, plan.unread_data)
@@ -128,6 +128,7 @@ def _create_shard_record(
         # tombstone names one of its users, so the model already enforces all of them.
         model = replace(model, erasure_sequence=copy.ledger_head.sequence)
     has_untrained_records = model is not None and model.record_count != copy.record_count
+    needs_repair = copy.has_failed_audit and copy.record_count > 0
     return ShardRecord(
         copy.shard_index,
         manifest=copy.manifest,
@@ -140,6 +141,9 @@ def _create_shard_record(
         record_count=copy.record_count,
         slice_count=copy.slice_count,
         audited_at=unix_time,
+        has_failed_audit=needs_repair,
+        needs_full_retrain=needs_repair,
+        needs_repair_audit=needs_repair,
         copy_target_ids=copy_target_ids if copy.record_count or copy.has_markers else (),
         cutoff_day=cutoff_day,
         trained_cutoff_day=cutoff_day,

@@ -147,6 +147,10 @@ def _find_rolled_back_ids(evidence: Evidence, statuses: Iterable[ErasureStatus])
     """Return the ids of the purged `statuses` whose purge is later than the disks."""
     nodes, old_state = evidence.nodes, evidence.metadata
     purged_statuses = [status for status in statuses if status.purged_at is not None]
+    # Without a ledger or metadata, only `Inventory.erasure_ids` can show that the objects predate a purge. The restore
+    # deletes the objects that it has not checked in that way.
+    if not nodes.commit_number and not old_state.commit_number:
+        return set()
     # An ingest that was not yet committed has its batch on the disks too.
     if not old_state.list_root_keys() and not evidence.inventory.last_attempt_id:
         return set()

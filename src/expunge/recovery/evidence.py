@@ -129,6 +129,8 @@ class Inventory:
     damaged_keys: Set[str] = frozenset()
     # The erasures of which the disks hold a record.
     erasure_ids: Set[str] = frozenset()
+    # By the id of each ensemble that it has filled with the records of others, the last attempt id of that step.
+    fill_attempt_ids: Mapping[int, int] = field(default_factory=dict)
 
 
 @dataclass(frozen=True, kw_only=True)

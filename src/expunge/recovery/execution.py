@@ -1,19 +1,34 @@
 """The order of a plan's writes. After a crash at any point, the next recovery plans again, with a later epoch."""
 
 import dataclasses
-from collections.abc import Awaitable, Callable
+from collections.abc import Callable, Set
+from typing import Protocol
 
 from msgspec import msgpack
 from msgspec.structs import replace
 
 from expunge.control.recovery_report import RECOVERY_KEY
 from expunge.control.write_batch import Changes
+from expunge.data.object_kinds import ObjectKind, get_object_kind
 from expunge.recovery.commit import create_recovery_commit
 from expunge.recovery.evidence import Evidence, Inventory, OldState
 from expunge.recovery.ledger_copies import LedgerCopies
 from expunge.recovery.plan import RecoveryPlan, plan_recovery
 from expunge.storage.commit_log import CommitLog
 from expunge.storage.ledger import Ledger
+
+
+class RestoreObjects(Protocol):
+    """The changes of a restore to the object store."""
+
+    async def write_shards(self, plan: RecoveryPlan, inventory: Inventory) -> Inventory:
+        """Write the shards of `plan` that `inventory` has no copy of, and return it with what they have shown."""
+
+    async def fill_ensemble(self, plan: RecoveryPlan, inventory: Inventory) -> Inventory:
+        """Add the records of `ShardPlan.list_fill_sources` to the copies of the promoted ensemble."""
+
+    async def delete_objects(self, keys: Set[str]) -> None:
+        """Delete every listed copy of `keys`."""
 
 
 @dataclasses.dataclass(frozen=True)
@@ -41,20 +56,39 @@ class PlanExecutor:
         self,
         evidence: Evidence,
         plan: RecoveryPlan,
-        write_shards: Callable[[RecoveryPlan, Inventory], Awaitable[Inventory]],
+        objects: RestoreObjects,
         print_report: Callable[[Evidence, RecoveryPlan], None],
     ) -> None:
-        """`write_shards` writes the shards that the inventory has no copy of, and returns it with those copies."""
+        """`print_report` is called after the commit. The report counts as seen once it has returned."""
         await self.copies.write_chain(self.ledger, evidence, plan)
         # From here on the old metadata counts as rolled back, so no controller leads.
         await self.copies.start_epoch(self.ledger, evidence, plan)
         await self.log.stop_serving()
+        listed_keys = evidence.inventory.readable_keys
         # Reading a shard can show that it is lost, and the next plan may then need the records of another ensemble.
-        while plan.shards.conditions.keys() - evidence.inventory.copies.keys():
-            evidence = dataclasses.replace(evidence, inventory=await write_shards(plan, evidence.inventory))
+        while True:
+            if plan.shards.conditions.keys() - evidence.inventory.copies.keys():
+                inventory = await objects.write_shards(plan, evidence.inventory)
+            elif plan.shards.list_fill_sources(evidence.inventory.copies):
+                inventory = await objects.fill_ensemble(plan, evidence.inventory)
+            else:
+                break
+            evidence = dataclasses.replace(evidence, inventory=inventory)
             plan = plan_recovery(evidence)
+        if not evidence.metadata.stored:
+            await objects.delete_objects(_select_unchecked_keys(listed_keys, evidence.inventory, plan))
         await self.log.replace_state(plan.first_number, create_recovery_commit(evidence, plan))
         print_report(evidence, plan)
         if plan.record.state == "new":
             changes = Changes({RECOVERY_KEY: msgpack.encode(replace(plan.record, state="printed"))}, {})
             await self.log.commit(changes)
+
+
+def _select_unchecked_keys(listed_keys: Set[str], inventory: Inventory, plan: RecoveryPlan) -> set[str]:
+    """Return the garbage that the restore has not compared with the ledger: checkpoints, models and unused records.
+
+    P8: without the metadata, nothing shows whether these predate a purge, so they cannot wait for the first sweep.
+    """
+    keys = listed_keys - inventory.readable_keys - (plan.unread_data.damaged_keys if plan.unread_data else set())
+    # The records of a partial copy were merged, and a concurrent restore may still need them.
+    return {key for key in keys if get_object_kind(key) is not ObjectKind.PARTIAL_COPY}

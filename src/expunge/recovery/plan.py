@@ -17,7 +17,7 @@ from expunge.errors import ArchiveForkedError, LedgerRolledBackError, RolledBack
 from expunge.formats import EPOCH_SHIFT, find_cutoff_day
 from expunge.protocol import UnreadData
 from expunge.recovery.erasures import ErasurePlan, plan_erasures
-from expunge.recovery.evidence import Evidence
+from expunge.recovery.evidence import Evidence, Inventory
 from expunge.recovery.history import History, get_attempt_id, plan_history
 from expunge.recovery.report import plan_report
 from expunge.recovery.shards import ShardPlan, plan_shards
@@ -51,6 +51,10 @@ class RecoveryPlan:
     def cutoff_day(self) -> int:
         return find_cutoff_day(self.history.ledger.chain.values())
 
+    def get_last_attempt_id(self, inventory: Inventory) -> int:
+        """Return the highest attempt id of the objects that the restore has written."""
+        return max(inventory.fill_attempt_ids.values(), default=self.first_number)
+
     def find_finished_sequence(self) -> int:
         """Return the sequence through which every erasure is purged."""
         sequences = (details.status.sequence - 1 for details in self.erasures.list_unfinished())
@@ -63,7 +67,7 @@ def plan_recovery(evidence: Evidence) -> RecoveryPlan:
     shards = plan_shards(evidence, history)
     erasures = plan_erasures(evidence, history, shards)
     refusal: RolledBackError | None = None
-    if not evidence.consent.accepts_lost_ledger and (loss := _describe_ledger_loss(evidence, history)):
+    if (loss := _describe_ledger_loss(evidence, history)) and not evidence.consent.accepts_lost_ledger:
         refusal = LedgerRolledBackError(f"{loss}, so {LOST_LEDGER_ADVICE}")
     elif not evidence.consent.is_restore:
         refusal = _find_fork(evidence, history) or _find_later_objects(evidence, shards)
@@ -74,7 +78,7 @@ def plan_recovery(evidence: Evidence) -> RecoveryPlan:
         shards,
         erasures,
         _select_unread_data(evidence, history, shards),
-        plan_report(evidence, history, shards, erasures),
+        plan_report(evidence, history, shards, erasures, has_lost_ledger=loss is not None),
     )
 
 

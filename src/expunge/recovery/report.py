@@ -16,7 +16,9 @@ from expunge.recovery.shards import ShardPlan, get_complete_epoch
 _FIRST_COUNTING_FORMAT = 3
 
 
-def plan_report(evidence: Evidence, history: History, shards: ShardPlan, erasures: ErasurePlan) -> RecoveryRecord:
+def plan_report(
+    evidence: Evidence, history: History, shards: ShardPlan, erasures: ErasurePlan, has_lost_ledger: bool
+) -> RecoveryRecord:
     old_state, catalog, newest = evidence.metadata, shards.catalog, shards.newest_catalog
     served = (old_state.shards.catalog if old_state.stored else newest).get_ensemble(None)
     lost_since = _find_start_of_lost_changes(evidence)
@@ -36,6 +38,7 @@ def plan_report(evidence: Evidence, history: History, shards: ShardPlan, erasure
         ],
         undeleted_ensembles=[item.name for item in catalog.ensembles if not newest.find_ensemble(item.id)],
         has_unread_archive=evidence.has_unread_archive,
+        erasures_unknown_since=_find_start_of_unknown_erasures(evidence) if has_lost_ledger else None,
     )
     has_all_records = shards.is_metadata_current and not shards.missing_keys and lost_since is None
     has_all_records &= not evidence.consent.discards_newer_records
@@ -49,6 +52,14 @@ def plan_report(evidence: Evidence, history: History, shards: ShardPlan, erasure
     report = _add_previous_findings(report, previous_record, evidence, erasures)
     has_findings = record.state == "accepted" and any(describe_findings(report))
     return replace(record, report=report, state=previous_record.state if has_findings else record.state)
+
+
+def _find_start_of_unknown_erasures(evidence: Evidence) -> datetime | None:
+    """Return None if an archive has the end of the lost ledger. One that is later than the backup may not have it."""
+    backup = evidence.backup
+    if evidence.archives and (backup is None or backup.ledger.has_archive):
+        return None
+    return datetime.fromtimestamp(backup.started_at if backup else 0, UTC)
 
 
 def _find_start_of_lost_changes(evidence: Evidence) -> float | None:
@@ -82,11 +93,13 @@ def _add_previous_findings(
     lost_since = previous.changes_lost_since
     if lost_since and backup and backup.ledger.commit_number >> EPOCH_SHIFT < previous.version >> EPOCH_SHIFT:
         lost_since = max(lost_since, datetime.fromtimestamp(backup.started_at, UTC))
+    unknown_times = [previous.erasures_unknown_since, report.erasures_unknown_since]
     previous_name = previous.previous_ensemble or report.previous_ensemble
     return replace(
         report,
         lost_sequence=previous.lost_sequence or report.lost_sequence,
         changes_lost_since=min(filter(None, [lost_since, report.changes_lost_since]), default=None),
+        erasures_unknown_since=min(filter(None, unknown_times), default=None),
         missing_keys=sorted({*report.missing_keys, *(set(previous.missing_keys) - evidence.inventory.readable_keys)}),
         previous_ensemble=None if previous_name == report.ensemble else previous_name,
         rebuilt_ensembles=sorted({*report.rebuilt_ensembles, *previous.rebuilt_ensembles}),

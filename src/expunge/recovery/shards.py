@@ -1,16 +1,21 @@
 """The ensembles after a recovery, and the condition of each shard.
 
-Every ensemble has the same records. An ensemble with a lost shard therefore gets the records of the others, from copy
-jobs, and no other ensemble does. A deleted ensemble returns only as the source of such copies, and is never promoted.
+Every ensemble has the same records. An ensemble with a lost shard therefore gets the records of the others, and no
+other ensemble does. A deleted ensemble returns only as the source of such copies, and is never promoted.
+
+The restore itself fills the promoted ensemble, which must hold every record before it counts those of an erasure.
+Copy jobs fill the others after the start.
 """
 
 import enum
+from collections.abc import Mapping
 from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from expunge.catalog import Catalog, EnsembleDefinition, get_ensemble_id, resolve_catalog
-from expunge.formats import EPOCH_SHIFT
+from expunge.catalog import FOUNDING_ENSEMBLE_ID, Catalog, EnsembleDefinition, get_ensemble_id, resolve_catalog
+from expunge.errors import InvalidInputError
+from expunge.formats import EPOCH_SHIFT, ShardCopy
 from expunge.recovery.evidence import Evidence
 from expunge.recovery.history import History, get_attempt_id
 
@@ -42,6 +47,8 @@ class ShardPlan:
     is_backup_covered: bool
     # An object of the old state is gone. A job has rewritten it, and the old state lacks the results of that job.
     has_lost_results: bool
+    # The shards that awaited the repair of a failed audit in the old state. No model or checkpoint of theirs is used.
+    failed_audit_indexes: set[int]
 
     def find_incomplete_ids(self) -> set[int]:
         """Return the ids of the ensembles that have a lost shard."""
@@ -54,6 +61,13 @@ class ShardPlan:
         if complete_ids and ensemble_id != min(complete_ids):
             return ()
         return tuple(sorted(incomplete_ids - {ensemble_id}))
+
+    def list_fill_sources(self, copies: Mapping[int, ShardCopy]) -> list[ShardCopy]:
+        """Return those of the restored `copies` whose records or markers the promoted ensemble may still lack."""
+        catalog = self.catalog
+        sources = (item for item in catalog.ensembles if catalog.promoted_id in self.list_copy_target_ids(item.id))
+        source_copies = (copies[index] for ensemble in sources for index in ensemble.shard_indexes)
+        return [copy for copy in source_copies if copy.record_count or copy.has_markers]
 
 
 def plan_shards(evidence: Evidence, history: History) -> ShardPlan:
@@ -68,6 +82,7 @@ def plan_shards(evidence: Evidence, history: History) -> ShardPlan:
         if not any(map(assessor.is_complete, newest.ensembles)):
             catalog = _add_deleted_sources(newest, catalogs, evidence)
         catalog = _renumber_catalog(catalog, catalogs, history.epoch_start + 1)
+        _check_ensemble_ids(catalog, catalogs, evidence)
     conditions = assessor.assess_shards(catalog)
     if all(index in inventory.copies for index in conditions):
         catalog = _rebuild_small_ensembles(catalog, assessor)
@@ -82,6 +97,7 @@ def plan_shards(evidence: Evidence, history: History) -> ShardPlan:
         is_metadata_current=assessor.is_metadata_current,
         is_backup_covered=assessor.is_backup_covered,
         has_lost_results=not all(key in inventory.readable_keys for key in (*old_state.list_root_keys(), *old_keys)),
+        failed_audit_indexes={shard.record.index for shard in old_state.shards if shard.record.needs_full_retrain},
     )
 
 
@@ -126,6 +142,12 @@ class _ShardAssessor:
         ]
         self._has_unread_objects = _has_unread_objects(evidence)
         self.is_metadata_current = _is_metadata_current(evidence)
+        # Even an old state that may not be the last one names what the disks should hold, unless they are newer.
+        self._has_old_references = self.is_metadata_current or (
+            bool(old_state.list_root_keys())
+            and max(map(get_attempt_id, evidence.inventory.readable_keys), default=0)
+            <= old_state.header.reserved_attempt_id
+        )
         self.is_backup_covered = backup is None or (
             self.is_metadata_current
             and backup.is_known
@@ -140,8 +162,9 @@ class _ShardAssessor:
             lacks_records = self._may_lack_records(ensemble) or (
                 self.is_complete(ensemble) and self.count_records(ensemble) < max_count
             )
+            is_filled = ensemble.id in self._evidence.inventory.fill_attempt_ids
             for index in ensemble.shard_indexes:
-                if lacks_records or self._is_lost(index):
+                if not is_filled and (lacks_records or self._is_lost(index)):
                     conditions[index] = ShardCondition.LOST
                 else:
                     conditions[index] = ShardCondition.INTACT if self._has_records(index) else ShardCondition.EMPTY
@@ -162,7 +185,7 @@ class _ShardAssessor:
     def find_missing_keys(self, shard_index: int) -> set[str]:
         """Return the unreadable objects of the shard's last known state."""
         inventory, keys = self._evidence.inventory, []
-        if not self.is_metadata_current:
+        if not self._has_old_references:
             manifest_key = max(inventory.manifests.get(shard_index, ()), key=get_attempt_id, default=None)
         elif shard := self._evidence.metadata.shards.find_shard(shard_index):
             manifest_key = shard.record.manifest.key if shard.record.manifest else None
@@ -184,13 +207,14 @@ class _ShardAssessor:
     def _may_lack_records(self, ensemble: EnsembleDefinition) -> bool:
         """Return whether another ensemble may have records that `ensemble` never got."""
         evidence, backup = self._evidence, self._evidence.backup
-        backup_ensemble = backup.catalog.find_ensemble(ensemble.id) if backup else None
+        # A backup copies its ensembles at different times, so equal counts do not prove equal records or revisions.
+        backup_ids = [item.id for item in backup.catalog.ensembles if item.is_ready] if backup else []
         return (
             not ensemble.is_ready
             or evidence.metadata.shards.pending_copy_counts[ensemble.id] > 0
             or self._has_unread_objects
             or evidence.consent.discards_newer_records
-            or not (self.is_backup_covered or (backup_ensemble and backup_ensemble.is_ready))
+            or not (self.is_backup_covered or backup_ids == [ensemble.id])
         )
 
     def _has_records(self, shard_index: int) -> bool:
@@ -216,6 +240,23 @@ def _add_deleted_sources(newest: Catalog, catalogs: list[Catalog], evidence: Evi
         name = f"restored-{source.id}" if is_name_taken else source.name
         ensembles.setdefault(source.id, replace(source, name=name, was_deleted=True))
     return replace(newest, ensembles=tuple(ensembles.values()))
+
+
+def _check_ensemble_ids(catalog: Catalog, catalogs: list[Catalog], evidence: Evidence) -> None:
+    """After a rollback that no archive has shown, a new ensemble gets the id and the shard indexes of a lost one."""
+    stored_ids = set(map(get_ensemble_id, evidence.inventory.manifests))
+    known = [item for source in catalogs for item in source.ensembles]
+    known += (item for item in evidence.inventory.deleted_ensembles if item.id in stored_ids)
+    for ensemble in known:
+        other = evidence.backup.catalog.find_ensemble(ensemble.id) if evidence.backup else None
+        is_restored = ensemble.id != FOUNDING_ENSEMBLE_ID and catalog.find_ensemble(ensemble.id)
+        if is_restored and other and other.specification != ensemble.specification:
+            raise InvalidInputError(
+                f"ensemble {other.name} of the backup and ensemble {ensemble.name} of the cluster have the same id and"
+                " different specifications, because the cluster was rolled back. Start the cluster, after `expunge"
+                f" restore --from-disks` if it needs that. Create and promote a new ensemble, delete {ensemble.name},"
+                " wait until the cluster is settled, and restore the backup again"
+            )
 
 
 def _renumber_catalog(catalog: Catalog, catalogs: list[Catalog], first_number: int) -> Catalog:

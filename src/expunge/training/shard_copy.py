@@ -2,7 +2,7 @@
 
 Erased records are removed in memory. A checkpoint is copied only if its key is in the chain of the remaining records
 (I2), and the model only if no later tombstone names the shard or one of its users (I3), and none of its records
-has expired or been superseded.
+has expired or been superseded. A shard that has failed its audit gets neither.
 """
 
 import logging
@@ -84,8 +84,11 @@ class ShardCopier(ObjectAccess):
             commit_checkpoints=lambda manifest: None,
         )
         manifest = read_manifest(snapshot, self)
+        model = snapshot.model
+        if snapshot.ignores_checkpoints:
+            manifest, model = replace(manifest, checkpoints=[]), None
         # The model is read before the first write, because a slow destination can outlast the source's pin.
-        model, model_data = snapshot.model, self._read_model(snapshot.model)
+        model_data = self._read_model(model)
         writes = DurableWrites(context)
         update = ShardUpdate(context, manifest, writes)
         # An erasure that lists the shard waits for a retrain of it, even if it matches no record.
@@ -127,6 +130,7 @@ class ShardCopier(ObjectAccess):
             results=list(results),
             undated_count=count_undated_records(new_manifest),
             has_markers=bool(new_manifest.marker_runs),
+            has_failed_audit=snapshot.ignores_checkpoints,
         )
 
     def _read_model(self, model: ModelReference | None) -> Data | None:

@@ -7,7 +7,7 @@ for any chain that contains its key (I2), so those of all manifests are offered.
 Every marker counts too, so the union brings back no superseded record, and the ledger's cutoff removes expired ones.
 """
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping, Sequence, Set
 from concurrent.futures import Future
 from dataclasses import dataclass, field
 
@@ -16,7 +16,7 @@ import pyarrow as pa
 from blake3 import blake3
 from msgspec.structs import replace
 
-from expunge.catalog import FOUNDING_ENSEMBLE_ID, get_ensemble_id
+from expunge.catalog import FOUNDING_ENSEMBLE_ID, EnsembleDefinition, get_ensemble_id
 from expunge.config import TrainingSpecification
 from expunge.data.batches import encode_batch, encode_marker_batch
 from expunge.data.object_kinds import ObjectKind, get_object_kind
@@ -26,11 +26,13 @@ from expunge.data.shard_manifest import ShardManifest
 from expunge.data.tombstones import TombstoneIndex, compute_user_hashes
 from expunge.formats import Batch, BatchObject, ByteRange, LedgerHead, ObjectReference, ShardCopy, get_shard_group
 from expunge.models.base import Model
-from expunge.protocol import ShardSnapshot
+from expunge.protocol import Job, ShardSnapshot
 from expunge.training.batch_reader import BatchIndexCache, read_batch_markers, read_batch_records
+from expunge.training.context import JobContext
 from expunge.training.disk_records import StoredObjects, read_stored_markers, read_stored_segment
 from expunge.training.manifests import encode_manifest, read_manifest
-from expunge.training.objects import Data, create_completed_future
+from expunge.training.objects import Data, ObjectAccess, create_completed_future
+from expunge.training.record_copy import copy_records
 from expunge.training.shard_copy import ObjectDestination, ObjectSource, ShardCopier
 
 
@@ -105,6 +107,8 @@ class ShardRestorer:
     # number of any model in a backup, so an audit knows that the model was not trained on them.
     first_number: int
     cutoff_day: int = 0
+    # See `ShardPlan`.
+    failed_audit_indexes: Set[int] = frozenset()
     batch_indexes: BatchIndexCache = field(default_factory=BatchIndexCache)
 
     def restore_shard(
@@ -112,18 +116,8 @@ class ShardRestorer:
     ) -> RestoredShard:
         source = _CombinedSource()
         copier = ShardCopier(self.specification, self.model, self.tombstones, source, destination, self.first_number)
-        snapshot = ShardSnapshot(
-            shard_index,
-            None,
-            [],
-            self.first_number,
-            self.ledger_head.sequence,
-            self.ledger_head,
-            None,
-            cutoff_day=self.cutoff_day,
-        )
+        snapshot = self._create_snapshot(shard_index, backup.copy if backup else None)
         if backup:
-            snapshot = replace(snapshot, manifest=backup.copy.manifest, model=backup.copy.model)
             source.sources[backup.copy.manifest] = backup.objects
         trained_sequence = backup.copy.trained_sequence if backup else self.finished_sequence
         manifest = replace(read_manifest(snapshot, copier), erasure_sequence=trained_sequence)
@@ -162,6 +156,38 @@ class ShardRestorer:
             source.sources |= dict.fromkeys(backup_references, backup.objects)
         snapshot = replace(snapshot, manifest=source.add_buffer("manifest", encode_manifest(manifest)))
         return RestoredShard(copier.copy_shard(snapshot), merged_keys, damaged_keys, erasure_ids)
+
+    def copy_to_batches(
+        self, copy: ShardCopy, target: EnsembleDefinition, attempt_id: int, objects: ObjectAccess
+    ) -> list[BatchObject]:
+        """Run a copy job on the restored `copy`, and return its batches for the shards of `target`."""
+        context = JobContext(
+            job=Job(attempt_id, "copy", self._create_snapshot(copy.shard_index, copy), copy_targets=(target,)),
+            specification=self.specification,
+            model=self.model,
+            objects=objects,
+            tombstones=self.tombstones,
+            commit_checkpoints=lambda manifest: None,
+        )
+        return [batch.object for batch in copy_records(context).batches]
+
+    def merge_batches(
+        self, copy: ShardCopy, batches: Sequence[BatchObject], attempt_id: int, objects: ObjectAccess
+    ) -> ShardCopy:
+        """Write the restored `copy` again, with its records of `batches`."""
+        snapshot = self._create_snapshot(copy.shard_index, copy)
+        snapshot = replace(snapshot, batches=[Batch(self.first_number, batch) for batch in batches])
+        copier = ShardCopier(self.specification, self.model, self.tombstones, objects, objects, attempt_id)
+        # The first write has removed and counted the erased records, and `batches` have none.
+        return replace(copier.copy_shard(snapshot), results=copy.results)
+
+    def _create_snapshot(self, shard_index: int, copy: ShardCopy | None) -> ShardSnapshot:
+        manifest, model = (copy.manifest, copy.model) if copy else (None, None)
+        head = self.ledger_head
+        has_failed_audit = shard_index in self.failed_audit_indexes or bool(copy and copy.has_failed_audit)
+        return ShardSnapshot(
+            shard_index, manifest, [], self.first_number, head.sequence, head, model, has_failed_audit, self.cutoff_day
+        )
 
     def _read_copied_segments(self, disks: DiskShard, keys: set[str], copy: ShardCopy) -> list[pa.Table]:
         """Read the disks' segments `keys`, which the backup also holds, if an erasure since then may match them."""

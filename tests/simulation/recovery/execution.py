@@ -1,7 +1,9 @@
 """Runs a start or a restore on stopped disks: the real plan and its executor. Only the objects are a model."""
 
 import dataclasses
+import functools
 from collections import defaultdict
+from types import SimpleNamespace
 
 from msgspec.structs import replace
 
@@ -110,9 +112,10 @@ class Recovery:
             return dataclasses.replace(inventory, copies={**inventory.copies, **copies}, erasure_ids=erasure_ids)
 
         executor = PlanExecutor(self._storage, log, self._copies)
-        await executor.execute_restore(
-            evidence, _create_plan(evidence), write_shards, lambda _, plan: plans.append(plan)
+        objects = SimpleNamespace(
+            write_shards=write_shards, fill_ensemble=self._fill_ensemble, delete_objects=self._delete_objects
         )
+        await executor.execute_restore(evidence, _create_plan(evidence), objects, lambda _, plan: plans.append(plan))
         return plans[0]
 
     async def _collect_evidence(self):
@@ -163,12 +166,7 @@ class Recovery:
                     rows.setdefault(row, plan.first_number)
         removed_users = list_erased_users(ledger.chain.values()) | list_expired_users(plan.cutoff_day)
         rows = {row: number for row, number in rows.items() if row[0] not in removed_users}
-
-        def write_object(name, records=(), listed_keys=None):
-            key = create_object_key(get_shard_group(shard_index), plan.first_number, name)
-            disks.object_keys.add(key)
-            return disks.contents.create_object(key, records, listed_keys)
-
+        write_object = functools.partial(self._write_object, shard_index, plan.first_number)
         self._storage.count_write()
         if shard:
             is_on_chain = ledger.has_head(shard.copy.ledger_head)
@@ -180,6 +178,34 @@ class Recovery:
             model = None
         manifest = write_object("manifest", listed_keys={"segment": write_object("segment", rows).key} if rows else {})
         return ShardCopy(shard_index, manifest, model, trained_sequence, ledger.head, len(rows), 1, [])
+
+    async def _fill_ensemble(self, plan, inventory):
+        """A model of RecordMerge.fill_ensemble."""
+        target, attempt_id = plan.shards.catalog.get_ensemble(None), plan.get_last_attempt_id(inventory) + 1
+        source_rows = [row for copy in plan.shards.list_fill_sources(inventory.copies) for row in self._read_rows(copy)]
+        copies = dict(inventory.copies)
+        for index in target.shard_indexes:
+            self._storage.count_write()
+            rows = {row: plan.first_number for row in source_rows if get_shard_index(target, row[0]) == index}
+            rows |= self._read_rows(copies[index])
+            listed_keys = {"segment": self._write_object(index, attempt_id, "segment", rows).key} if rows else {}
+            manifest = self._write_object(index, attempt_id, "manifest", listed_keys=listed_keys)
+            copies[index] = replace(copies[index], manifest=manifest, record_count=len(rows))
+        attempt_ids = {**inventory.fill_attempt_ids, target.id: attempt_id}
+        return dataclasses.replace(inventory, copies=copies, fill_attempt_ids=attempt_ids)
+
+    async def _delete_objects(self, keys):
+        self._storage.count_write()
+        self._disks.object_keys -= keys
+
+    def _read_rows(self, copy):
+        segment_key = self._disks.contents[copy.manifest.key].listed_keys.get("segment")
+        return dict(self._disks.contents[segment_key].records) if segment_key else {}
+
+    def _write_object(self, shard_index, attempt_id, name, records=(), listed_keys=None):
+        key = create_object_key(get_shard_group(shard_index), attempt_id, name)
+        self._disks.object_keys.add(key)
+        return self._disks.contents.create_object(key, records, listed_keys)
 
 
 def _create_plan(evidence):

@@ -171,6 +171,8 @@ class RecoveryScenario:
         checker.accepted_records = {
             item for item in disaster.list_expected_records() if item[0] not in self._erased_users
         }
+        if state.shards.pending_copy_counts[state.shards.catalog.promoted_id]:
+            raise ViolationError("ensembles", "the promoted ensemble awaits copies, so new erasures get no counts")
         if plan.replaces_state:
             self._check_new_epoch(plan, old_checker.answered_version)
             checker.answered_version = min(old_checker.answered_version, checker.version)

@@ -22,7 +22,7 @@ from expunge.cluster.files import create_private_directory, open_private, read_v
 from expunge.config import TrainingSpecification
 from expunge.data.parallel import map_in_threads
 from expunge.data.shard_manifest import ShardManifest
-from expunge.errors import InvalidInputError, OverloadedError, UnavailableError
+from expunge.errors import EnsembleBusyError, InvalidInputError, OverloadedError, UnavailableError
 from expunge.format_versions import BACKUP_FORMAT
 from expunge.formats import ShardCopy
 from expunge.storage.archives import ArchiveReader, LedgerCopy
@@ -35,6 +35,8 @@ LEDGER_FILE_NAME = "ledger.archive"
 # A change of leader releases the pins, so an archive may have to start again.
 MAX_DOWNLOAD_ATTEMPTS = 3
 RETRY_DELAY_SECONDS = 1
+# After a restore, a shard is refused for as long as copy jobs add records to its ensemble.
+COPY_TIMEOUT_SECONDS = 120
 # What a killed backup can leave: archives, and the temporary file of the summary.
 _INCOMPLETE_FILE_NAME = re.compile(r"(shard-\d{4,}|ledger)\.archive|\.backup\.json")
 
@@ -146,7 +148,7 @@ def _download_archive(
     download: Callable[[BinaryIO], None], path: Path, contents_type: type[Contents]
 ) -> ArchiveReader[Contents]:
     """Write and fsync one archive, and verify it while other archives download. Return its closed reader."""
-    remaining_count = MAX_DOWNLOAD_ATTEMPTS
+    remaining_count, copy_deadline = MAX_DOWNLOAD_ATTEMPTS, time.monotonic() + COPY_TIMEOUT_SECONDS
     while True:
         with open(path, "wb", opener=open_private) as file:
             download(file)
@@ -160,7 +162,10 @@ def _download_archive(
             remaining_count -= 1
             if remaining_count == 0:
                 raise
-            time.sleep(RETRY_DELAY_SECONDS)
+        except EnsembleBusyError:
+            if time.monotonic() > copy_deadline:
+                raise
+        time.sleep(RETRY_DELAY_SECONDS)
 
 
 class Backup:

@@ -6,7 +6,6 @@ data that the ledger erases. After the next start, the stores sweep the older ob
 
 import asyncio
 import dataclasses
-import functools
 import logging
 import time
 from collections.abc import Callable, Sequence
@@ -202,7 +201,9 @@ class Restoration:
         await PlanExecutor(Ledger(self._pool, self._quorum_nodes), log, self._copies).execute_restore(
             evidence,
             plan,
-            functools.partial(self._write_shards, report_progress=observer.report_progress),
+            RecordMerge(
+                self._settings, self._backup, disks, self._options.discards_newer_records, observer.report_progress
+            ),
             lambda evidence, plan: observer.report_result(self._create_result(evidence, plan)),
         )
         try:
@@ -233,17 +234,19 @@ class Restoration:
     def _create_result(self, evidence: Evidence, plan: RecoveryPlan) -> RestoreResult:
         catalog, all_copies = plan.shards.catalog, evidence.inventory.copies
         promoted_copies = [all_copies[index] for index in catalog.get_ensemble(None).shard_indexes]
-        # After the start, the promoted ensemble gets the records that only another has.
-        other_copies = ([all_copies[index] for index in ensemble.shard_indexes] for ensemble in catalog.ensembles)
-        copies = max(promoted_copies, *other_copies, key=lambda items: sum(copy.record_count for copy in items))
+        # Each ensemble counts the same erased records, so the highest count holds.
+        removed_record_count = max(
+            sum(result.matched_records for index in ensemble.shard_indexes for result in all_copies[index].results)
+            for ensemble in catalog.ensembles
+        )
         members = (*(record.node for record in load_members(evidence.metadata.stored)), *self._cluster.nodes)
         unread_names = {node.name for node in members} - {node.name for node in self._disks.descriptions}
         ledger, report = plan.history.ledger, plan.record.report
         return RestoreResult(
             epoch=plan.history.epoch,
             version=plan.first_number,
-            record_count=sum(copy.record_count for copy in copies),
-            removed_record_count=sum(result.matched_records for copy in copies for result in copy.results),
+            record_count=sum(copy.record_count for copy in promoted_copies),
+            removed_record_count=removed_record_count,
             erasure_sequence=ledger.head.sequence,
             voting_shards=sum(copy.model is not None for copy in promoted_copies),
             dropped_shards=sum(copy.model is None and copy.record_count > 0 for copy in promoted_copies),
@@ -362,13 +365,6 @@ class Restoration:
                 f"[cluster] etcd_prefix {self._cluster.etcd_prefix!r} holds the cluster at {sorted(old_addresses)}:"
                 " give this one another etcd_prefix"
             )
-
-    async def _write_shards(
-        self, plan: RecoveryPlan, inventory: Inventory, report_progress: ReportProgress
-    ) -> Inventory:
-        disks = None if self._options.discards_newer_records else self._disks
-        merge = RecordMerge(self._settings, plan, inventory, self._backup, disks)
-        return await merge.write_shards(list(self._disks.descriptions), report_progress)
 
 
 async def describe_disks(pool: RpcPool, nodes: Sequence[NodeConfig]) -> dict[NodeConfig, DiskDescription]:

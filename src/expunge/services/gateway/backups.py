@@ -108,7 +108,7 @@ class BackupRoutes:
         identity = create_identity(self._context.settings)
         model = self._models.get(ensemble.id) or await asyncio.to_thread(load_ensemble_model, ensemble, identity)
         self._models = {ensemble.id: model}
-        async with self._shards.pin_shard(shard_index) as pin:
+        async with self._shards.pin_shard(shard_index, needs_all_records=True) as pin:
             tombstones = await self._context.tombstones.load_index(pin.snapshot.ledger_head)
             copier = ShardCopier(
                 ensemble.specification, model, tombstones, objects, writer, attempt_id=pin.id, hides_last_job=True
