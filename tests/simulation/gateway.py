@@ -6,7 +6,7 @@ from array import array
 from expunge import formats, protocol
 from expunge.catalog import resolve_catalog
 from expunge.control.state import encode_shard_indexes
-from expunge.errors import CatalogChangedError, ExpungeError, NotFoundError, UnavailableError
+from expunge.errors import CatalogChangedError, ConflictError, ExpungeError, NotFoundError, UnavailableError
 from tests.simulation.controller import LeaderCaller
 from tests.simulation.ensembles import create_routes
 from tests.simulation.event_loop import SimulatedLoop
@@ -109,7 +109,7 @@ class Gateway(LeaderCaller):
 
     async def audit_shard(self, shard_index):
         ticket = await self.call_leader(protocol.RequestAudit(shard_index))
-        if isinstance(ticket, NotFoundError):
+        if isinstance(ticket, NotFoundError | ConflictError):  # The ensemble was deleted, or has no model yet.
             return
         while await self.call_leader(protocol.PollAudit(shard_index, ticket)) is None:
             pass
