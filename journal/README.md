@@ -158,6 +158,7 @@ iteration, individual erasure and ingest job.
 
 ## Fixed bugs
 
+- [A rollback undoes an erasure that was acknowledged while the archive lagged](bug-archive-acknowledgment-without-archive.md)
 - [A backup soon after a restore lacks acknowledged records](bug-backup-during-copy-jobs.md)
 - [A backup identifies purged users without the secrets](bug-backup-identifies-purged-users.md)
 - [A restore needs the plug-in of a deleted ensemble](bug-backup-restore-needs-deleted-plug-in.md)

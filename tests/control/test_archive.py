@@ -3,14 +3,14 @@
 import pytest
 
 from expunge.control import events
-from expunge.control.archive_progress import MAX_ACKNOWLEDGMENT_DELAY_SECONDS
+from expunge.control.archive_progress import MAX_LAG_SECONDS
 from expunge.control.archive_writer import WRITE_INTERVAL_SECONDS
 from expunge.control.status import create_status
 from tests.control.test_leader import ScriptedDriver
 
 
-def run_iteration(driver):
-    driver.send_event(events.Tick())
+def run_iteration(driver, **tick_fields):
+    driver.send_event(events.Tick(**tick_fields))
     if any(isinstance(command, events.Commit) for command in driver.commands):
         driver.finish_commit()
     while watermarks := driver.take_commands(events.WriteWatermark):
@@ -48,13 +48,16 @@ def test_acknowledgment_waits_for_the_append(driver):
     assert driver.get_erasure_state() == "acknowledged"
 
 
-def test_acknowledgment_stops_waiting_after_the_timeout_and_the_health_degrades(driver):
+def test_acknowledgment_outwaits_an_outage_and_the_health_degrades(driver):
     run_iteration(driver)
     assert "archive_lagging" not in list_problem_codes(driver)
-    driver.now += MAX_ACKNOWLEDGMENT_DELAY_SECONDS
-    run_iteration(driver)
-    assert driver.get_erasure_state() == "acknowledged"
-    assert "archive_lagging" in list_problem_codes(driver)
+    for elapsed_seconds in (MAX_LAG_SECONDS, 2 * driver.machine.config.erasure.deadline_seconds):
+        driver.now += elapsed_seconds
+        run_iteration(driver)
+        assert driver.get_erasure_state() == "queued"
+        assert "archive_lagging" in list_problem_codes(driver)
+    # The erasure is enforced, so the grantors have no countdown for it.
+    assert not driver.machine.erasures.unenforced and not driver.machine.erasures.list_requirements()
 
     (append,) = driver.take_commands(events.AppendToArchive)
     driver.send_event(events.ArchiveCommandFailed(append, "the directory did not answer"))
@@ -63,3 +66,14 @@ def test_acknowledgment_stops_waiting_after_the_timeout_and_the_health_degrades(
     assert driver.take_commands(events.AppendToArchive) == [append]
     confirm_append(driver, append)
     assert "archive_lagging" not in list_problem_codes(driver)
+    run_iteration(driver)
+    assert driver.get_erasure_state() == "acknowledged"
+
+
+def test_acknowledgment_waits_while_only_the_leader_sees_the_archive(driver):
+    confirm_append(driver, *driver.take_commands(events.AppendToArchive))
+    for _ in range(3):
+        run_iteration(driver, is_archive_shared=False)
+    assert driver.get_erasure_state() == "queued"
+    run_iteration(driver)
+    assert driver.get_erasure_state() == "acknowledged"

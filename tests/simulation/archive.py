@@ -21,7 +21,7 @@ class ArchiveServer(Process):
         self.is_enabled = self.random.random() < 0.5
         self.head, self.version, self.finished_erasures = LedgerHead(), 0, {}
         self.change_number = 0
-        # Until this time, a fault may make an acknowledgment give up on the archive.
+        # Until this time, a fault may delay the writes to the archive, and so the acknowledgments.
         self.recovery_time = 0.0
         self._snapshots = deque(maxlen=SNAPSHOT_COUNT)
 
@@ -48,9 +48,7 @@ class ArchiveServer(Process):
     def check_rollback(self, erasure_state, users):
         """An erasure of `users` has just reached `erasure_state`. Recover a recent snapshot, and check its voters."""
         cluster = self._cluster
-        has_recent_fault = self.world.time < max(self.recovery_time, cluster.checker.control_recovery_time)
-        is_protected = erasure_state == "purged" or (erasure_state == "acknowledged" and not has_recent_fault)
-        if not self._snapshots or not is_protected:
+        if not self._snapshots or erasure_state not in ("acknowledged", "purged"):
             return
         machine = ControlMachine(cluster.config, self._recover_state(self.random.choice(self._snapshots)), 0, 0, 0)
         for model in (shard.record.model for shard in machine.shards if shard.is_voting):

@@ -108,7 +108,20 @@ class Checker:
                     raise ViolationError("I6", f"{predictor.name} can answer below {self.acknowledged_version=}")
                 self.counters["stale predictor"] = 1
         if self._world.time > self._next_deadline and self._world.time > self.control_recovery_time:
+            self._check_overdue_erasures()
+
+    def _check_overdue_erasures(self):
+        """Only a fault of the archive may delay an acknowledgment, and no predictor may serve the erased users then."""
+        archive, now = self._cluster.archive, self._world.time
+        if not archive.is_enabled or now > archive.recovery_time:
             raise ViolationError("P6", f"not acknowledged in time: {min(self._deadlines, key=self._deadlines.get)}")
+        for erasure_id in (key for key, deadline in self._deadlines.items() if now > deadline):
+            if erasure_id not in self._enforcements:
+                raise ViolationError("P6", f"not enforced in time: {erasure_id}")
+            for predictor in self._cluster.predictors.values():
+                is_stale = predictor.lease.applied_version < self._enforcements[erasure_id].version
+                if is_stale and predictor.is_alive and predictor.lease.can_answer(0, 0, predictor.read_clock()):
+                    raise ViolationError("P6", f"{predictor.name} can answer after the deadline of {erasure_id}")
 
     def start_prediction(self, min_version, predictor=None):
         """Return the function that checks the answer to a request that is sent now. None is a refusal."""

@@ -230,7 +230,7 @@ class FaultInjector:
             self._world.schedule_event(seconds, self._process, self._restart_process, predictor.name)
 
     def _pause_archive(self, seconds):
-        """P6 is not suspended: a stalled archive must not make an acknowledgment late."""
+        """A stalled archive delays acknowledgments, but the erasures must still be enforced by their deadline."""
         self._expect_archive_lag(seconds)
         self._pause_process(seconds, self._cluster.archive)
 

@@ -46,8 +46,8 @@ def select_users_by_ledger_indexes(trainer, snapshot):
 
 
 def purge_without_archive(tracker, erasures, filtered_sequence, archive, *times):
-    """Skip both waits, for the erasure's entry and for its final record, since either one hides the other's absence."""
-    advance_erasures(tracker, erasures, filtered_sequence, ArchiveProgress(False, 0), *times)
+    """Neither wait for the erasure's entry nor copy its final record."""
+    advance_erasures(tracker, erasures, filtered_sequence, ArchiveProgress(False), *times)
 
 
 def reply_before_commit(leader, clock, must_commit):

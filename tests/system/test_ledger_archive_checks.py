@@ -85,11 +85,12 @@ def test_members_with_separate_directories_are_reported_and_a_rollback_brings_no
             shutil.copytree(cluster.get_data_directory(name), tmp_path / name / "snapshot")
         launch_in_own_directories(cluster)
         with cluster.create_client() as client:
-            erasure = client.erase(["u1"])
+            wait_until(lambda: "archive_not_shared" in [problem.code for problem in client.get_status().problems], 30)
+            erasure = client.erase(["u1"], wait="queued")
             wait_until(lambda: not any(find_canary(cluster.get_data_directory(name), "u1") for name in NODE_NAMES))
             wait_until(lambda: not client.get_status().purge_blocking_nodes)
             # The only copy of the archive may be on the leader's disk.
-            assert client.get_erasure(erasure.id).state == "retrained"
+            assert client.get_erasure(erasure.id).state == "queued"
             version, leader_name = client.predict(["word1"]).version, client.get_status().leader_node
         for name in NODE_NAMES:
             cluster.stop_node(name)

@@ -196,7 +196,7 @@ def test_rollback_that_left_the_bucket_out_sweeps_nothing_and_is_restored_from_i
     check_erased_users(cluster, ["u1"], version)
 
 
-def test_outage_delays_only_purges_and_a_cold_start_and_a_fork_needs_a_restore(start_cluster, tmp_path):
+def test_outage_delays_acknowledgments_and_a_cold_start_and_a_fork_needs_a_restore(start_cluster, tmp_path):
     archive_directory, unmounted_directory = tmp_path / "archive", tmp_path / "unmounted"
     cluster = start_cluster(create_archive_config(archive_directory))
     ingest_records(cluster)
@@ -205,11 +205,11 @@ def test_outage_delays_only_purges_and_a_cold_start_and_a_fork_needs_a_restore(s
         leader_node = wait_until(lambda: (status := client.get_status()).health == "healthy" and status).leader_node
         archive_directory.rename(unmounted_directory)
         cluster.signal_processes(signal.SIGKILL, leader_node, "controller")
-        erasure_id = client.erase(["u1"]).id
+        erasure_id = client.erase(["u1"], wait="queued").id
         wait_until(lambda: "archive_lagging" in list_problem_codes(cluster))
         wait_until(lambda: not find_canary(cluster.data_directory, "u1"))
         wait_until(lambda: not client.get_status().purge_blocking_nodes)
-        assert client.get_erasure(erasure_id).state == "retrained"
+        assert client.get_erasure(erasure_id).state == "queued"
         unmounted_directory.rename(archive_directory)
         wait_until(lambda: client.get_erasure(erasure_id).state == "purged")
         wait_until(lambda: client.get_status().health == "healthy")
@@ -222,14 +222,37 @@ def test_outage_delays_only_purges_and_a_cold_start_and_a_fork_needs_a_restore(s
     archive_directory.touch()  # A file is unreadable as an archive, and the override cannot create one in its place.
     cluster.start("--skip-archive-check")
     with cluster.create_client() as client:
-        assert client.erase(["u2"]).first_clean_version >> EPOCH_SHIFT > 0
-        version = client.wait_until_settled(WAIT_SECONDS).version
+        erasure_id = client.erase(["u2"], wait="queued").id
+        wait_until(lambda: not find_canary(cluster.data_directory, "u2"))
+        assert client.get_erasure(erasure_id).state == "queued"
+        version = client.predict(TEXTS).version
+        assert version >> EPOCH_SHIFT > 0
     (tmp_path / "link").symlink_to(unmounted_directory)
     (tmp_path / "link").replace(archive_directory)
     wait_for_refusal(cluster, "archive_forked")
     cluster.stop()
     restore_and_start(cluster)
     check_erased_users(cluster, ["u1", "u2"], version)
+
+
+def test_erasure_is_enforced_without_its_archive_and_acknowledged_once_a_new_one_is_set(start_cluster, tmp_path):
+    cluster = start_cluster(create_archive_config(tmp_path / "archive"), node_count=1)
+    ingest_records(cluster)
+    purge_user(cluster, "u0")
+    (tmp_path / "archive").rename(tmp_path / "lost")
+    with cluster.create_client() as client:
+        old_scores = client.predict(TEXTS).scores
+        erasure_id = client.erase(["u1"], wait="queued").id
+        wait_until(lambda: not find_canary(cluster.data_directory, "u1"))
+        wait_until(lambda: client.get_status().oldest_queued_seconds > 3 or not client.get_status().queued_erasures)
+        assert client.get_erasure(erasure_id).state == "queued"
+        assert client.predict(TEXTS).scores != old_scores
+        assert "archive_lagging" in list_problem_codes(cluster)
+    cluster.config_text = create_archive_config(tmp_path / "new-archive")
+    cluster.start("--skip-archive-check")
+    with cluster.create_client() as client:
+        client.get_erasure(erasure_id).wait_until("purged", WAIT_SECONDS)
+    check_erased_users(cluster, ["u0", "u1"])
 
 
 def test_ledger_behind_the_metadata_is_refused_or_repaired_from_the_archive(start_cluster, tmp_path):

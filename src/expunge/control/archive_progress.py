@@ -10,9 +10,8 @@ from dataclasses import dataclass
 
 from expunge.formats import ErasureStatus, LedgerEntry
 
-MAX_ACKNOWLEDGMENT_DELAY_SECONDS = 2
-# The delay must also fit into the margin between a fence and its deadline (P6).
-MAX_DELAY_DEADLINE_SHARE = 0.05
+# From this lag on, the health is degraded.
+MAX_LAG_SECONDS = MAX_ACKNOWLEDGMENT_DELAY_SECONDS = 2
 # Past this length, as in an outage, later commits are merged into the last element of the backlog.
 _MAX_BACKLOG_LENGTH = 1000
 _MAX_RECENT_ENTRIES = 64
@@ -26,9 +25,10 @@ class _UnarchivedCommit:
 
 
 class ArchiveProgress:
-    def __init__(self, is_enabled: bool, deadline_seconds: float) -> None:
+    def __init__(self, is_enabled: bool) -> None:
         self.is_enabled = is_enabled
-        self._timeout_seconds = min(MAX_ACKNOWLEDGMENT_DELAY_SECONDS, deadline_seconds * MAX_DELAY_DEADLINE_SHARE)
+        # See `Tick.is_archive_shared`.
+        self.is_shared = True
         # What the archive has confirmed in this term.
         self.sequence = 0
         self.version = 0
@@ -60,17 +60,15 @@ class ArchiveProgress:
         return now - self._backlog[0].commit_time if self._backlog else 0
 
     def is_lagging(self, now: float) -> bool:
-        return self.get_lag_seconds(now) >= MAX_ACKNOWLEDGMENT_DELAY_SECONDS
+        return self.get_lag_seconds(now) >= MAX_LAG_SECONDS
 
     def covers_erasure(self, status: ErasureStatus) -> bool:
         """`purged` waits for this without a bound."""
         return self._covers_commit(status.sequence, status.first_clean_version or 0)
 
-    def delays_acknowledgment(self, sequence: int, version: int, commit_time: float, now: float) -> bool:
-        """Return whether the erasures through `sequence`, which `version` enforced at `commit_time`, must wait."""
-        # An outage delays only its first acknowledgments.
-        has_timed_out = now >= commit_time + self._timeout_seconds or self.is_lagging(now)
-        return not has_timed_out and not self._covers_commit(sequence, version)
+    def delays_acknowledgment(self, sequence: int, version: int) -> bool:
+        """Return whether a rollback could undo the erasures through `sequence`, which `version` enforces."""
+        return self.is_enabled and not (self.is_shared and self._covers_commit(sequence, version))
 
     def _covers_commit(self, sequence: int, version: int) -> bool:
         return not self.is_enabled or (sequence <= self.sequence and version <= self.version)

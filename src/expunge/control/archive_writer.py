@@ -104,7 +104,7 @@ class ArchiveWriter:
         change_number = self._machine.header.change_number
         is_outdated = version > scheduled_version or change_number > self._sent_change_number
         if (
-            self._machine.erasures.get_awaited_version() > scheduled_version
+            self._machine.erasures.get_unacknowledged_version() > scheduled_version
             or (is_outdated and elapsed_seconds >= WRITE_INTERVAL_SECONDS)
             or elapsed_seconds >= PROBE_INTERVAL_SECONDS
         ):

@@ -47,7 +47,6 @@ class Enforcement:
     last_sequence: int
     countdown_end_time: float
     commit_number: int | None = None
-    commit_time: float = math.inf
 
 
 class ErasureTracker:
@@ -71,6 +70,8 @@ class ErasureTracker:
         # Each version, with the erasures that are retrained once a predictor has applied it.
         self._activations: deque[tuple[int, list[Erasure]]] = deque()
         self._enforcements: deque[Enforcement] = deque()
+        # The grantors enforce these, and their acknowledgment waits only for the ledger archive.
+        self._unarchived_enforcements: deque[Enforcement] = deque()
         self._recent_id_count = 0.0
         self._last_admission_time = now
         self._feed: list[ErasureStatus] = []
@@ -332,37 +333,35 @@ class ErasureTracker:
                 erasure.awaits_activation = False
                 self._advance_erasure(erasure, unix_time)
 
-    def handle_commit(self, commit_number: int, now: float) -> bool:
+    def handle_commit(self, commit_number: int) -> bool:
         """Return whether the commit enforced an erasure."""
         if not self._enforcements or self._enforcements[-1].commit_number is not None:
             return False
         self._enforcements[-1].commit_number = commit_number
-        self._enforcements[-1].commit_time = now
         return True
 
     def get_awaited_version(self) -> int:
-        """Return the highest version for which an acknowledgment waits, or 0."""
+        """Return the highest version that the grantors must enforce before an acknowledgment, or 0."""
         return self._enforcements[-1].version if self._enforcements else 0
 
+    def get_unacknowledged_version(self) -> int:
+        """Return the highest version that the ledger archive must have before an acknowledgment, or 0."""
+        enforcements = self._enforcements or self._unarchived_enforcements
+        return enforcements[-1].version if enforcements else 0
+
     def acknowledge_erasures(
-        self,
-        enforced_version: float,
-        commit_watermark: int,
-        archive: ArchiveProgress,
-        now: float,
-        unix_time: float,
+        self, enforced_version: float, commit_watermark: int, archive: ArchiveProgress, unix_time: float
     ) -> None:
-        remaining_count = MAX_ERASURES_PER_ITERATION
-        while self._enforcements and remaining_count > 0:
+        while self._enforcements and self._enforcements[0].version <= enforced_version:
             enforcement = self._enforcements[0]
             # I4: the number of the enforcing commit is in the ledger.
             if enforcement.commit_number is None or enforcement.commit_number > commit_watermark:
-                return
-            if archive.delays_acknowledgment(
-                enforcement.last_sequence, enforcement.version, enforcement.commit_time, now
-            ):
-                return
-            if enforcement.version > enforced_version:
+                break
+            self._unarchived_enforcements.append(self._enforcements.popleft())
+        remaining_count = MAX_ERASURES_PER_ITERATION
+        while self._unarchived_enforcements and remaining_count > 0:
+            enforcement = self._unarchived_enforcements[0]
+            if archive.delays_acknowledgment(enforcement.last_sequence, enforcement.version):
                 return
             erasures, enforcement.erasures = (
                 enforcement.erasures[:remaining_count],
@@ -370,7 +369,7 @@ class ErasureTracker:
             )
             remaining_count -= len(erasures)
             if not enforcement.erasures:
-                self._enforcements.popleft()
+                self._unarchived_enforcements.popleft()
             for erasure in erasures:
                 status = erasure.record.status
                 self._update_status(erasure, acknowledged_at=max(unix_time, status.received_at))

@@ -115,6 +115,8 @@ class Tick(Struct, frozen=True):
 
     # False while every standby hears from this leader directly, so that an idle leader need not commit.
     needs_heartbeats: bool = True
+    # False while the ledger archive may be on the leader's own disk, with which it would be rolled back.
+    is_archive_shared: bool = True
 
 
 class RequestReceived(Struct, frozen=True):

@@ -13,8 +13,8 @@ Ordering requirements:
    rollback of the metadata store cannot undo them unnoticed (I4).
 5. The polls of predictors and grantors change nothing durable, and are answered from the last commit's state even while
    the next commit is in progress. A linearizable poll is the exception: it is a request like any other.
-6. The ledger archive receives only committed state. An acknowledgment waits for it for a bounded time, and a purge
-   without a bound, so a rollback of every disk cannot undo them unnoticed either (`archive_writer.py`).
+6. The ledger archive receives only committed state. Acknowledgments and purges wait for it, so a rollback of every disk
+   cannot undo them unnoticed either (`archive_writer.py`). Fences and retraining do not wait.
 """
 
 import math
@@ -264,6 +264,7 @@ class Leader:
     # Iterations
 
     def _handle_tick(self, tick: events.Tick, clock: ClockReading) -> None:
+        self.machine.archive.is_shared = tick.is_archive_shared
         while self._retries and self._retries[0].due_time <= clock.monotonic_time:
             self._commands.append(self._retries.popleft().command)
         if self._has_unanswered_poll or self._commit_start is not None:

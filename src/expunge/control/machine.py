@@ -88,7 +88,7 @@ class ControlMachine:
         self.purge = PurgeTracker(self.membership, leader_term)
         self.unread_data = next(load_values(stored, UNREAD_DATA_KEY, protocol.UnreadData), None)
         self.recovery = RecoveryTracker(self.write_batch, stored)
-        self.archive = ArchiveProgress(has_archive, config.erasure.deadline_seconds)
+        self.archive = ArchiveProgress(has_archive)
         self.trainers = TrainerPool(are_segments_on_nodes=config.cluster.s3 is None)
         self.transitions = ShardTransitions(
             self.write_batch, self.shards, self.versions, self.erasures, self.ingest, self.trainers
@@ -361,7 +361,7 @@ class ControlMachine:
         self.erasures.finish_iteration(self.versions.header.version)
         self.erasures.record_activation(self.activation.served_version, self.unix_time)
         self.erasures.acknowledge_erasures(
-            self.grantors.get_enforced_version(), self.commit_watermark, self.archive, self.now, self.unix_time
+            self.grantors.get_enforced_version(), self.commit_watermark, self.archive, self.unix_time
         )
         if self.write_batch.has_changes():
             self._save_header()  # Keeps `saved_at` current.
@@ -371,7 +371,7 @@ class ControlMachine:
         """The state equals that of commit `commit_number`, which landed before `now`."""
         self._record_serving_state(commit_number, now)
         self.archive.record_commit(self.header.ledger_head.sequence, self.versions.header.version, now)
-        is_watermark_needed = self.erasures.handle_commit(commit_number, now)
+        is_watermark_needed = self.erasures.handle_commit(commit_number)
         if not self.adopter.is_adopting and self.purge.start_round(now):
             self.purge.stage_view(commit_number, self._create_sweep_view())
             self.purge.release_view(self.commit_watermark)

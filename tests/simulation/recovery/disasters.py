@@ -119,7 +119,7 @@ class Disaster:
         """Return the ids that the report calls lost."""
         chain_ids, reported_ids = plan.erasures.erasures.keys(), frozenset(report.lost_erasure_ids if report else ())
         for status in self._current.statuses.values():
-            if status.id not in chain_ids and (self._has_whole_ledger or (self._archive and status.purged_at)):
+            if status.id not in chain_ids and (self._has_whole_ledger or (self._archive and status.acknowledged_at)):
                 raise ViolationError("P1", f"after {self.kind}, the recovery loses erasure {status.id}")
         # The old state is evidence of its unfinished erasures, and of those that its report calls lost.
         known_ids = {

@@ -1,7 +1,7 @@
 """Checks the ledger archive like a replica: that every member sees it, and that it holds all that the ledger does.
 
-No check is on the path of an acknowledgment. A bucket charges for each request, so an idle cluster makes about two
-a second (journal/archive-checks.md).
+An acknowledgment needs only the members' last answers. A bucket charges for each request, so an idle cluster makes
+about two a second (journal/archive-checks.md).
 """
 
 import asyncio
@@ -41,6 +41,8 @@ OPEN_POLL_SECONDS = 0.05
 OWNER_POLL_SECONDS = 0.4
 # Longer than the timeout of a stalled mount or bucket, so that the member reports it.
 MEMBER_TIMEOUT_SECONDS = 30
+# Acknowledgments wait this long for the first answers of a term, so that frozen standbys do not break P6.
+FIRST_ANSWER_TIMEOUT_SECONDS = 2
 # The pause after a block is verified bounds the rates of requests and of bytes.
 MIN_SCRUB_PAUSE_SECONDS = 10
 SCRUB_PAUSE_SECONDS_PER_FILE = 2
@@ -152,6 +154,7 @@ class ArchiveMonitor:
         self._settings = session.client.settings
         # By the name of each other member, its last answer, or None if it has given none.
         self._member_accesses: dict[str, ArchiveAccess | None] = {}
+        self._first_request_time = math.inf
         # Blocks are verified from the archive's head to its start. This is the last entry of the next one.
         self._scrub_head = LedgerHead()
         self._scrub_time = time.monotonic() + MIN_SCRUB_PAUSE_SECONDS
@@ -164,8 +167,8 @@ class ArchiveMonitor:
             yield create_problem(
                 "archive_not_shared",
                 f"{', '.join(name for name, _ in errors)} cannot see the leader's ledger archive ({errors[0][1]}), and"
-                " could not start the cluster after a power loss. Mount the same directory on every member. Purges"
-                " wait while no other member sees it.",
+                " could not start the cluster after a power loss. Mount the same directory on every member."
+                " Acknowledgments and purges wait while no other member sees it.",
             )
         if names := [name for name, access in accesses if not access.has_credentials]:
             yield create_problem("archive_moving", f"The ledger archive is not yet configured on {', '.join(names)}.")
@@ -184,6 +187,11 @@ class ArchiveMonitor:
                 f"The ledger archive had lost {self._repaired_count:,} item(s), which were copied from the ledger."
                 " Find out what deletes or damages its files.",
             )
+
+    def is_archive_shared(self) -> bool:
+        """Return whether another member sees the archive, or none has denied it in time."""
+        has_timed_out = time.monotonic() >= self._first_request_time + FIRST_ANSWER_TIMEOUT_SECONDS
+        return self._session.is_shared.is_set() or (has_timed_out and not self._is_access_denied())
 
     async def run_checks(self) -> None:
         """Run until cancelled."""
@@ -244,6 +252,7 @@ class ArchiveMonitor:
     async def _verify_member(self, pool: RpcPool, node: NodeConfig, peer_count: int) -> None:
         while True:
             archive = await self._wait_for_archive()
+            self._first_request_time = min(self._first_request_time, time.monotonic())
             request = VerifyArchiveAccess(self._session.record, archive.head.sequence, archive.version)
             try:
                 access = await pool.call(node.host, node.get_port("controller"), request, MEMBER_TIMEOUT_SECONDS)
@@ -255,11 +264,13 @@ class ArchiveMonitor:
             is_confirmed = self._member_accesses[node.name] == ArchiveAccess()
             await asyncio.sleep(CHECK_INTERVAL_SECONDS if is_confirmed else RETRY_INTERVAL_SECONDS)
 
+    def _is_access_denied(self) -> bool:
+        return any(access and access.error and access.has_credentials for access in self._member_accesses.values())
+
     def _update_sharing(self, peer_count: int) -> None:
         """An archive that only the leader sees may be on the leader's own disk, below an empty mount point."""
         accesses = self._member_accesses.values()
-        is_denied = any(access and access.error and access.has_credentials for access in accesses)
-        if ArchiveAccess() in accesses or (len(accesses) == peer_count and not is_denied):
+        if ArchiveAccess() in accesses or (len(accesses) == peer_count and not self._is_access_denied()):
             self._session.is_shared.set()
         else:
             self._session.is_shared.clear()

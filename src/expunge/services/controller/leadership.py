@@ -187,7 +187,8 @@ class Leadership:
             await self._tick_due.wait()
             self._tick_due.clear()
             timer.cancel()
-            self._handle_event(events.Tick(needs_heartbeats=not self._are_standbys_watching()))
+            needs_heartbeats = not self._are_standbys_watching()
+            self._handle_event(events.Tick(needs_heartbeats, self._archive_monitor.is_archive_shared()))
 
     async def _resign_when_unreachable(self) -> None:
         while True:
