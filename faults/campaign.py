@@ -12,6 +12,8 @@ from pathlib import Path
 
 import numpy as np
 
+from expunge import AsyncClient
+from expunge.errors import ExpungeError
 from expunge.storage.ledger_protocol import MAX_PAGE_ITEMS
 from faults.backends import Backend
 from faults.cluster import Cluster, Node, read_prefix_name
@@ -168,6 +170,7 @@ class Campaign:
         try:
             async with self._workload.run_clients(scenario and partial(scenario.run, self._cluster)):
                 searches = asyncio.create_task(self._search_disks_repeatedly())
+                declarations = asyncio.create_task(self._declare_destroyed_disks())
                 try:
                     await self._wait_until_ready()
                     start_round.ended_at = time.monotonic()
@@ -177,9 +180,10 @@ class Campaign:
                     await self._inject_rounds()
                     await self._wait_until_repaired()
                 finally:
-                    searches.cancel()
-                    with contextlib.suppress(asyncio.CancelledError):
-                        await searches
+                    for task in (declarations, searches):
+                        task.cancel()
+                        with contextlib.suppress(asyncio.CancelledError):
+                            await task
             for node in self._cluster.nodes + self._cluster.workers:
                 await self._search_disk(node, node.disk_directory)
             await self._search_bucket()
@@ -281,6 +285,19 @@ class Campaign:
                 await asyncio.sleep(hold_seconds)
             times = {"started_at": started_at, "ended_at": time.monotonic(), "unix_time": unix_time}
             self._history.add_event(Fault(kind=kind, detail=detail, round_index=round_index, **times))
+
+    async def _declare_destroyed_disks(self) -> None:
+        """Follow the runbook "Node with an old or empty disk". Any other unswept directory keeps blocking purges."""
+        urls, token = self._cluster.config.cluster.list_urls("gateway"), self._cluster.secrets.token
+        async with AsyncClient(urls, token, timeout_seconds=2) as client:
+            while True:
+                await asyncio.sleep(0.5)
+                if directory_ids := [item for node in self._cluster.nodes for item in node.destroyed_directory_ids]:
+                    with contextlib.suppress(ExpungeError):
+                        messages = " ".join(problem.message for problem in (await client.get_status()).problems)
+                        for directory_id in filter(messages.__contains__, directory_ids):
+                            await client.remove_node(directory_id)
+                            logger.info("declared %s destroyed", directory_id)
 
     async def _wait_until_ready(self) -> None:
         try:

@@ -24,6 +24,7 @@ from expunge.cluster.ports import is_listening, reserve_ports
 from expunge.cluster.process_group import ProcessGroup
 from expunge.config import PORTS_PER_NODE, NodeConfig, Service, load_config
 from expunge.control.grantor import RenewLease
+from expunge.control.membership import MemberRecord
 from expunge.errors import ExpungeError
 from expunge.protocol import GetErasures
 from expunge.storage.ledger_protocol import ReadItems
@@ -70,6 +71,8 @@ class Node:
         self.snapshot_directory = run_directory / "snapshots" / config.name
         # Disk id -> whether its `remove-node` was confirmed. A confirmed one must be refused, an unlisted one never.
         self.removed_disk_ids: dict[str, bool] = {}
+        # The NAME@ID of each disk that the harness has emptied or replaced.
+        self.destroyed_directory_ids: set[str] = set()
         # Incremented when the harness starts to replace the disk, and again when the node has recovered from that.
         self.disk_change_count = 0
         # Files into which the harness has written another object, or weights that no record produced.
@@ -149,7 +152,13 @@ class Node:
         path = self.node_directory / "logs" / "store.log"
         return path.exists() and b"was removed from the cluster" in path.read_bytes()
 
+    def record_destroyed_disk(self) -> None:
+        if disk_id := self.read_disk_id():
+            record = MemberRecord(self.config, disk_id, str(self.node_directory.resolve()))
+            self.destroyed_directory_ids.add(record.get_directory_id())
+
     def wipe_disk(self) -> None:
+        self.record_destroyed_disk()
         self.archive_logs()
         for path in self.disk_directory.iterdir():
             shutil.rmtree(path) if path.is_dir() else path.unlink()

@@ -51,6 +51,8 @@ async def _replace_directories(cluster: Cluster, snapshots: dict[Path, Path | No
         cluster.existing_etcd.kill()
     for node in cluster.nodes:
         node.archive_logs()
+        if node.disk_directory in snapshots:
+            node.record_destroyed_disk()
     if not snapshots.keys() <= set(cluster.list_metadata_directories()):
         cluster.ledger_lost_at = time.monotonic()
     for directory, snapshot in snapshots.items():

@@ -163,6 +163,7 @@ iteration, individual erasure and ingest job.
 - [A backup identifies purged users without the secrets](bug-backup-identifies-purged-users.md)
 - [A restore needs the plug-in of a deleted ensemble](bug-backup-restore-needs-deleted-plug-in.md)
 - [One failed S3 listing counted as an empty bucket](bug-disks-listing-error-with-status-200.md)
+- [Erasures were `purged` while an unmounted disk held the text](bug-disks-unmounted-disk-counted-as-destroyed.md)
 - [`audit --ensemble` passes a build that has no model](bug-ensembles-audit-passes-empty-build.md)
 - [`ensemble create` builds another model without a word](bug-ensembles-create-builds-another-model.md)
 - [An abandoned request undoes a later change](bug-ensembles-late-request-undoes-change.md)

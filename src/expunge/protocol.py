@@ -368,7 +368,8 @@ class PollSweep(Request[SweepView], frozen=True):
     predictor_count: int = 0
     # The node directory's absolute path. Empty under `expunge up`, whose nodes move together with their metadata.
     directory: str = ""
-    # Those of `SweepView.previous_directories` that no longer hold objects.
+    # Those of `SweepView.previous_directories` that hold no objects, and those of them that this process saw with some.
+    absent_directories: tuple[str, ...] = ()
     deleted_directories: tuple[str, ...] = ()
     # False once a removed disk is drained.
     may_hold_objects: bool = False

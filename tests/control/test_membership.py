@@ -42,7 +42,10 @@ def sweep_all_nodes(driver, poll):
 @pytest.mark.parametrize(
     ("changes", "expected_state"),
     [
-        ({"disk_id": "wiped-disk"}, "purged"),
+        ({"disk_id": "mount-point"}, "retrained"),
+        ({"disk_id": "mount-point", "directory": ""}, "retrained"),
+        ({"directory": "/moved", "absent_directories": ("/first",)}, "purged"),
+        ({"directory": "/second", "disk_id": "second-disk", "absent_directories": ("/first",)}, "retrained"),
         ({"node": replace(NODE, host="new-address")}, "purged"),
         ({"directory": ""}, "purged"),
         ({"directory": "/copy"}, "retrained"),
@@ -76,6 +79,35 @@ def test_previous_directory_is_reported_until_it_is_resolved(driver, resolution)
     sweep_all_nodes(driver, polls.get(resolution, MOVED_POLL))
     assert driver.get_state(erasure_id) == "purged"
     assert driver.machine.membership.list_storage_nodes() == list(NODES)
+
+
+def test_purge_waits_for_the_disk_that_substituted_for_a_returned_one(driver):
+    driver.run_iteration(replace(FIRST_POLL, disk_id="mount-point"))
+    erasure_id = erase_and_rewrite(driver)
+    sweep_all_nodes(driver, poll := replace(FIRST_POLL, absent_directories=("/first",)))
+    assert driver.get_state(erasure_id) == "retrained"
+    ((directory_id, record),) = driver.machine.membership.previous_directories.items()
+    assert record.disk_id == "mount-point"
+    driver.run_iteration(protocol.RemoveNode(directory_id))
+    sweep_all_nodes(driver, poll)
+    assert driver.get_state(erasure_id) == "purged"
+
+
+def test_deletion_of_a_path_does_not_resolve_two_disks(driver):
+    driver.run_iteration(replace(FIRST_POLL, disk_id="mount-point"))
+    erasure_id = erase_and_rewrite(driver)
+    sweep_all_nodes(driver, replace(MOVED_POLL, deleted_directories=("/first",)))
+    assert driver.get_state(erasure_id) == "retrained"
+
+
+def test_previous_directory_of_an_earlier_release_keeps_its_id(driver):
+    driver.run_iteration(MOVED_POLL)
+    (directory_id,) = driver.machine.membership.previous_directories
+    driver.stored["previous-directory/node-2@old"] = driver.stored.pop(f"previous-directory/{directory_id}")
+    driver.replace_leader()
+    driver.run_iteration(protocol.RemoveNode("node-2@old"))
+    driver.replace_leader()
+    assert not driver.machine.membership.previous_directories
 
 
 @pytest.mark.parametrize(("host", "expected_count"), [(NODE.host, 1), ("rehearsal", 0)])

@@ -11,6 +11,7 @@ import pytest
 
 from expunge.cluster.temporary import TemporaryCluster
 from tests.support.commands import get_json_output, run_expunge
+from tests.support.disks import declare_disks_destroyed
 from tests.support.machines import MachineCluster
 from tests.support.restores import start_etcd
 from tests.support.system import (
@@ -84,6 +85,7 @@ def test_lost_member_is_replaced_at_a_new_address_and_one_command_resumes_two_of
             new_url = cluster.get_url("c", "predictor")
             wait_until(lambda: new_url in cluster.send_request(predictors_url, cluster.secrets.token).body)
             assert run_command(cluster, "a", "quorum", "add", "c")["members"] == list("abc")
+            declare_disks_destroyed(client)
             run_command(cluster, "a", "status", "--wait-healthy")
 
             cluster.kill_nodes(*"abc")

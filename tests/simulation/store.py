@@ -7,6 +7,7 @@ from msgspec import msgpack
 
 from expunge import formats, protocol
 from expunge.control.deltas import apply_view_delta
+from expunge.control.membership import load_previous_directories
 from expunge.data.shard_manifest import CheckpointEntry, ShardManifest
 from expunge.errors import AttemptClosedError, ExpungeError, ObjectUnavailableError, UnavailableError
 from expunge.format_versions import MANIFEST_FORMAT
@@ -71,6 +72,7 @@ class Store(LeaderCaller):
             )
             view = apply_view_delta(known, await self.call_leader(poll))
             live_objects = self.checker.record_view(view)
+            await self._declare_destroyed_disks()
             if not self._references.apply_view(view):
                 continue
             try:
@@ -82,6 +84,12 @@ class Store(LeaderCaller):
                 self._add_copies({key for key in missing_keys if self.cluster.has_copy(key)})
             if swept_position != live_objects.position:
                 await self.sleep(RETRY_SECONDS)
+
+    async def _declare_destroyed_disks(self):
+        """The operator's step after a wipe, which is the only way in which a simulated node changes its disk."""
+        for directory_id, record in load_previous_directories(self.checker.state).items():
+            if record.node.name == self.name and record.disk_id != self._disk.id:
+                await self.call_leader(protocol.RemoveNode(directory_id))
 
     async def wait_for_operations(self, is_awaited):
         """A simulated write takes no time."""

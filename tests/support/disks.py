@@ -1,6 +1,7 @@
 """Inspects and damages the directories of a real cluster."""
 
 import contextlib
+import re
 import shutil
 import signal
 from collections.abc import Iterator
@@ -8,6 +9,7 @@ from pathlib import Path
 
 import psutil
 
+from expunge import Client
 from expunge.cluster.temporary import TemporaryCluster
 from tests.support.in_memory_shard import Record, create_record
 from tests.support.system import SHARD_COUNT
@@ -56,6 +58,18 @@ def replace_directory(directory: Path, source: Path | None) -> None:
     shutil.rmtree(directory)
     if source is not None:
         shutil.copytree(source, directory)
+
+
+def list_unswept_directory_ids(client: Client) -> list[str]:
+    messages = [problem.message for problem in client.get_status().problems if problem.code == "unswept_directory"]
+    return re.findall(r"`expunge remove-node (\S+@\w+)`", " ".join(messages))
+
+
+def declare_disks_destroyed(client: Client, disk_count: int = 1) -> None:
+    """Wait until the status names `disk_count` previous disks, and run the `remove-node` that it gives for each."""
+    wait_until(lambda: len(list_unswept_directory_ids(client)) == disk_count)
+    for directory_id in list_unswept_directory_ids(client):
+        client.remove_node(directory_id)
 
 
 def is_running(pid: int) -> bool:

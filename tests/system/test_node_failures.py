@@ -5,6 +5,7 @@ import signal
 
 import pytest
 
+from tests.support.disks import declare_disks_destroyed
 from tests.support.in_memory_shard import create_record
 from tests.support.system import (
     compute_expected_digests,
@@ -71,6 +72,7 @@ def test_losing_any_node_with_its_disk_loses_no_record_or_erasure(start_cluster,
             assert client.get_erasure(second_erasure.id).state == "retrained"
         finally:
             cluster.supervisor.send_signal(signal.SIGCONT)
+        declare_disks_destroyed(client)
         assert second_erasure.wait_until("purged", WAIT_SECONDS).matched_records == 5
         assert all(client.audit_shard(index).is_match for index in range(4))
 

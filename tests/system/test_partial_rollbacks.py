@@ -15,7 +15,7 @@ import pytest
 from expunge.formats import get_shard_group
 from tests.cluster.test_restore_after_losses import kill_cluster, restore_from_disks
 from tests.support.commands import get_json_output
-from tests.support.disks import create_canary, find_canary, replace_directory
+from tests.support.disks import create_canary, declare_disks_destroyed, find_canary, replace_directory
 from tests.support.ensembles import build_ensemble, check_ensembles
 from tests.support.restores import (
     NO_ARCHIVE_CONFIG,
@@ -171,6 +171,7 @@ def test_restore_merges_the_unread_data_of_an_ensemble_that_was_replaced_since(s
     replace_directory(survivor, tmp_path / "unmounted")
     cluster.start()
     with cluster.create_client() as client:
+        declare_disks_destroyed(client)
         replace_ensemble(client, "second", "third")
     wait_until(
         lambda: not any("second" in path.read_text() for path in cluster.data_directory.glob("*/ensembles.json"))

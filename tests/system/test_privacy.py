@@ -18,6 +18,7 @@ from expunge.cluster.temporary import TemporaryCluster
 from expunge.errors import InvalidInputError, NotFoundError
 from expunge.privacy.receipt_page import verify_receipt
 from tests.support.commands import get_json_output, run_expunge
+from tests.support.disks import declare_disks_destroyed
 from tests.support.in_memory_shard import create_record
 from tests.support.system import (
     SHARD_COUNT,
@@ -362,8 +363,9 @@ def test_version_check_compares_no_sequences_across_a_lost_ledger(start_cluster,
     cluster.stop()
     for directory in [cluster.data_directory / "node-0", *cluster.data_directory.glob("*archive*")]:
         shutil.rmtree(directory)
-    get_json_output("restore", "--backup", tmp_path / "backup", "--allow-lost-ledger", *options)
+    get_json_output("restore", "--backup", tmp_path / "backup", "--allow-lost-ledger", "--skip-archive-check", *options)
     cluster.start()
     with cluster.create_client() as client:
+        declare_disks_destroyed(client)
         client.erase(user_ids, wait="purged")
         assert client.get_receipt(user_id=user_ids[1], check_version=version).receipt.version_check.could_include_user

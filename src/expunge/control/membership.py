@@ -8,7 +8,8 @@
 | Forms the quorum     | Those of `control/quorum.py`. `remove-node` does not change them.                  |
 
 A *draining* store runs on a removed disk. It hands its copies over and deletes them, and sweeps until it has none.
-A *previous directory* is one that a member has left for another path or host, so that no store sweeps it.
+A *previous directory* is one that a member has left for another path or disk, so that no store sweeps it. An emptied
+disk is one too, because it cannot be told from an unmounted one.
 """
 
 import hashlib
@@ -41,7 +42,7 @@ class MemberRecord(Struct, array_like=True):
 
     def get_directory_id(self) -> str:
         """Return the name under which `remove-node` accepts this directory alone."""
-        digest = hashlib.sha256(f"{self.node.host}:{self.directory}".encode()).hexdigest()
+        digest = hashlib.sha256(f"{self.node.host}:{self.directory}:{self.disk_id}".encode()).hexdigest()
         return f"{self.node.name}@{digest[:8]}"
 
 
@@ -58,8 +59,11 @@ def load_members(stored: Mapping[str, bytes]) -> list[MemberRecord]:
     return list(load_values(stored, _MEMBER_PREFIX, MemberRecord))
 
 
-def load_previous_directories(stored: Mapping[str, bytes]) -> list[MemberRecord]:
-    return list(load_values(stored, _PREVIOUS_DIRECTORY_PREFIX, MemberRecord))
+def load_previous_directories(stored: Mapping[str, bytes]) -> dict[str, MemberRecord]:
+    """Return the records by the id under which they were stored. Before 0.4.0, an id did not cover `disk_id`."""
+    prefix = _PREVIOUS_DIRECTORY_PREFIX
+    directory_ids = (key.removeprefix(prefix) for key in stored if key.startswith(prefix))
+    return dict(zip(directory_ids, load_values(stored, prefix, MemberRecord), strict=True))
 
 
 def save_restored_members(write_batch: WriteBatch, nodes: Iterable[NodeConfig], stored: Mapping[str, bytes]) -> None:
@@ -71,9 +75,9 @@ def save_restored_members(write_batch: WriteBatch, nodes: Iterable[NodeConfig], 
         write_batch.save(_MEMBER_PREFIX + record.node.name, record)
     # A node with another address belongs to a copy of the cluster, which is not responsible for these directories.
     unchanged_names = {record.node.name for record in records if record.node in old_records}
-    for record in load_previous_directories(stored):
+    for directory_id, record in load_previous_directories(stored).items():
         if record.node.name in unchanged_names:
-            write_batch.save(_PREVIOUS_DIRECTORY_PREFIX + record.get_directory_id(), record)
+            write_batch.save(_PREVIOUS_DIRECTORY_PREFIX + directory_id, record)
 
 
 class Membership:
@@ -88,7 +92,7 @@ class Membership:
         self.draining_stores = {
             record.disk_id: Member(record) for record in load_values(stored, _DRAINING_PREFIX, MemberRecord)
         }
-        self.previous_directories = {record.get_directory_id(): record for record in load_previous_directories(stored)}
+        self.previous_directories = load_previous_directories(stored)
         if not self.members:
             for node in cluster.nodes:
                 self._save_member(MemberRecord(node))
@@ -137,11 +141,11 @@ class Membership:
                 if member is not None and _has_left_directory(member.record, record):
                     self.previous_directories[member.record.get_directory_id()] = member.record
                     self._write_batch.save(_PREVIOUS_DIRECTORY_PREFIX + member.record.get_directory_id(), member.record)
-                self._forget_directory(record.get_directory_id())  # The node may have returned to it.
                 member = self._save_member(record)
-            for previous in self.list_local_previous_directories(request.node):
-                if previous.directory in request.deleted_directories:
-                    self._forget_directory(previous.get_directory_id())
+            for directory_id, previous in list(self.previous_directories.items()):
+                has_returned = previous.node.name == record.node.name and not _has_left_directory(previous, record)
+                if has_returned or self._is_directory_deleted(previous, request):
+                    self._forget_directory(directory_id)
         member.contact_time, member.report = now, request
         return member
 
@@ -174,6 +178,15 @@ class Membership:
             if self._has_timed_out(member, now):
                 self._finish_draining(disk_id)
 
+    def _is_directory_deleted(self, previous: MemberRecord, request: PollSweep) -> bool:
+        """An absent directory may be unmounted, unless its disk has moved to the sender, or the sender has seen it."""
+        records = self.list_local_previous_directories(request.node)
+        records = [record for record in records if record.directory == previous.directory]
+        if previous.disk_id == request.disk_id:
+            return previous in records and previous.directory in request.absent_directories
+        # Of several disks at one path, the sender has seen only one.
+        return records == [previous] and previous.directory in request.deleted_directories
+
     def _has_timed_out(self, member: Member, now: float) -> bool:
         return now - max(member.contact_time, self._start_time) > DRAINING_TIMEOUT_SECONDS
 
@@ -197,7 +210,6 @@ class Membership:
 
 
 def _has_left_directory(old: MemberRecord, new: MemberRecord) -> bool:
-    """A new disk id at the same path is a wiped or replaced disk. The same disk on a new host has a new address."""
-    if not old.directory or not new.directory:
-        return False
-    return old.directory != new.directory or (old.node.host != new.node.host and old.disk_id != new.disk_id)
+    """The same disk on a new host has a new address. A member has no `disk_id` before its first poll."""
+    has_other_path = bool(old.directory and new.directory) and old.directory != new.directory
+    return has_other_path or old.disk_id not in ("", new.disk_id)

@@ -21,6 +21,7 @@ from expunge.control.archive_progress import MAX_ACKNOWLEDGMENT_DELAY_SECONDS
 from expunge.control.ensemble_status import create_ensemble_status, list_ensemble_problems
 from expunge.control.health import CONTACT_TIMEOUT_SECONDS, add_verdict, create_problem
 from expunge.control.machine import ControlMachine
+from expunge.control.membership import MemberRecord
 from expunge.control.recovery_report import describe_findings
 from expunge.control.retrain_estimate import (
     compute_desired_slot_count,
@@ -138,6 +139,22 @@ def _describe_kept_records(reports: list[PollSweep]) -> Iterator[str]:
         )
 
 
+def _describe_previous_directory(directory_id: str, previous: MemberRecord, current: MemberRecord | None) -> str:
+    node, command = previous.node, f"`expunge remove-node {directory_id}`"
+    if not previous.directory or (
+        current and (current.node.host, current.directory) == (node.host, previous.directory)
+    ):
+        return (
+            f"Purges wait for the disk that {node.name} had at the same path, with disk_id {previous.disk_id}. If it is"
+            " only unmounted, stop the node, empty the mount point, and mount it. If it is a directory below the mount"
+            f" point, empty that. Once its files are destroyed, run {command}."
+        )
+    return (
+        f"Purges wait for {previous.directory} on {node.host}, which {node.name} no longer uses. Delete it. If this"
+        f" problem remains, then run {command}."
+    )
+
+
 def _list_leader_problems(machine: ControlMachine) -> Iterator[Problem]:
     """Yield the problems that no field of the status implies."""
     yield from _list_serving_problems(machine)
@@ -175,11 +192,9 @@ def _list_leader_problems(machine: ControlMachine) -> Iterator[Problem]:
             " of every member stops predictions until it is back.",
         )
     for directory_id, record in machine.membership.previous_directories.items():
-        yield create_problem(
-            "unswept_directory",
-            f"Purges wait for {record.directory} on {record.node.host}, which {record.node.name} no longer uses. Delete"
-            f" it. If the node has left that host, then run `expunge remove-node {directory_id}`.",
-        )
+        member = machine.membership.members.get(record.node.name)
+        message = _describe_previous_directory(directory_id, record, member.record if member else None)
+        yield create_problem("unswept_directory", message)
     for member in machine.membership.draining_stores.values():
         yield create_problem("node_draining", f"{member.record.node.name} was removed, and still holds objects.")
     missed_at = machine.erasures.last_deadline_miss_at

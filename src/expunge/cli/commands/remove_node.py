@@ -13,10 +13,11 @@ def run_remove_node(name: str, /, *, connection: ConnectionOptions = DEFAULT_CON
     Parameters
     ----------
     name
-        The node's name, as `expunge status` shows it, or the NAME@ID of a directory that the node has left.
+        The node's name, as `expunge status` shows it, or the NAME@ID of a disk or directory that the node has left.
     json
         Print the result as JSON.
     """
     with open_client(connection) as client:
         client.remove_node(name)
-    print_result({"removed_node": name}, f"Removed {name}. It can rejoin only with an empty directory.", json)
+    effect = "Purges no longer wait for it." if "@" in name else "It can rejoin only with an empty directory."
+    print_result({"removed_node": name}, f"Removed {name}. {effect}", json)

@@ -1,9 +1,11 @@
 """Identifies a node's directory, and inspects those that the node used before."""
 
+import contextlib
 import os
 import secrets
 from pathlib import Path
 
+from expunge.errors import ExpungeError
 from expunge.storage.durability import create_directory, replace_file
 from expunge.storage.object_files import get_objects_directory
 
@@ -14,7 +16,38 @@ def load_disk_id(node_directory: Path) -> str:
     if not path.exists():
         create_directory(node_directory)
         replace_file(str(path), secrets.token_hex(16).encode(), should_sync=True)
+    return _read_disk_id(path)
+
+
+def _read_disk_id(path: Path) -> str:
     return path.read_text(errors="replace").strip()
+
+
+class DirectoryReplacedError(ExpungeError):
+    """The store's index describes another directory than the one at its path, so the process must restart."""
+
+
+class DirectoryWatcher:
+    """Detects a mount, an unmount or a deletion of `node_directory` while its store runs."""
+
+    def __init__(self, node_directory: str, disk_id: str) -> None:
+        self._disk_id = disk_id
+        self._disk_id_path = Path(node_directory, "disk_id")
+        self._objects_directory = get_objects_directory(node_directory)
+        create_directory(Path(self._objects_directory))
+        # The number of an open inode is not reused.
+        self._descriptor = os.open(self._objects_directory, os.O_RDONLY)
+
+    def close(self) -> None:
+        os.close(self._descriptor)
+
+    def check_directory(self) -> None:
+        """Raise DirectoryReplacedError unless the path leads to the same disk and directory as at the start."""
+        with contextlib.suppress(FileNotFoundError):
+            is_same_directory = os.path.samestat(os.fstat(self._descriptor), os.stat(self._objects_directory))
+            if is_same_directory and _read_disk_id(self._disk_id_path) == self._disk_id:
+                return
+        raise DirectoryReplacedError(f"{self._disk_id_path.parent} is no longer that of disk_id={self._disk_id}")
 
 
 def may_hold_other_objects(previous_directory: str, node_directory: str) -> bool:

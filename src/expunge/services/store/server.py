@@ -18,7 +18,12 @@ from expunge.services.store.catalog_copy import CatalogWriter
 from expunge.services.store.concurrency import repeat_forever, run_until_stopped
 from expunge.services.store.directory import ObjectDirectory
 from expunge.services.store.drainer import Drainer
-from expunge.services.store.node_directory import load_disk_id, may_hold_other_objects
+from expunge.services.store.node_directory import (
+    DirectoryReplacedError,
+    DirectoryWatcher,
+    load_disk_id,
+    may_hold_other_objects,
+)
 from expunge.services.store.object_service import ObjectService
 from expunge.services.store.options import BUFFER_MEMORY_SHARE, CACHE_MEMORY_SHARE, StoreOptions
 from expunge.services.store.references import References
@@ -57,6 +62,9 @@ class Store:
         if settings.is_restoring and not Path(settings.node_directory, "disk_id").exists():
             write_restore_marker(Path(settings.node_directory).parent)
         self._disk_id = load_disk_id(Path(settings.node_directory))
+        self._watcher = DirectoryWatcher(settings.node_directory, self._disk_id)
+        # The previous directories that this process has seen with objects.
+        self._seen_directories: set[str] = set()
         self._objects = open_object_store(settings, pool)
         self._references = References()
         objects_directory = get_objects_directory(settings.node_directory)
@@ -101,6 +109,7 @@ class Store:
         """Serve until `stop` is set. Raises ForbiddenError if this disk was removed from the cluster."""
         node = self._settings.node
         async with contextlib.AsyncExitStack() as stack:
+            stack.callback(self._watcher.close)
             for resource in (self._objects, self._directory, self._write_behind, self._relay, self._server):
                 stack.push_async_callback(resource.close)
             # The port is bound first, so that a second process of this node fails before it touches a file.
@@ -168,9 +177,11 @@ class Store:
         has_uploads = self._bucket is not None and self._bucket[0].has_unfinished_uploads()
         return self._is_draining and not has_uploads and not any(self._directory.sizes.values())
 
-    def _list_deleted_directories(self) -> tuple[str, ...]:
-        paths = self._references.view.previous_directories
-        return tuple(path for path in paths if not may_hold_other_objects(path, self._settings.node_directory))
+    def _list_absent_directories(self) -> tuple[str, ...]:
+        paths = set(self._references.view.previous_directories)
+        present_paths = {path for path in paths if may_hold_other_objects(path, self._settings.node_directory)}
+        self._seen_directories = self._seen_directories & paths | present_paths
+        return tuple(paths - present_paths)
 
     async def _sweep_objects(self) -> tuple[int, int]:
         """Return the term and round of the last view whose garbage has left this disk and, with s3, the bucket."""
@@ -188,6 +199,9 @@ class Store:
         return min(position, directory.late_uploads.confirm_sweep(await sweeper.sweep()))
 
     async def _send_heartbeat(self) -> SweepView | None:
+        # P8: this check lies between a sweep and its confirmation.
+        self._watcher.check_directory()
+        absent_directories = self._list_absent_directories()
         config, roles = self._settings.config, self._settings.node_roles
         known_view = self._references.view
         sweepers = [self._sweeper, self._bucket[1]] if self._bucket else [self._sweeper]
@@ -207,7 +221,8 @@ class Store:
             trainer_count=self._settings.trainer_count if "trainer" in roles else 0,
             predictor_count=config.serving.processes_per_node if "predictor" in roles else 0,
             directory="" if self._settings.is_local_cluster else self._settings.node_directory,
-            deleted_directories=self._list_deleted_directories(),
+            absent_directories=absent_directories,
+            deleted_directories=tuple(self._seen_directories.intersection(absent_directories)),
             may_hold_objects=not self._is_drained(),
             is_disk_full=self._directory.is_full(),
             has_unread_data=any(sweeper.has_unread_data for sweeper in sweepers),
@@ -255,6 +270,8 @@ async def run_store(settings: ProcessSettings, stop: asyncio.Event) -> None:
     store = Store(settings, pool, LeaderClient(pool, settings).call, options)
     try:
         await store.run(stop)
+    except DirectoryReplacedError as error:
+        logger.error("restarting, because %s", error)
     except ForbiddenError as error:
         logger.error("%s", error)
         await _wait_for_empty_disk(settings, store.request_types, stop)
