@@ -57,3 +57,15 @@ async def test_versioned_bucket_gets_no_records_and_confirms_no_deletion(bucket,
     with pytest.raises(UnavailableError, match="turn versioning off"):
         await bucket.delete(["earlier"])
     assert await bucket.list_keys() == ["earlier"]
+
+
+async def test_versioned_bucket_is_checked_once_in_each_interval(bucket, monkeypatch):
+    monkeypatch.setattr(bucket_module, "SAFETY_CHECK_INTERVAL_SECONDS", 3600)
+    with monkeypatch.context() as versioning:
+        versioning.setattr(obstore, "get_async", read_version := AsyncMock())
+        for _ in range(3):
+            with pytest.raises(UnavailableError, match="turn versioning off"):
+                await bucket.write("key", DATA, pytest.fail)
+    assert read_version.call_count == 1
+    monkeypatch.setattr(bucket_module, "SAFETY_CHECK_INTERVAL_SECONDS", 0)
+    await bucket.write("key", DATA, pytest.fail)

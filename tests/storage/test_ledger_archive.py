@@ -1,5 +1,6 @@
 """The ledger archive, on a directory and on a bucket."""
 
+import asyncio
 import shutil
 
 import pytest
@@ -136,3 +137,12 @@ async def test_damaged_or_unmounted_archive_raises_an_error(tmp_path):
     with pytest.raises(UnavailableError):
         await archive.append_entries(items[2:], 3)
     assert not any(tmp_path.iterdir())
+
+
+async def test_concurrent_writes_leave_one_change_number_and_remove_leaked_ones(files):
+    archive = await write_archive(files, [])
+    for change_number in (1, 2):
+        await files.write_file(f"{archive.id}/changes/{change_number}", b"")
+    archive = await reopen_archive(files)
+    await asyncio.gather(*map(archive.write_change_number, (3, 5, 4)))
+    assert await files.list_names(f"{archive.id}/changes") == ["5"]

@@ -63,6 +63,8 @@ class Bucket:
         self._write_store = create_store(config, prefix.name, _DISABLED_TIMEOUT_SECONDS, retry_timeout_seconds=0)
         self._safety_check_lock = asyncio.Lock()
         self._safety_check_time = -math.inf
+        # Why the last check found the bucket versioned. Each check leaves a version there.
+        self._versioning_error: str | None = None
 
     async def write(self, key: str, data: memoryview, report_unknown_outcome: Callable[[], None]) -> None:
         """Call `report_unknown_outcome` for each failed PUT that may still be applied, even if a retry succeeds."""
@@ -132,14 +134,16 @@ class Bucket:
     async def _check_safety(self) -> None:
         async with self._safety_check_lock:
             if time.monotonic() >= self._safety_check_time + SAFETY_CHECK_INTERVAL_SECONDS:
-                await asyncio.gather(self._check_ownership(), self._check_versioning())
+                _, self._versioning_error = await asyncio.gather(self._check_ownership(), self._check_versioning())
                 self._safety_check_time = time.monotonic()
+        if self._versioning_error:
+            raise UnavailableError(self._versioning_error)
 
     async def _check_ownership(self) -> None:
         await asyncio.to_thread(lambda: self._owner_records.verify_owner(self._prefix, self._read_location()))
 
-    async def _check_versioning(self) -> None:
-        """Raise UnavailableError if a deleted object stays readable, because no purge could then be true (P8).
+    async def _check_versioning(self) -> str | None:
+        """Return an error message if a deleted object stays readable, because no purge could then be true (P8).
 
         A version id alone proves nothing: some services return one although they keep no versions.
         """
@@ -148,7 +152,7 @@ class Bucket:
             version = (await obstore.put_async(self._store, key, b""))["version"]
         await self._delete_keys([key])
         if version in (None, "null"):
-            return
+            return None
         with contextlib.suppress(NotFoundError):
             try:
                 with translate_errors():
@@ -156,7 +160,8 @@ class Bucket:
             except S3Error as error:
                 if error.status != HTTPStatus.FORBIDDEN:
                     raise
-                raise UnavailableError(
+                return (
                     f"S3: the bucket returns version ids; turn versioning off, or allow s3:GetObjectVersion ({error})"
-                ) from error
-            raise UnavailableError("S3: the bucket keeps deleted objects as versions; turn versioning off")
+                )
+            return "S3: the bucket keeps deleted objects as versions; turn versioning off"
+        return None

@@ -132,6 +132,8 @@ class LedgerArchive:
         self._watermark_lock = asyncio.Lock()
         self._generation = _FIRST_GENERATION
         self._watermark_names: list[str] = []
+        # The change numbers whose files may exist.
+        self._stored_change_numbers: set[int] = set()
         # What is known to be durable. The archive holds more if another process has written since `load_position`.
         self.head = LedgerHead()
         self.version = 0
@@ -167,8 +169,8 @@ class LedgerArchive:
         self.head = max((file.head for file in entry_files), key=lambda head: head.sequence, default=LedgerHead())
         versions = [watermark.version for watermark in watermarks] + [file.version for file in entry_files]
         self.version = max(versions, default=0)
-        change_names = await self._files.list_names(f"{self.id}/changes")
-        self.change_number = max(map(int, filter(str.isdecimal, change_names)), default=None)
+        self._stored_change_numbers = await self._list_numbers("changes")
+        self.change_number = max(self._stored_change_numbers, default=None)
 
     # Identity
 
@@ -301,10 +303,12 @@ class LedgerArchive:
 
     async def write_change_number(self, change_number: int) -> None:
         """Record the committed `change_number`, unless the archive has it or a higher one."""
-        if (old_number := self.change_number) is None or change_number > old_number:
+        if self.change_number is None or change_number > self.change_number:
             await self._files.write_file(f"{self.id}/changes/{change_number}", b"")
             self.change_number = max(self.change_number or 0, change_number)
-            await self.delete_files([] if old_number is None else [f"{self.id}/changes/{old_number}"])
+            old_numbers = {*self._stored_change_numbers, change_number} - {self.change_number}
+            self._stored_change_numbers = {self.change_number}
+            await self.delete_files(f"{self.id}/changes/{number}" for number in old_numbers)
 
     async def put_erasures(self, erasures: Iterable[ErasureDetails]) -> None:
         """Store finished erasures, whose receipts would otherwise be lost with the ledger."""
@@ -357,6 +361,9 @@ class LedgerArchive:
             return 0
         await self._files.write_file(key, data)
         return 1
+
+    async def _list_numbers(self, directory: str) -> set[int]:
+        return set(map(int, filter(str.isdecimal, await self._files.list_names(f"{self.id}/{directory}"))))
 
     async def _list_entry_files(self, block_index: int) -> list[_EntryFile]:
         files = []
