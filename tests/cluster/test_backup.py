@@ -44,6 +44,10 @@ class FakeGateway:
         self.items.append(create_item("mark", COMMIT_NUMBER, msgpack.encode(self.heads[-1])))
         self.identity = ClusterIdentity(ONE_SHARD, "", entry.key_fingerprint)
         self.handle_write = lambda: None
+        self.completion_count = 0
+
+    def complete_backup(self):
+        self.completion_count += 1
 
     def get_status(self):
         return SimpleNamespace(total_shards=1, ensemble="default", ensembles=[])
@@ -96,9 +100,10 @@ def test_backup_fails_if_a_downloaded_part_is_corrupt(tmp_path):
                 file.seek(0)
                 file.write(b"corrupt")
 
+    gateway = CorruptingGateway()
     with pytest.raises(InvalidInputError, match="offset 0"):
-        CorruptingGateway().create_backup(tmp_path)
-    assert list(tmp_path.iterdir()) == []
+        gateway.create_backup(tmp_path)
+    assert (list(tmp_path.iterdir()), gateway.completion_count) == ([], 0)
 
 
 def test_backup_holds_packed_checkpoints_on_both_sides_of_a_durable_one(tmp_path):

@@ -1,5 +1,6 @@
 """Readiness, draining, and what does and does not reach the logs and the metrics."""
 
+import io
 import json
 import os
 import signal
@@ -48,6 +49,9 @@ def assert_no_marker(cluster) -> None:
 def test_time_of_the_last_backup_is_a_metric_that_survives_a_restart(start_cluster, tmp_path):
     cluster, name = start_cluster(create_config(), node_count=1), "expunge_last_backup_timestamp_seconds"
     wait_until(lambda: read_metrics(cluster).get(name) == 0)
+    with cluster.create_client() as client:  # The last download of a backup that then fails.
+        client.download_backup_archive(None, io.BytesIO())
+    assert wait_until(lambda: name in (metrics := read_metrics(cluster)) and metrics)[name] == 0
     start_time = int(time.time())
     get_json_output("backup", "--output", tmp_path / "backup", "--data-directory", cluster.data_directory)
     cluster.start()

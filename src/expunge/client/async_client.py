@@ -427,6 +427,10 @@ class AsyncClient:
         )
         await self._gateways.call_long_running(HttpRequest("POST", path, output=output))
 
+    async def complete_backup(self) -> None:
+        """Report that a backup is written and verified, which sets `expunge_last_backup_timestamp_seconds`."""
+        await self._gateways.call(HttpRequest("POST", "/v1/backup/completion"))
+
     def _select_ensemble(self, ensemble: str | None) -> str | None:
         return self.ensemble if ensemble is None else ensemble
 

@@ -228,6 +228,7 @@ class Client:
     export_shard = create_blocking_method(AsyncClient.export_shard)
     export_user = create_blocking_method(AsyncClient.export_user)
     download_backup_archive = create_blocking_method(AsyncClient.download_backup_archive)
+    complete_backup = create_blocking_method(AsyncClient.complete_backup)
     create_ensemble = create_blocking_method(AsyncClient.create_ensemble)
     get_ensemble = create_blocking_method(AsyncClient.get_ensemble)
     list_ensembles = create_blocking_method(AsyncClient.list_ensembles)

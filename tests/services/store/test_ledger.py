@@ -19,6 +19,7 @@ from expunge.formats import (
     VersionHistory,
     VoterRecord,
 )
+from expunge.services.gateway.backups import LAST_BACKUP_KEY, read_backup_time, write_backup_time
 from expunge.services.ledger import node
 from expunge.services.ledger.database import LedgerDatabase
 from expunge.storage.ledger import Ledger
@@ -212,6 +213,15 @@ async def test_newest_version_histories_are_kept(tmp_path: Path) -> None:
             await ledger.put_versions(VersionHistory(version, {}, {}))
         assert [(await ledger.get_versions(version, key)).version for version in (1, 100, 101)] == [30, 100, 110]
         assert await ledger.get_versions(4021, key) is None
+
+
+async def test_backup_time_replaces_a_later_one_from_a_wrong_clock(cluster: StoreCluster) -> None:
+    ledger = cluster.open_ledger()
+    await ledger.merge_items([create_item(LAST_BACKUP_KEY, 3000, b"")])  # As release 0.3.0 stored it.
+    assert await read_backup_time(ledger) == 3000
+    for unix_time in (2000, 1000, 4000):
+        await write_backup_time(ledger, unix_time)
+        assert await read_backup_time(ledger) == unix_time
 
 
 def create_version_history(version: int) -> VersionHistory:

@@ -7,7 +7,7 @@ import os
 import re
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from datetime import UTC, datetime
 from pathlib import Path
 from typing import BinaryIO, TypeVar
@@ -22,7 +22,7 @@ from expunge.cluster.files import create_private_directory, open_private, read_v
 from expunge.config import TrainingSpecification
 from expunge.data.parallel import map_in_threads
 from expunge.data.shard_manifest import ShardManifest
-from expunge.errors import EnsembleBusyError, InvalidInputError, OverloadedError, UnavailableError
+from expunge.errors import EnsembleBusyError, ExpungeError, InvalidInputError, OverloadedError, UnavailableError
 from expunge.format_versions import BACKUP_FORMAT
 from expunge.formats import ShardCopy
 from expunge.storage.archives import ArchiveReader, LedgerCopy
@@ -68,6 +68,9 @@ def create_backup(client: Client, directory: Path, report_progress: Callable[[in
         # These are the checks of a restore. The summary marks the backup as complete, so it is written after them.
         Backup(directory, summary)
         write_private_file(directory / SUMMARY_FILE_NAME, msgspec.json.format(msgspec.json.encode(summary)))
+    # The backup is whole without this. Its age is then overstated, and an earlier release lacks the route.
+    with suppress(ExpungeError):
+        client.complete_backup()
     return summary
 
 

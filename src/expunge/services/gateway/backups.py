@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
 from starlette.requests import Request
-from starlette.responses import Response, StreamingResponse
+from starlette.responses import PlainTextResponse, Response, StreamingResponse
 
 from expunge.catalog import FOUNDING_ENSEMBLE_ID, EnsembleDefinition, get_local_index
 from expunge.control.purge import PIN_TIMEOUT_SECONDS
@@ -27,17 +27,30 @@ from expunge.services.identity import create_identity
 from expunge.services.object_access import BlockingObjectAccess
 from expunge.services.openapi import Contract
 from expunge.storage.archives import ARCHIVE_CONTENT_TYPE, ArchiveWriter, LedgerCopy
+from expunge.storage.ledger import Ledger
 from expunge.storage.ledger_protocol import create_item
 from expunge.training.shard_copy import ShardCopier
 
 logger = logging.getLogger(__name__)
 
 MAX_QUEUED_PARTS = 4
-# The rank of this ledger item is the Unix time at which the last part of a backup was sent.
+# The value of this ledger item is the Unix time at which the last backup ended. Without a value, its rank is that time.
 LAST_BACKUP_KEY = "last-backup"
 
 # Writes the parts of an archive from a worker thread, and returns its contents.
 Producer = Callable[[ArchiveWriter, BlockingObjectAccess], Awaitable[object]]
+
+
+async def read_backup_time(ledger: Ledger) -> int:
+    """Return the Unix time at which the last backup ended, or 0."""
+    items = await ledger.read_items([LAST_BACKUP_KEY])
+    return int(items[0].value or items[0].rank) if items else 0
+
+
+async def write_backup_time(ledger: Ledger, unix_time: int) -> None:
+    """`unix_time` also replaces a later time, which came from a wrong clock."""
+    rank = max([unix_time, *(item.rank + 1 for item in await ledger.read_items([LAST_BACKUP_KEY]))])
+    await ledger.merge_items([create_item(LAST_BACKUP_KEY, rank, b"%d" % unix_time)])
 
 
 class BackupRoutes:
@@ -59,6 +72,7 @@ class BackupRoutes:
                 Contract(ARCHIVE_CONTENT_TYPE, query=EnsembleQuery),
             ),
             Endpoint("POST", "/v1/backup/ledger", "admin", self.back_up_ledger, Contract(ARCHIVE_CONTENT_TYPE)),
+            Endpoint("POST", "/v1/backup/completion", "admin", self.complete_backup, Contract("text/plain")),
         ]
 
     async def back_up_shard(self, request: Request) -> Response:
@@ -76,6 +90,11 @@ class BackupRoutes:
     async def back_up_ledger(self, request: Request) -> Response:
         """Record a backup in the ledger, and return an archive of the ledger and of the unfinished erasures."""
         return StreamingResponse(self._stream_archive(self._copy_ledger), media_type=ARCHIVE_CONTENT_TYPE)
+
+    async def complete_backup(self, request: Request) -> Response:
+        """Record the time of a backup that its client has written and verified, for the metrics."""
+        await write_backup_time(self._context.ledger, int(time.time()))
+        return PlainTextResponse("recorded")
 
     async def _stream_archive(self, producer: Producer) -> AsyncIterator[bytes | memoryview]:
         queue: asyncio.Queue[bytes | memoryview | None] = asyncio.Queue(MAX_QUEUED_PARTS)
@@ -133,8 +152,6 @@ class BackupRoutes:
         async for items in ledger.iterate_items(""):
             data = msgspec.msgpack.encode(items)
             await asyncio.get_running_loop().run_in_executor(self._executor, writer.start_put, items[0].key, data)
-        # `expunge backup` requests the ledger after it has verified every shard.
-        await ledger.merge_items([create_item(LAST_BACKUP_KEY, int(time.time()), b"")])
         return LedgerCopy(
             create_identity(self._context.settings), marker_key, erasures, await self._context.fetch_catalog()
         )

@@ -29,7 +29,7 @@ from expunge.config import ProcessSettings
 from expunge.control.health import PROBLEM_SEVERITIES, create_status_error
 from expunge.errors import OverloadedError, UnavailableError
 from expunge.protocol import ACKNOWLEDGMENT_BOUNDS_SECONDS, ClusterActivity, GetActivity, GetClusterStatus
-from expunge.services.gateway.backups import LAST_BACKUP_KEY
+from expunge.services.gateway.backups import read_backup_time
 from expunge.services.gateway.machine_metrics import MachineMetrics
 from expunge.services.leader_client import LeaderClient
 from expunge.storage.ledger import Ledger
@@ -85,11 +85,11 @@ class GatewayMetrics(Collector):
     async def _read_backup_metrics(self) -> list[Metric]:
         """An outage of the ledger must not hide the leader's metrics."""
         try:
-            items = await asyncio.wait_for(self._ledger.read_items([LAST_BACKUP_KEY]), STATUS_TIMEOUT_SECONDS)
+            backup_time = await asyncio.wait_for(read_backup_time(self._ledger), STATUS_TIMEOUT_SECONDS)
         except (UnavailableError, TimeoutError):
             return []
         description = "When the last backup ended, or 0 if there was none."
-        return [GaugeMetricFamily("expunge_last_backup_timestamp_seconds", description, items[0].rank if items else 0)]
+        return [GaugeMetricFamily("expunge_last_backup_timestamp_seconds", description, backup_time)]
 
     def collect(self) -> Iterator[Metric]:
         yield from self._cluster_metrics
