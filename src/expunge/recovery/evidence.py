@@ -47,7 +47,7 @@ class LedgerContents:
 
 @dataclass(frozen=True)
 class ArchiveContents:
-    # Its `commit_number` is `version`, which is at most the number of its commit and is in the same epoch.
+    # Its `commit_number` is a lower bound, in the epoch of `version`.
     ledger: LedgerContents
     version: int
     # See `HeaderRecord.change_number`. None if release 0.2.0 wrote the archive.

@@ -6,7 +6,7 @@ from collections.abc import Iterable
 from msgspec import msgpack
 
 from expunge.errors import InvalidInputError
-from expunge.formats import ErasureDetails, LedgerEntry, LedgerHead
+from expunge.formats import EPOCH_SHIFT, ErasureDetails, LedgerEntry, LedgerHead
 from expunge.recovery.evidence import ArchiveContents, Evidence, LedgerContents
 from expunge.recovery.plan import RecoveryPlan
 from expunge.storage.ledger import (
@@ -49,7 +49,7 @@ class LedgerCopies:
         return contents
 
     async def read_archive(self, archive: LedgerArchive) -> ArchiveContents:
-        contents = LedgerContents(commit_number=archive.version, head=archive.head)
+        contents = LedgerContents(commit_number=archive.version >> EPOCH_SHIFT << EPOCH_SHIFT, head=archive.head)
         async for items in archive.iterate_items():
             self.add_items(contents, items)
         return ArchiveContents(contents, archive.version, archive.change_number, archive.last_sequence)
