@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from expunge import formats, protocol
 from expunge.config import RetentionConfig, TrainingSpecification
-from expunge.control.retention import MAX_CLOCK_STEP_DAYS, RETENTION_KEY, SECONDS_PER_DAY
+from expunge.control.retention import RETENTION_KEY, SECONDS_PER_DAY
 from expunge.control.status import create_status
 from expunge.errors import ConflictError
 from expunge.recovery.commit import create_recovery_commit
@@ -25,7 +25,7 @@ def configure_retention(driver, max_age_days):
 
 def record_cutoff(driver):
     """Admit the entry that is due, if any, and return the cluster's cutoff."""
-    if cutoff_day := driver.machine.retention.find_unrecorded_cutoff(driver.now):
+    if cutoff_day := driver.machine.retention.find_unrecorded_cutoff(driver.machine.unix_time):
         head = driver.machine.header.ledger_head
         driver.run_iteration(entry=formats.LedgerEntry(1, head.sequence + 1, head.digest, 0, b"", [], cutoff_day))
     return driver.machine.header.cutoff_day
@@ -50,12 +50,61 @@ def test_cutoff_advances_in_whole_slices_and_never_passes_the_limit(driver):
 
 
 def test_clock_jump_pauses_retention_until_it_is_confirmed(driver):
-    driver.advance_time((30 + MAX_CLOCK_STEP_DAYS) * SECONDS_PER_DAY)
+    driver.clock_offset_seconds = 33 * SECONDS_PER_DAY
+    driver.advance_time(TICK_SECONDS)
     driver.replace_leader()
     assert record_cutoff(driver) == 900
     assert "retention_unconfirmed" in [problem.code for problem in create_status(driver.machine, "", 0).problems]
     driver.run_iteration(protocol.ConfirmRetention(100))
     assert record_cutoff(driver) == 930
+
+
+@pytest.mark.parametrize("jump_days", [0.1, 2, 24])
+@pytest.mark.parametrize("failover_count", [0, 60])
+def test_clock_jump_within_a_slice_expires_nothing_early(driver, jump_days, failover_count):
+    driver.clock_offset_seconds = jump_days * SECONDS_PER_DAY
+    driver.advance_time(TICK_SECONDS)
+    for _ in range(failover_count):
+        driver.replace_leader()
+    for _ in range(31 * 24):
+        driver.advance_time(3600)
+        assert record_cutoff(driver) <= driver.now // SECONDS_PER_DAY - 100
+    assert record_cutoff(driver) == 930
+
+
+def test_failovers_and_a_clock_that_returns_from_the_past_delay_no_expiry(driver):
+    for day in range(1001, 1070):
+        driver.clock_offset_seconds = -500 * SECONDS_PER_DAY if 1010 < day < 1020 else 0
+        driver.advance_time(SECONDS_PER_DAY - 1200)
+        driver.now += 1200
+        if not driver.clock_offset_seconds:
+            driver.replace_leader()
+        assert record_cutoff(driver) == (day - 100) // 30 * 30
+
+
+def test_limit_that_was_removed_needs_a_new_confirmation(driver):
+    driver.stored = {}
+    configure_retention(driver, 30)
+    configure_retention(driver, None)
+    driver.ingest_batch([0])
+    configure_retention(driver, 36)
+    assert record_cutoff(driver) == 0
+    driver.run_iteration(protocol.ConfirmRetention(36))
+    assert record_cutoff(driver) == 960
+
+
+def test_lower_limit_that_leaves_the_cutoff_in_place_needs_a_confirmation(driver):
+    configure_retention(driver, 80)
+    for _ in range(29):
+        driver.advance_time(SECONDS_PER_DAY)
+        assert record_cutoff(driver) == 900
+
+
+def test_pin_has_the_confirmed_cutoff_before_the_ledger_does(driver):
+    configure_retention(driver, 10)
+    driver.run_iteration(protocol.ConfirmRetention(10))
+    assert driver.machine.header.cutoff_day == 900
+    assert driver.run_iteration(protocol.PinShard(0))[0].snapshot.cutoff_day == 990
 
 
 def test_only_a_shortening_needs_a_confirmation(driver):

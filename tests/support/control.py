@@ -49,6 +49,8 @@ class ControlDriver:
         self.node_names = {key: f"node-{index % (node_count or 1)}" for index, key in enumerate(self.trainer_ids)}
         self.stored, self.commit_number, self.now, self.writes_watermarks = {}, 0, 0.0, True
         self.entries = {}
+        # How far the leader's wall clock is ahead of `now`.
+        self.clock_offset_seconds = 0
         self.replace_leader()
         self.ingest_batch(range(trained_shard_count or shard_count))
         while self.machine.versions.voter_count < (trained_shard_count or shard_count):
@@ -58,12 +60,13 @@ class ControlDriver:
 
     def replace_leader(self):
         self.commit_number += 1
-        self.machine = ControlMachine(self.config, self.stored, self.commit_number, self.now, self.now)
+        unix_time = self.now + self.clock_offset_seconds
+        self.machine = ControlMachine(self.config, self.stored, self.commit_number, self.now, unix_time)
         self.run_iteration()
 
     def run_iteration(self, *requests, entry=None):
         machine = self.machine
-        machine.start_iteration(self.now, self.now)
+        machine.start_iteration(self.now, self.now + self.clock_offset_seconds)
         for trainer_id in self.trainer_ids:
             machine.handle_request(protocol.PollJobs(trainer_id, self.node_names.get(trainer_id, "node-0"), []))
         if entry:

@@ -1,6 +1,7 @@
 """I1 with revisions and retention: the weights and the objects depend only on the remaining records."""
 
 import re
+from datetime import UTC, datetime
 
 import pytest
 from msgspec.structs import replace
@@ -102,6 +103,17 @@ def test_marker_stops_a_replay_after_its_record_has_expired(transfer):
         restore_shard(shard, backup)
     shard.ingest([original, other])
     check_training(shard, [other])
+
+
+@pytest.mark.parametrize("year", [1, 1753, 1970])
+def test_record_stored_with_an_unset_date_does_not_expire(year):
+    shard, record = InMemoryShard(), create_record("u1", 0, "r1") | {"created_at": datetime(year, 1, 1, tzinfo=UTC)}
+    shard.ingest([record, create_record("u2", 0, "r1")])
+    shard.train()
+    shard.cutoff_day = FIRST_DAY + 30
+    for trained_shard in (lambda: shard, lambda: copy_shard(shard)):
+        model = trained_shard().train().model
+        assert (model and model.weights_digest) == compute_expected_digest([record])
 
 
 def test_audit_detects_a_model_that_has_learned_a_superseded_record(monkeypatch):

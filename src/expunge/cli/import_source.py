@@ -16,6 +16,7 @@ from expunge.api import MAX_INGEST_RECORDS, RecordKey
 from expunge.client.sync_client import Client
 from expunge.config import EnsembleConfig
 from expunge.data.arrow_records import VERBATIM_METADATA
+from expunge.data.placement import match_unset_dates
 from expunge.data.readers import RecordBlock, RecordMapping, read_blocks
 from expunge.data.readers.blocks import RowErrors
 from expunge.data.records import ID_FIELDS, TIMESTAMP_TYPE, add_revision_column
@@ -26,7 +27,6 @@ from expunge.data.retention_dates import (
     UNSET_DATE_REASON,
     find_originals,
     match_undated_corrections,
-    match_unset_dates,
 )
 from expunge.errors import RequestTooLargeError
 

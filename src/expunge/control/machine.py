@@ -309,8 +309,10 @@ class ControlMachine:
         self.transitions.finish_copy(shard, attempt)
 
     def _pin_shard(self, shard: Shard) -> protocol.Pin:
-        # No export or backup holds an expired record, even if the shard has yet to apply the cutoff.
+        # No export or backup holds an expired record, even if the shard or the ledger has yet to get the cutoff.
         snapshot = create_snapshot(shard, "copy", self.header)
+        if cutoff_day := self.retention.find_unrecorded_cutoff(self.unix_time):
+            snapshot = msgspec.structs.replace(snapshot, cutoff_day=cutoff_day)
         # The pinned objects may hold records that were erased after the lowest of these, so their purge must wait.
         sequences = [batch.record.filtered_sequence for batch in shard.batches]
         sequences.append(shard.unclean[0].sequence - 1 if shard.unclean else snapshot.erasure_sequence)

@@ -3,8 +3,9 @@
 1. The cutoff is the last multiple of `step_days` that is at least `max_age_days` old. Every ensemble applies that same
    day, so all have the same records. The step is accepted with the setting, so a promotion does not move the cutoff.
 2. It takes effect as a ledger entry and never falls, so no restore or rollback undoes it.
-3. It follows only an accepted setting and clock. A new or lower `max_age_days` needs a confirmation, and so does a
-   clock that has moved by more than MAX_CLOCK_STEP_DAYS between two reviews.
+3. It follows only an accepted setting and an accepted time. A new or lower `max_age_days` needs a confirmation. The
+   accepted time advances with a leader's monotonic clock, and follows its wall clock only within
+   MAX_CLOCK_STEP_SECONDS. A longer downtime cannot be told from a wrong clock, so both need a confirmation.
 4. A shard applies it in an ordinary train job, and is never fenced for it.
 """
 
@@ -24,7 +25,9 @@ from expunge.errors import ConflictError
 
 RETENTION_KEY = "retention"
 SECONDS_PER_DAY = 86_400
-MAX_CLOCK_STEP_DAYS = 3
+MAX_CLOCK_STEP_SECONDS = 3600
+# To the next leader, the time since the last save is part of a step of the clock.
+TIME_SAVE_INTERVAL_SECONDS = 600
 # Each expiry retrains a shard from nothing, and an erasure does not preempt the job of another shard.
 EXPIRY_SLOT_SHARE = 1 / 8
 # While erasures use every slot, one expiry still starts after this long.
@@ -33,10 +36,12 @@ MAX_EXPIRY_DELAY_SECONDS = 60
 
 class AcceptedRetention(Struct, frozen=True, array_like=True):
     max_age_days: int
-    # The latest day that an accepted clock has shown.
+    # The day of `unix_time`.
     day: int
     # 0 if release 0.2.0 stored this. It used the promoted ensemble's `slice_days`.
     step_days: int = 0
+    # The accepted time. None if release 0.3.0 or an earlier one stored this.
+    unix_time: float | None = None
 
 
 def _convert_day(day: int) -> date | None:
@@ -54,6 +59,9 @@ class RetentionManager:
         self._trainers = trainers
         self._transitions = transitions
         self._accepted = next(load_values(state.other_values, RETENTION_KEY, AcceptedRetention), None)
+        # The accepted Unix time at the monotonic time `_review_time`.
+        self._accepted_time = self._accepted.unix_time if self._accepted else None
+        self._review_time = now
         # The cutoff and the catalog revision for which the next two were listed.
         self._listed_for = (0, 0)
         self._waiting_shards: deque[Shard] = deque()
@@ -62,7 +70,8 @@ class RetentionManager:
 
     def compute_due_cutoff(self, unix_time: float) -> int:
         """Return the cutoff that the ledger should have. It is above the header's while an entry is due."""
-        if self._is_accepted(unix_time):
+        if self._is_limit_accepted():
+            unix_time = min(unix_time, self._get_accepted_time(unix_time))
             return max(self._header.cutoff_day, self._compute_configured_cutoff(unix_time))
         return self._header.cutoff_day
 
@@ -81,15 +90,14 @@ class RetentionManager:
                 f"the leader's [retention] max_age_days is {self._max_age_days or 'not set'}, not {max_age_days}: set"
                 " it on every node and restart them first"
             )
-        self._save_acceptance(AcceptedRetention(max_age_days, int(unix_time // SECONDS_PER_DAY), self._get_step_days()))
+        self._accepted_time = unix_time
+        self._save_acceptance(max_age_days, self._get_step_days(), unix_time)
 
     def review_retention(self, now: float, unix_time: float) -> None:
-        if self._max_age_days is not None and self._is_accepted(unix_time):
-            day = int(unix_time // SECONDS_PER_DAY)
-            if self._accepted is not None and self._header.last_batch_number:
-                day = max(day, self._accepted.day)  # A clock that returns from the past has not jumped ahead.
-            if (accepted := AcceptedRetention(self._max_age_days, day, self._get_step_days())) != self._accepted:
-                self._save_acceptance(accepted)
+        if self._accepted_time is not None:
+            self._accepted_time += now - self._review_time
+        self._accepted_time, self._review_time = self._get_accepted_time(unix_time), now
+        self._update_acceptance(self._accepted_time)
         if self._header.cutoff_day:
             self._start_expiries(now)
 
@@ -122,22 +130,38 @@ class RetentionManager:
             return min(self._founding_slice_days, promoted_days)
         return self._accepted.step_days or promoted_days
 
-    def _is_accepted(self, unix_time: float) -> bool:
-        header, accepted = self._header, self._accepted
+    def _is_limit_accepted(self) -> bool:
         if self._max_age_days is None:
             return False
-        if header.last_batch_number == 0:
-            return True
-        if accepted is not None and self._max_age_days < accepted.max_age_days:
-            return False
-        if accepted is not None and unix_time // SECONDS_PER_DAY <= accepted.day + MAX_CLOCK_STEP_DAYS:
-            return True
-        # After a downtime or the loss of the metadata, the ledger's cutoff shows that the two are plausible.
-        return header.cutoff_day > 0 and self._compute_configured_cutoff(unix_time) <= header.cutoff_day
+        is_confirmed = self._accepted is not None and self._max_age_days >= self._accepted.max_age_days
+        return is_confirmed or self._header.last_batch_number == 0
 
-    def _save_acceptance(self, accepted: AcceptedRetention) -> None:
-        self._accepted = accepted
-        self._state.write_batch.save(RETENTION_KEY, accepted)
+    def _get_accepted_time(self, unix_time: float) -> float:
+        if self._accepted is None or self._header.last_batch_number == 0:
+            return unix_time
+        if self._accepted_time is None:
+            day_start = self._accepted.day * SECONDS_PER_DAY
+            expected_time = min(max(unix_time, day_start), day_start + SECONDS_PER_DAY - 1)
+        else:
+            expected_time = self._accepted_time
+        return unix_time if abs(unix_time - expected_time) <= MAX_CLOCK_STEP_SECONDS else expected_time
+
+    def _update_acceptance(self, accepted_time: float) -> None:
+        accepted = self._accepted
+        if self._max_age_days is None:
+            if accepted is not None:  # The next limit is a new one.
+                self._accepted = None
+                self._state.write_batch.save(RETENTION_KEY, None)
+            return
+        limit = self._max_age_days, self._get_step_days()
+        if self._is_limit_accepted() and (accepted is None or limit != (accepted.max_age_days, accepted.step_days)):
+            self._save_acceptance(*limit, accepted_time)
+        elif accepted and abs(accepted_time - (accepted.unix_time or 0)) >= TIME_SAVE_INTERVAL_SECONDS:
+            self._save_acceptance(accepted.max_age_days, accepted.step_days, accepted_time)
+
+    def _save_acceptance(self, max_age_days: int, step_days: int, unix_time: float) -> None:
+        self._accepted = AcceptedRetention(max_age_days, int(unix_time // SECONDS_PER_DAY), step_days, unix_time)
+        self._state.write_batch.save(RETENTION_KEY, self._accepted)
 
     def _start_expiries(self, now: float) -> None:
         shards, cutoff_day = self._state.shards, self._header.cutoff_day

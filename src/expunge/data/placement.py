@@ -20,6 +20,8 @@ from expunge.data.siphash import hash_column, hash_words
 # Undated slices take the lowest indexes, which precede every representable date.
 FIRST_UNDATED_SLICE = -(2**31)
 _MICROSECONDS_PER_DAY = 86_400_000_000
+# Tools write an unset date as 0001-01-01, 1753-01-01, 1899-12-30, or Unix time 0 in any time zone.
+_FIRST_REAL_DAY = 1
 # Every number of 19 digits fits in a uint64.
 _MAX_DECIMAL_DIGITS = 19
 
@@ -63,11 +65,22 @@ def compute_slice_indexes(table: pa.Table, ensemble: EnsembleConfig) -> np.ndarr
 
 
 def create_expired_mask(table: pa.Table, cutoff_day: int) -> np.ndarray:
-    """Return whether each record is dated before `cutoff_day`, which counts from 1970. With 0, nothing expires."""
-    if cutoff_day == 0 or table.num_rows == 0:
+    """Return whether each record has a real date before `cutoff_day`, which counts from 1970."""
+    if cutoff_day <= _FIRST_REAL_DAY:
+        return np.zeros(table.num_rows, np.bool_)
+    mask: np.ndarray = _match_dates_before(table, cutoff_day) & ~match_unset_dates(table)
+    return mask
+
+
+def match_unset_dates(table: pa.Table) -> np.ndarray:
+    return _match_dates_before(table, _FIRST_REAL_DAY)
+
+
+def _match_dates_before(table: pa.Table, day: int) -> np.ndarray:
+    if table.num_rows == 0:
         return np.zeros(table.num_rows, np.bool_)
     created_at = table["created_at"]
-    mask: np.ndarray = get_validity(created_at) & (get_microseconds(created_at) < cutoff_day * _MICROSECONDS_PER_DAY)
+    mask: np.ndarray = get_validity(created_at) & (get_microseconds(created_at) < day * _MICROSECONDS_PER_DAY)
     return mask
 
 

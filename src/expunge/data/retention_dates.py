@@ -5,12 +5,9 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from expunge.data.columns import get_validity
-from expunge.data.placement import create_expired_mask
 from expunge.data.records import add_revision_column, get_revisions
 
-# Tools write an unset date as 0001-01-01, 1753-01-01, 1899-12-30, or Unix time 0 in any time zone.
-_FIRST_REAL_DAY = 1
-UNSET_DATE_REASON = "is before 1970-01-02, as an unset date is, so the record would expire at once; leave it out"
+UNSET_DATE_REASON = "is before 1970-01-02, as an unset date is, so the age of the record is unknown; leave it out"
 NO_ORIGINAL_REASON = (
     "is required under retention, because the revision is above 0 and no stored record has this record_id;"
     " the corrected record may have expired. To load an export's undated records, give `import --keep-undated`"
@@ -19,10 +16,6 @@ NO_ORIGINAL_REASON = (
 KEEP_UNDATED_METADATA = {b"keep_undated": b"true"}
 _KEY_COLUMNS = ["user_id", "record_id"]
 ORIGINAL_COLUMNS = [*_KEY_COLUMNS, "created_at", "revision"]
-
-
-def match_unset_dates(table: pa.Table) -> np.ndarray:
-    return create_expired_mask(table, _FIRST_REAL_DAY)
 
 
 def match_undated_corrections(table: pa.Table) -> np.ndarray:

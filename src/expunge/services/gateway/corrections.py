@@ -12,6 +12,7 @@ import pyarrow.compute as pc
 
 from expunge.api import ClusterStatus, CorrectionCheck, ErasureBody, RecordKey
 from expunge.data.columns import get_validity
+from expunge.data.placement import match_unset_dates
 from expunge.data.records import ID_FIELDS, InvalidRecordError, add_revision_column, get_record_schema
 from expunge.data.retention_dates import (
     NO_ORIGINAL_REASON,
@@ -19,7 +20,6 @@ from expunge.data.retention_dates import (
     UNSET_DATE_REASON,
     find_originals,
     match_undated_corrections,
-    match_unset_dates,
 )
 from expunge.protocol import GetClusterStatus, GetLedgerHead
 from expunge.services.gateway.context import GatewayContext
