@@ -168,10 +168,13 @@ iteration, individual erasure and ingest job.
 - [Erasures were `purged` while an unmounted disk held the text](bug-disks-unmounted-disk-counted-as-destroyed.md)
 - [`audit --ensemble` passes a build that has no model](bug-ensembles-audit-passes-empty-build.md)
 - [`ensemble create` builds another model without a word](bug-ensembles-create-builds-another-model.md)
+- [An erasure during a build gets no counts](bug-ensembles-deletion-loses-counts.md)
+- [An unpromoted plug-in that fails stops every purge](bug-ensembles-failing-training-blocks-purges.md)
 - [An abandoned request undoes a later change](bug-ensembles-late-request-undoes-change.md)
 - [`inf` and dates in `[model.options]` are changed without a word](bug-ensembles-options-change-in-json.md)
 - [A preview or an old version is read in the wrong ensemble](bug-ensembles-preview-and-version-after-promotion.md)
 - [A promotion succeeds although no predictor serves it](bug-ensembles-promotion-returns-unserved-version.md)
+- [Steady erasures block a rollback and a build](bug-ensembles-steady-erasures-block-rollback.md)
 - [An erasure started although part of its request was invalid](bug-erasure-starts-before-request-is-checked.md)
 - [A start or a restore ignored the absence of its ledger archive](bug-identity-absent-archive-ignored.md)
 - [`adopt-prefix` transferred the records, and not their erasures](bug-identity-adoption-leaves-archive.md)

@@ -75,6 +75,12 @@ class EnsembleBusyError(ConflictError):
     code = "ensemble_busy"
 
 
+class PromotionPendingError(EnsembleBusyError):
+    """The ensemble's retrains have priority for as long as the gateway repeats the promotion."""
+
+    code = "promotion_pending"
+
+
 class StateChangedError(ConflictError):
     """Another request has changed what this one was meant for. Read the state, and decide again."""
 

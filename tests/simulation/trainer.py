@@ -76,6 +76,8 @@ class Trainer(LeaderCaller):
             await self.sleep(self.random.random() * 0.3)
             rows = remaining_rows
         keys, references, model, training_seconds = dict(old_keys), [], None, self.cluster.get_training_seconds()
+        if job.kind == "rewrite" and snapshot.ignores_checkpoints:
+            keys.pop("checkpoint", None)
         if job.kind == "train":
             keys["checkpoint"] = await self._train_slices(job, old_keys, remaining_rows, training_seconds)
             if remaining_rows:

@@ -1,6 +1,7 @@
 """Schedules the shards of unpromoted ensembles, and the copy jobs, in the slots that the promoted ensemble leaves.
 
-1. An unpromoted shard is fenced as soon as an erasure names it, so it never delays an acknowledgment.
+1. An unpromoted shard is fenced as soon as an erasure names it, so it delays no acknowledgment, unless its
+   promotion is pending (`ensembles.py`).
 2. A retrain of the promoted ensemble takes any of these slots at once. Its other jobs take those of long jobs.
 3. A share of the slots is guaranteed, so that builds and purges finish under any load (P7, P8). Where that is less
    than one slot, it is a share of the time.
@@ -80,6 +81,7 @@ class BackgroundDispatcher:
         self._erasure_jobs = JobQueue(trainers)
         self._ingest_jobs = JobQueue(trainers)
         self._copy_jobs = JobQueue(trainers)
+        self._overdue_copy_jobs = JobQueue(trainers)
         self._audit_jobs = JobQueue(trainers)
         self._rewrite_jobs = JobQueue(trainers)
 
@@ -90,7 +92,7 @@ class BackgroundDispatcher:
             if shard not in self._table:
                 continue
             if not shard.is_promoted:
-                if shard.unenforced or (shard.awaits_audit_repair and shard.is_voting):
+                if (shard.unenforced and not shard.has_priority) or (shard.awaits_audit_repair and shard.is_voting):
                     sequence = shard.unenforced[-1].sequence if shard.unenforced else 0
                     self._transitions.fence_shard(shard, sequence, unix_time)
                 if scheduler.should_cancel_job(shard, now):
@@ -106,9 +108,14 @@ class BackgroundDispatcher:
             self._wave_start_time = self._now
         if self._now >= self._scan_time + SCAN_INTERVAL_SECONDS:
             self._scan_shards(conditions)
+        is_paused = conditions.is_wave_running and self._now < (self._wave_start_time or 0) + WAVE_PAUSE_SECONDS
+        if self._overdue_copy_jobs and not is_paused and self._trainers.count_free_slots("train") >= retrain_count:
+            retrain_count -= self._start_overdue_copies()
 
         running, guaranteed_count = self._list_running_jobs(), self._count_guaranteed_slots()
-        has_jobs = any([running, self._copy_jobs, self._erasure_jobs, self._audit_jobs, self._ingest_jobs])
+        # A shard with steady erasures is in the copy queue only between its retrains.
+        has_copies = self._copy_jobs or any(self._table.pending_copy_counts.values())
+        has_jobs = any([running, has_copies, self._erasure_jobs, self._audit_jobs, self._ingest_jobs])
         if guaranteed_count or not has_jobs:
             self._starvation_time, self._used_slot_seconds, self._protected_attempt = math.inf, 0, None
         else:
@@ -139,6 +146,12 @@ class BackgroundDispatcher:
             returned_count = (self._now - self._preemption_time) / SLOT_RETURN_SECONDS
             max_count = int(min(self._remaining_job_count + returned_count, self._trainers.count_slots("train")))
             self._start_training_jobs(max_count - len(self._list_running_jobs()))
+
+    def _start_overdue_copies(self) -> int:
+        """Each takes the slot of its own shard's next retrain, so no other retrain waits for it."""
+        max_count = math.ceil(self._trainers.count_slots("train") * GUARANTEED_SLOT_SHARE)
+        copy_count = sum(attempt.job.kind == "copy" for attempt in self._list_running_jobs().values())
+        return self._start_queued_jobs("copy", self._overdue_copy_jobs, self._is_copy_due, max_count - copy_count)
 
     def _count_guaranteed_slots(self) -> int:
         slot_count = self._trainers.count_slots("train")
@@ -177,7 +190,7 @@ class BackgroundDispatcher:
             shard: attempt
             for shard in self._trainers.open_shards.values()
             if (attempt := shard.attempt)
-            and (not shard.is_promoted or attempt.job.kind == "copy")
+            and (attempt.job.kind == "copy" or not (shard.is_promoted or (shard.has_priority and shard.untrained)))
             and attempt.job.kind != "rewrite"
             and attempt.result is None
         }
@@ -204,6 +217,8 @@ class BackgroundDispatcher:
             return
         if self._is_copy_due(shard):
             self._copy_jobs.append_shard(shard, self._now)
+            if shard.is_promoted and shard.is_copy_overdue:
+                self._overdue_copy_jobs.append_shard(shard, self._now)
         if shard.is_promoted:
             return
         for queue, is_due in (
@@ -219,7 +234,7 @@ class BackgroundDispatcher:
         return (
             bool(shard.record.copy_target_ids)
             # Erasures that never stop would starve the copy of an unpromoted shard, whose retrains get few slots.
-            and not (shard.untrained and shard.is_promoted)
+            and (shard.is_copy_overdue or not (shard.untrained and shard.is_promoted))
             and scheduler.can_start_job(shard, self._now)
             and self._now >= shard.copy_retry_time
             and len(self._ingest.batches) < MAX_COPY_BATCH_COUNT
@@ -227,11 +242,14 @@ class BackgroundDispatcher:
 
     def _is_rewrite_due(self, shard: Shard) -> bool:
         conditions = self._conditions
-        if not shard.is_built and shard.batches and self._is_purge_deferred(shard.batches[0].commit_time):
+        is_building = not shard.is_built and not shard.record.has_failed_training
+        if is_building and shard.batches and self._is_purge_deferred(shard.batches[0].commit_time):
             conditions = dataclasses.replace(conditions, purge_sequence=0)
         return scheduler.is_rewrite_due(shard, conditions, self._now)
 
     def _is_erasure_job_due(self, shard: Shard) -> bool:
+        if shard.has_priority:
+            return False  # The main dispatcher starts it.
         if not shard.untrained or (
             self._awaits_copies(shard) and self._is_purge_deferred(shard.untrained[0].received_time)
         ):

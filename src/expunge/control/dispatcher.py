@@ -4,7 +4,8 @@ An iteration examines only the shards that its events changed, and a bounded par
 little on the numbers of shards and of queued erasures. The queues are hints: an entry is checked again when it gets a
 slot.
 
-A dispatcher serves one revision of the catalog, and schedules the promoted ensemble. `background.py` has the others.
+A dispatcher serves one revision of the catalog, and schedules the promoted ensemble and the retrains of one whose
+promotion is pending. `background.py` has the other jobs.
 """
 
 import heapq
@@ -101,7 +102,7 @@ class Dispatcher:
         closed_shards = self._trainers.take_closed_shards()
         if self._background is not None:
             self._background.review_shards(changed_shards | closed_shards, now, unix_time)
-        changed_shards, closed_shards = self._select_promoted(changed_shards), self._select_promoted(closed_shards)
+        changed_shards, closed_shards = map(self._select_priority_shards, (changed_shards, closed_shards))
         for shard in changed_shards:
             self._cancel_superseded_job(shard)
         self._fences.fence_due_erasures()
@@ -132,8 +133,8 @@ class Dispatcher:
     def get_next_retry_time(self) -> float:
         return self._delayed_jobs[0].retry_time if self._delayed_jobs else math.inf
 
-    def _select_promoted(self, shards: dict[Shard, None]) -> dict[Shard, None]:
-        return {shard: None for shard in shards if shard.is_promoted}
+    def _select_priority_shards(self, shards: dict[Shard, None]) -> dict[Shard, None]:
+        return {shard: None for shard in shards if shard.has_priority}
 
     def _handle_fence(self, shard: Shard) -> None:
         self._cancel_superseded_job(shard)

@@ -48,7 +48,7 @@ def _find_model_error(machine: ControlMachine, ensemble: EnsembleDefinition) -> 
 
 
 def list_ensemble_problems(machine: ControlMachine) -> Iterator[Problem]:
-    """Yield the models that cannot be loaded, and the problems of the unpromoted ensembles, for which purges wait."""
+    """Yield the models that cannot be loaded, and the problems of the unpromoted ensembles."""
     for ensemble in machine.shards.catalog.ensembles:
         shards = machine.shards.by_ensemble[ensemble.id]
         if error := _find_model_error(machine, ensemble):
@@ -61,6 +61,6 @@ def list_ensemble_problems(machine: ControlMachine) -> Iterator[Problem]:
         if indexes := [index for index, shard in enumerate(shards) if shard.error is not None]:
             yield create_problem(
                 "ensemble_failing",
-                f"Purges wait for ensemble {ensemble.name} until it is repaired or deleted. The last job failed for"
+                f"Repair or delete ensemble {ensemble.name}. The last job failed for"
                 f" shard(s) {format_index_ranges(indexes)}: {shards[indexes[0]].error}",
             )

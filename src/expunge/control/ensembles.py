@@ -5,6 +5,10 @@ A new ensemble receives every record by one of two paths, and a record that take
   opened before is closed, and its gateway repeats it.
 - Each shard of the promoted ensemble gets a copy job, which commits the shard's remaining records as batches in the new
   layout. From there on they are trained, erased and purged like any other batch.
+
+An unpromoted ensemble drops a shard for each erasure at once, so under a stream of erasures it stays below the vote
+floor. Its promotion is then pending for as long as a gateway repeats the request: it is retrained like the promoted
+ensemble, and acknowledgments wait for its swaps too, within the deadline.
 """
 
 from collections.abc import Callable
@@ -29,7 +33,7 @@ from expunge.control.shard_table import CATALOG_KEY
 from expunge.control.shards import ShardTransitions
 from expunge.control.state import Shard
 from expunge.control.versions import VersionTracker
-from expunge.errors import ConflictError, EnsembleBusyError, InvalidInputError
+from expunge.errors import ConflictError, EnsembleBusyError, InvalidInputError, PromotionPendingError
 from expunge.formats import EPOCH_SHIFT
 from expunge.protocol import CreateEnsemble, DeleteEnsemble, PromoteEnsemble
 
@@ -37,6 +41,8 @@ from expunge.protocol import CreateEnsemble, DeleteEnsemble, PromoteEnsemble
 IDS_PER_EPOCH = 10**6
 # An unpromoted ensemble that is this many batches behind is built again, so that it never makes ingest fail.
 MAX_LAGGING_BATCHES = 2 * MAX_UNCOMPACTED_BATCHES
+# A promotion stays pending for this long after its last request, which outlasts the failover to another gateway.
+PENDING_PROMOTION_SECONDS = 15
 
 
 class EnsembleManager:
@@ -50,7 +56,7 @@ class EnsembleManager:
         transitions: ShardTransitions,
         handle_change: Callable[[], None],
     ) -> None:
-        """`handle_change` is called after each change of the catalog."""
+        """`handle_change` is called after each change of the catalog or of the pending promotions."""
         self._config = config
         self._write_batch = state.write_batch
         self._header = state.header
@@ -64,6 +70,9 @@ class EnsembleManager:
         self.history = CatalogHistory(state.write_batch, state.other_values, versions.header.version)
         # By the id of a building ensemble whose copy jobs have finished, a batch number that follows all their batches.
         self._copied_batch_numbers: dict[int, int] = {}
+        # By ensemble id, when its pending promotion was last requested. A new leader learns of it from a repeat.
+        self._pending_promotions: dict[int, float] = {}
+        self._reviewed_at = 0.0
 
     def create_ensemble(self, request: CreateEnsemble) -> None:
         """A repeat with the same specification succeeds, and changes nothing."""
@@ -89,21 +98,30 @@ class EnsembleManager:
             # This supersedes the promotions of other ensembles that were sent earlier, unless it is itself a repeat.
             if not self.history.has_changed(request.revision, PROMOTED_MODEL_NAME):
                 self.history.record_change(PROMOTED_MODEL_NAME)
+                self._end_pending_promotions()
             return
         self.history.check_revision(request.revision, name, PROMOTED_MODEL_NAME)
         if not ensemble.is_ready:
             raise ConflictError(f"ensemble {name} is still being built; `expunge ensemble list` shows its progress")
         shards = self._shards.by_ensemble[ensemble.id]
+        if any(shard.record.has_failed_training for shard in shards):
+            raise ConflictError(f"the training of ensemble {name} fails; `expunge ensemble list` shows the error")
         nonempty_count = sum(not shard.is_empty for shard in shards)
         floor_count, _ = compute_minimum_voter_counts(self._config, nonempty_count)
         if nonempty_count and (voter_count := sum(shard.is_voting for shard in shards)) < floor_count:
-            raise EnsembleBusyError(
+            if ensemble.id not in self._pending_promotions:
+                self._set_promotion_pending(ensemble.id, True)
+            self._pending_promotions[ensemble.id] = self._reviewed_at
+            raise PromotionPendingError(
                 f"only {voter_count} of the {nonempty_count} shards of ensemble {name} vote, and min_voting_share"
                 f" requires {floor_count}; repeat the promotion once they are retrained"
             )
+        if shard := next((shard for shard in shards if shard.failure_count), None):
+            raise EnsembleBusyError(f"a train job of ensemble {name} has failed, and is being repeated: {shard.error}")
         if node_names := self.list_loading_nodes(ensemble):
             raise EnsembleBusyError(f"the predictors on {', '.join(node_names)} have not loaded ensemble {name}")
         self.history.record_change(name, catalog.get_ensemble(None).name, PROMOTED_MODEL_NAME)
+        self._end_pending_promotions()
         self._change_catalog(replace(catalog, promoted_id=ensemble.id))
 
     def delete_ensemble(self, request: DeleteEnsemble, unix_time: float) -> None:
@@ -115,6 +133,11 @@ class EnsembleManager:
             raise ConflictError(f"ensemble {ensemble.name} is promoted: promote another one first")
         if self._is_copy_source(ensemble.id):
             raise EnsembleBusyError(f"the records of ensemble {ensemble.name} are still being copied to another one")
+        if shard_count := sum(map(self._has_unreported_counts, self._shards.by_ensemble[ensemble.id])):
+            raise EnsembleBusyError(
+                f"ensemble {ensemble.name} is still retraining {shard_count} of its shards for erasures that the"
+                " promoted ensemble cannot count: repeat the deletion when those erasures are retrained"
+            )
         self.history.record_change(ensemble.name)
         self._remove_ensemble(ensemble.id, unix_time)
 
@@ -122,9 +145,8 @@ class EnsembleManager:
         """The ensemble's objects become garbage, and the next sweep round, which every purge awaits, deletes them."""
         catalog = self._shards.catalog
         shards = self._shards.by_ensemble[ensemble_id]
-        self._erasures.drop_restored_results(shards)
-        # The promoted ensemble was built without the records of earlier erasures, so it cannot count those.
-        self._erasures.mark_partial_counts(shards, self._shards.promoted[0].ready_sequence)
+        self._pending_promotions.pop(ensemble_id, None)
+        self._transitions.abandon_results(shards)
         for shard in self._shards:
             self._transitions.remove_copy_targets(shard, [ensemble_id])
         for shard in shards:
@@ -134,6 +156,8 @@ class EnsembleManager:
 
     def review_ensembles(self, unix_time: float) -> None:
         """Finish the builds that are complete, and rebuild an ensemble that holds too many batches."""
+        self._reviewed_at = unix_time
+        self._end_pending_promotions(PENDING_PROMOTION_SECONDS)
         catalog = self._shards.catalog
         for ensemble in catalog.ensembles:
             if ensemble.id != catalog.promoted_id and self._is_lagging(ensemble.id):
@@ -152,6 +176,25 @@ class EnsembleManager:
         """Return the nodes with a predictor that would stall if the unpromoted `ensemble` were promoted now."""
         polls = (predictor.poll for predictor in self._predictors.list_serving())
         return sorted({poll.node_name for poll in polls if ensemble.id not in poll.loaded_ensemble_ids})
+
+    def _end_pending_promotions(self, min_age_seconds: float = 0) -> None:
+        for ensemble_id, requested_at in list(self._pending_promotions.items()):
+            if abs(self._reviewed_at - requested_at) >= min_age_seconds:  # The clock may have been set back.
+                del self._pending_promotions[ensemble_id]
+                self._set_promotion_pending(ensemble_id, False)
+
+    def _set_promotion_pending(self, ensemble_id: int, is_pending: bool) -> None:
+        """Only the leader's priorities change, so this is no new version."""
+        self._transitions.set_promotion_pending(self._shards.by_ensemble[ensemble_id], is_pending)
+        self._erasures.apply_catalog()
+        self._handle_change()
+
+    def _has_unreported_counts(self, shard: Shard) -> bool:
+        """Return whether a train job of `shard` will count an erasure from before the promoted ensemble was built."""
+        max_sequence = self._shards.promoted[0].ready_sequence
+        return not shard.record.has_failed_training and any(
+            shard.ready_sequence < erasure.sequence <= max_sequence for erasure in shard.untrained
+        )
 
     def _is_built(self, shard: Shard, ensemble_id: int) -> bool:
         copied_number, untrained_number = (

@@ -152,11 +152,11 @@ def should_cancel_job(shard: Shard, now: float) -> bool:
     if attempt.prefetch_number:
         return _has_new_individual_erasure(shard, attempt.job.snapshot.erasure_sequence, now)
     if attempt.job.kind in ("audit", "copy"):
-        return attempt.job.kind == "audit" or shard.is_promoted
+        return attempt.job.kind == "audit" or (shard.is_promoted and not shard.is_copy_overdue)
     if attempt.job.kind == "rewrite":
         return not is_rewrite_overdue(shard, now)
     job_sequence = attempt.job.snapshot.erasure_sequence
-    if job_sequence < shard.record.required_sequence and shard.is_promoted:
+    if job_sequence < shard.record.required_sequence and shard.has_priority:
         return True
     return shard.untrained[-1].sequence > job_sequence and is_restart_allowed(shard, job_sequence, now)
 
@@ -239,6 +239,8 @@ def select_early_fences(erasure: Erasure, max_count: int) -> list[Fence]:
     if erasure.unenforced_count > max_count:
         return []
     shards = _list_unenforced_shards(erasure)
+    if any(shard.is_promotion_pending for shard in shards):
+        return []  # That ensemble has no voter to spare.
     # A shard that returned to a backlog retrains first, or a steady stream would keep it out for ever.
     if any(shard.has_backlog or _get_max_fence_sequence(shard) < erasure.sequence for shard in shards):
         return []
@@ -367,7 +369,7 @@ def _get_rewrite_delay_seconds(shard: Shard, yields_to_wave: bool) -> float:
 def is_rewrite_overdue(shard: Shard, now: float) -> bool:
     """An overdue rewrite goes before the shard's next retrain, so that erasures cannot stall a purge or ingest."""
     overdue_time = now - _get_rewrite_delay_seconds(shard, shard.is_in_wave)
-    if shard.unclean_time is not None and shard.unclean_time <= overdue_time:
+    if shard.needs_reset or (shard.unclean_time is not None and shard.unclean_time <= overdue_time):
         return True
     return bool(shard.batches) and shard.batches[0].commit_time <= overdue_time
 
@@ -383,7 +385,7 @@ def is_rewrite_due(shard: Shard, conditions: ClusterConditions, now: float) -> b
     delay_seconds = MAX_REWRITE_DELAY_SECONDS if conditions.is_wave_running or shard.untrained else 0
     yields_to_wave = shard.is_in_wave or is_wave_rewrite(shard)
     purge_delay_seconds = _get_rewrite_delay_seconds(shard, yields_to_wave) if delay_seconds else 0
-    if shard.unclean_time is not None and now >= shard.unclean_time + purge_delay_seconds:
+    if shard.needs_reset or (shard.unclean_time is not None and now >= shard.unclean_time + purge_delay_seconds):
         return True
     if not shard.batches:
         return False

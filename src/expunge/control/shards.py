@@ -1,13 +1,16 @@
 """Every change of a shard's state. Other modules read shards, and the trackers keep their own queues in them.
 
 Invariants, which `tests/support/invariants.py` checks:
-- `clean_sequence` <= `trained_sequence` <= `required_sequence`, and none of them ever falls.
+- `clean_sequence` <= `trained_sequence` <= `required_sequence`, and none of them ever falls. A train job raises
+  `trained_sequence`. So does the reset of an unpromoted shard whose training fails, which leaves it without a model and
+  without checkpoints, so that it delays no purge.
 - I3: a shard votes only with a model whose `erasure_sequence` is at least `required_sequence`.
 - Only a shard's `attempt` can change its manifest or its model. A `speculative_attempt` has the same records and
   tombstones. Whichever of the two reports first becomes the `attempt`, and the other is closed before anything changes,
   because its result could reference objects that the change makes garbage.
 """
 
+import math
 from collections.abc import Collection, Iterable, Mapping
 
 from msgspec.structs import replace
@@ -35,6 +38,9 @@ from expunge.protocol import AuditOutcome, FinishShardJob, Job, JobKind, JobRepo
 RETRY_DELAY_SECONDS = 1
 # A requested audit reports its error after this many attempts, which outlast the restart of a store.
 MAX_FAILED_AUDIT_ATTEMPTS = 8
+# Training has failed after this many attempts in a row, if they span more time than the restart of a store.
+MIN_FAILED_TRAINING_ATTEMPTS = 3
+MIN_FAILED_TRAINING_SECONDS = 8
 HUNG_TRAINER_PENALTY_SECONDS = 86_400
 
 
@@ -52,18 +58,19 @@ def load_shards(stored: Mapping[str, bytes], config: Config, now: float) -> Shar
 
 
 def create_snapshot(shard: Shard, kind: JobKind, header: HeaderRecord) -> ShardSnapshot:
-    """A train or copy job applies every tombstone. The other kinds must keep the records of the voting model."""
-    record = shard.record
+    """A train job, a copy job or a reset applies every tombstone. The others must keep the voting model's records."""
+    record, is_reset = shard.record, kind == "rewrite" and shard.needs_reset
+    applies_all_tombstones = is_reset or kind in ("train", "copy")
     cutoff_days = {"train": record.cutoff_day, "copy": header.cutoff_day}
     return ShardSnapshot(
         record.index,
         record.manifest,
         batches=[] if kind == "audit" else [batch.record.batch for batch in shard.batches],
         batch_number=record.compacted_batch_number if kind == "audit" else header.last_batch_number,
-        erasure_sequence=header.ledger_head.sequence if kind in ("train", "copy") else record.trained_sequence,
+        erasure_sequence=header.ledger_head.sequence if applies_all_tombstones else record.trained_sequence,
         ledger_head=header.ledger_head,
         model=record.model,
-        ignores_checkpoints=record.needs_full_retrain,
+        ignores_checkpoints=record.needs_full_retrain or is_reset,
         cutoff_day=cutoff_days.get(kind, record.trained_cutoff_day),
     )
 
@@ -112,10 +119,16 @@ class ShardTransitions:
         self._save_shard(shard)
 
     def request_audit(self, shard: Shard, ticket: int) -> None:
-        """Raise ConflictError if MAX_FAILED_AUDIT_ATTEMPTS attempts have failed since `ticket`."""
+        """Raise ConflictError if the audit has failed repeatedly since `ticket`, or waits for training that fails."""
+        if shard.record.has_failed_training and shard.error and (shard.untrained or not shard.is_voting):
+            raise ConflictError(f"the shard has no model to audit, because its training fails: {shard.error}")
         if sum(attempt_id >= ticket for attempt_id in shard.failed_audit_attempt_ids) == MAX_FAILED_AUDIT_ATTEMPTS:
             raise ConflictError(f"the audit job failed {MAX_FAILED_AUDIT_ATTEMPTS} times: {shard.error}")
         shard.audit_ticket = max(shard.audit_ticket, ticket)
+
+    def set_promotion_pending(self, shards: Iterable[Shard], is_pending: bool) -> None:
+        for shard in shards:
+            shard.is_promotion_pending = is_pending
 
     # Attempts
 
@@ -166,6 +179,7 @@ class ShardTransitions:
             self._keep_only_attempt(shard, shard.attempt)
             self._trainers.release_attempt(shard, shard.attempt)
             self._record_closed_attempt(shard, shard.attempt)
+            shard.is_copy_overdue &= shard.attempt.job.kind != "copy"  # Copies that fail must not starve the retrains.
             shard.attempt = None
 
     def cancel_job(self, shard: Shard, now: float) -> None:
@@ -250,7 +264,8 @@ class ShardTransitions:
         # A job that starts after a gap in the checkpoints leaves that gap.
         has_old_gap = shard.lacks_checkpoints and result.trained_slice_count < result.slice_count
         shard.lacks_checkpoints = result.has_dropped_checkpoints or has_old_gap
-        record.needs_full_retrain = False
+        record.needs_full_retrain = record.has_failed_training = shard.needs_reset = False
+        shard.failure_count, shard.first_failure_time = 0, math.inf
         if result.model is None:
             record.has_failed_audit = record.needs_repair_audit = False  # An empty shard is never audited.
         record.last_trained_slice_count = result.trained_slice_count
@@ -264,6 +279,7 @@ class ShardTransitions:
         shard.untrained_time = shard.batches[0].commit_time if shard.batches else None
         shard.last_training_time = attempt.start_time
         shard.has_backlog = bool(shard.unenforced) and not is_fence_allowed
+        shard.is_copy_overdue = bool(record.copy_target_ids and shard.untrained)
         shard.is_model_lost = False
         shard.timeout_count = 0
 
@@ -276,6 +292,10 @@ class ShardTransitions:
         if result.model is not None and shard.record.model == attempt.job.snapshot.model:
             self._replace_model(shard, result.model)
         shard.record.needs_migration = False
+        if (sequence := attempt.job.snapshot.erasure_sequence) > shard.record.trained_sequence:
+            self.abandon_results([shard])
+            self.fence_shard(shard, sequence, unix_time)
+            shard.record.trained_sequence, shard.needs_reset = sequence, False
         self._commit_manifest(shard, attempt, result, now, unix_time)
 
     def _commit_manifest(
@@ -292,7 +312,8 @@ class ShardTransitions:
             shard.unclean_time = None
         elif shard.unclean_time is None:
             shard.unclean_time = now
-        shard.error = None
+        if not shard.failure_count:
+            shard.error = None
         self._ingest.advance_shard(shard)
         self._erasures.advance_shard(shard, unix_time)
         self.close_attempt(shard)
@@ -321,6 +342,12 @@ class ShardTransitions:
         self.remove_copy_targets(shard, [target.id for target in attempt.job.copy_targets])
         shard.error = None
         self.close_attempt(shard)
+
+    def abandon_results(self, shards: list[Shard]) -> None:
+        """No train job of the unpromoted `shards` will report on their pending erasures."""
+        self._erasures.drop_restored_results(shards)
+        # The promoted ensemble was built without the records of earlier erasures, so it cannot count those.
+        self._erasures.mark_partial_counts(shards, self._shards.promoted[0].ready_sequence)
 
     def delete_shard(self, shard: Shard, header: HeaderRecord, unix_time: float) -> None:
         """Empty the shard, so that no erasure and no batch waits for it. The caller removes it from the table."""
@@ -356,7 +383,7 @@ class ShardTransitions:
         shard.error = message
         match attempt.job.kind:
             case "train":
-                shard.retry_time = now + RETRY_DELAY_SECONDS
+                self._record_training_failure(shard, now)
             case "rewrite":
                 shard.rewrite_retry_time = now + RETRY_DELAY_SECONDS
             case "audit":
@@ -368,6 +395,17 @@ class ShardTransitions:
         self._trainers.penalize_trainer(attempt.trainer_id, now)
         shard.last_node_name = ""
         self._abandon_attempt(shard, attempt)
+
+    def _record_training_failure(self, shard: Shard, now: float) -> None:
+        """Resets alternate with train jobs, so that a stream of erasures cannot keep a repaired shard from training."""
+        shard.retry_time = now + RETRY_DELAY_SECONDS
+        shard.failure_count += 1
+        shard.first_failure_time = min(shard.first_failure_time, now)
+        shard.record.has_failed_training |= (
+            shard.failure_count >= MIN_FAILED_TRAINING_ATTEMPTS
+            and now >= shard.first_failure_time + MIN_FAILED_TRAINING_SECONDS
+        )
+        shard.needs_reset = shard.record.has_failed_training and not shard.is_promoted and bool(shard.untrained)
 
     def fail_hung_jobs(self, now: float) -> None:
         """P7: a trainer whose job thread hangs keeps polling, so its silence cannot end the attempt."""

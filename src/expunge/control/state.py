@@ -56,7 +56,7 @@ class ShardRecord(Struct, array_like=True):
     model: ModelReference | None = None
     # I3: no model below this sequence may vote. It never falls.
     required_sequence: int = 0
-    # The sequence of the last committed train job.
+    # The sequence of the last committed train job or reset. No model or checkpoint has seen data erased through it.
     trained_sequence: int = 0
     # No referenced object of the shard holds data that was erased through this sequence.
     clean_sequence: int = 0
@@ -85,6 +85,8 @@ class ShardRecord(Struct, array_like=True):
     needs_migration: bool = False
     # No leader may adopt an attempt on this shard through this id.
     closed_attempt_id: int = 0
+    # Train jobs have failed persistently, and none has succeeded since.
+    has_failed_training: bool = False
 
 
 class ErasureRecord(Struct, array_like=True, gc=False):
@@ -158,6 +160,8 @@ class Shard:
     # These two are those of its ensemble. `ready_sequence` is infinite during the build.
     is_promoted: bool = True
     ready_sequence: float = 0
+    # A promotion waits for its ensemble to reach the vote floor.
+    is_promotion_pending: bool = False
     # Erasures above the required, trained and clean sequences, in sequence order.
     unenforced: deque[Erasure] = field(default_factory=deque)
     untrained: deque[Erasure] = field(default_factory=deque)
@@ -173,6 +177,8 @@ class Shard:
     last_wave_sequence: int = 0
     # When the last train job was published, erasures were waiting that had come too late to restart it.
     has_backlog: bool = False
+    # A whole retrain has ended with further erasures pending, so a copy job need not wait for those.
+    is_copy_overdue: bool = False
     is_model_lost: bool = False
     # Since when the shard has had records that no model has seen, and erased records in its segments.
     untrained_time: float | None = None
@@ -188,6 +194,11 @@ class Shard:
     audit_retry_time: float = -math.inf
     copy_retry_time: float = -math.inf
     error: str | None = None
+    # The train jobs that have failed since the last publication, and when the first of them did.
+    failure_count: int = 0
+    first_failure_time: float = math.inf
+    # The next rewrite job is a reset: it applies every tombstone and discards the checkpoints, in place of a train job.
+    needs_reset: bool = False
     # Jobs that have timed out since the last publication.
     timeout_count: int = 0
     # An audit is requested while `audit_ticket` is above the attempt id of the last finished audit.
@@ -201,6 +212,11 @@ class Shard:
     def full_training_seconds(self) -> float:
         """The expected duration of a retrain from nothing."""
         return max(self.record.full_training_seconds, self.paced_training_seconds)
+
+    @property
+    def has_priority(self) -> bool:
+        """Whether the shard is retrained like a promoted one, and acknowledgments wait for its swaps."""
+        return self.is_promoted or self.is_promotion_pending
 
     @property
     def is_built(self) -> bool:
@@ -231,7 +247,8 @@ class Shard:
     @property
     def needs_model(self) -> bool:
         record = self.record
-        return self.is_model_lost or record.needs_full_retrain or (record.model is None and record.record_count > 0)
+        is_dropped = record.model is None and record.record_count > 0
+        return self.is_model_lost or record.needs_full_retrain or record.has_failed_training or is_dropped
 
     @property
     def is_expiring(self) -> bool:

@@ -12,13 +12,13 @@ from starlette.responses import Response
 from expunge import api, protocol
 from expunge.catalog import Catalog, EnsembleDefinition, check_ensemble_name
 from expunge.config import TrainingSpecification
-from expunge.errors import EnsembleBusyError, InvalidInputError, NotFoundError, UnavailableError
+from expunge.errors import EnsembleBusyError, InvalidInputError, NotFoundError, PromotionPendingError, UnavailableError
 from expunge.services.gateway.context import GatewayContext
 from expunge.services.gateway.http import Endpoint, create_json_response, decode_body, decode_query, read_body
 from expunge.services.openapi import Contract
 
 MAX_BODY_BYTES = 16 * 1024
-# A promotion or a deletion waits this long for retrains, loads and copies to finish.
+# A promotion or a deletion waits this long for loads and copies. A pending promotion also gets the erasure deadline.
 BUSY_TIMEOUT_SECONDS = 30
 BUSY_RETRY_SECONDS = 0.05
 
@@ -138,9 +138,14 @@ class EnsembleRoutes:
 
     async def _change_catalog(self, request: Request, change: protocol.Request[Catalog]) -> Catalog:
         deadline = time.monotonic() + BUSY_TIMEOUT_SECONDS
+        retrain_deadline = deadline + self._context.settings.config.erasure.deadline_seconds
         while True:
             try:
                 return await self._context.submit_change(request, change)
+            except PromotionPendingError as error:
+                if time.monotonic() >= retrain_deadline:
+                    raise EnsembleBusyError(str(error)) from None
+                deadline = time.monotonic() + BUSY_TIMEOUT_SECONDS
             except EnsembleBusyError:
                 if time.monotonic() >= deadline:
                     raise

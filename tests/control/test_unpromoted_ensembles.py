@@ -1,0 +1,221 @@
+"""An unpromoted ensemble under steady erasures, or with failing training, blocks no other work."""
+
+import contextlib
+import math
+from array import array
+
+import pytest
+from msgspec.structs import replace
+
+from expunge import formats, protocol
+from expunge.catalog import MAX_SHARD_COUNT, get_ensemble_id, get_local_index
+from expunge.errors import ConflictError, EnsembleBusyError
+from tests.control.test_ensembles import (
+    SHARD_COUNT,
+    create_copy_result,
+    create_ensemble,
+    erase_user,
+    finish_jobs,
+    ingest_into_all_ensembles,
+)
+from tests.support.control import ControlDriver
+
+
+def create_driver(**options):
+    """The cluster has the built, unpromoted ensemble `second`."""
+    driver = ControlDriver(**options)
+    create_ensemble(driver)
+    for _ in range(100):
+        finish_jobs(driver)
+    assert driver.machine.shards.catalog.get_ensemble("second").is_ready
+    return driver
+
+
+@pytest.fixture
+def driver():
+    return create_driver()
+
+
+def drop_all_voters(driver):
+    for local_index in range(SHARD_COUNT):
+        erase_user(driver, 0, local_index)
+
+
+def get_promoted_name(driver):
+    return driver.machine.shards.catalog.get_ensemble(None).name
+
+
+def run_erasure_stream(driver, duration_seconds, run_step=lambda: None):
+    """Send eight erasures a second. A train job takes 4 s."""
+    for _ in range(duration_seconds * 8):
+        sequence = driver.machine.header.ledger_head.sequence
+        erase_user(driver, sequence % 8, sequence % SHARD_COUNT)
+        for shard in list(driver.machine.trainers.open_shards.values()):
+            attempt = shard.attempt
+            if attempt and not attempt.result and (attempt.job.kind != "train" or driver.now >= attempt.start_time + 4):
+                create_result = create_copy_result if attempt.job.kind == "copy" else driver.create_result
+                driver.run_iteration(create_result(attempt.job))
+        run_step()
+        driver.advance_time(1 / 8)
+
+
+@pytest.mark.parametrize("slot_count", [2, 6, 16])
+def test_promotion_succeeds_under_a_steady_stream_of_erasures(slot_count):
+    driver = create_driver(trainer_count=slot_count, training_seconds=4)
+
+    def request_promotion():
+        with contextlib.suppress(EnsembleBusyError):
+            driver.run_iteration(protocol.PromoteEnsemble("second"))
+
+    run_erasure_stream(driver, 6)
+    assert not any(shard.is_voting for shard in driver.machine.shards.by_ensemble[1])
+    uniform_wave_seconds = 4 * math.ceil(8 / slot_count)
+    run_erasure_stream(driver, uniform_wave_seconds + 4, request_promotion)
+    assert get_promoted_name(driver) == "second"
+
+
+@pytest.mark.parametrize("is_repeated", [True, False])
+def test_pending_promotion_delays_an_acknowledgment_until_the_deadline_or_its_own_expiry(driver, is_repeated):
+    def request_promotion():
+        with pytest.raises(EnsembleBusyError, match="only 0 of the 4 shards"):
+            driver.run_iteration(protocol.PromoteEnsemble("second"))
+
+    drop_all_voters(driver)
+    for _ in range(4):
+        request_promotion()
+        driver.advance_time(10)
+    running_index = next(job.snapshot.shard_index for job in driver.list_jobs() if job.snapshot.shard_index > 8)
+    erasure_id = erase_user(driver, 5, get_local_index(running_index))
+    driver.advance_time(1)
+    assert driver.get_state(erasure_id) == "queued"
+    for _ in range(85 if is_repeated else 2):
+        if is_repeated:
+            with contextlib.suppress(ConflictError):
+                driver.run_iteration(protocol.PromoteEnsemble("second"))
+        driver.advance_time(10)
+    assert driver.get_state(erasure_id) == "acknowledged"
+
+
+@pytest.mark.parametrize("slot_count", [6, 16])
+def test_build_copies_its_records_under_a_steady_stream_of_erasures(slot_count):
+    driver = ControlDriver(trainer_count=slot_count, training_seconds=4)
+    run_erasure_stream(driver, 2)
+    create_ensemble(driver)
+    for _ in range(12):
+        if driver.machine.shards.pending_copy_counts[1]:
+            run_erasure_stream(driver, 5)
+    assert driver.machine.shards.pending_copy_counts[1] == 0
+
+
+def fail_candidate_training(driver, duration_seconds):
+    """Every other job succeeds. Return the snapshots of the candidate's rewrite jobs."""
+    snapshots = []
+    for _ in range(duration_seconds * 2):
+        for job in driver.list_jobs():
+            is_candidate = get_ensemble_id(job.snapshot.shard_index) == 1
+            if job.kind == "copy":
+                driver.run_iteration(create_copy_result(job))
+            elif is_candidate and job.kind == "train":
+                driver.run_iteration(protocol.FailJob(job.attempt_id, "ValueError in train_slice"))
+            else:
+                snapshots += [job.snapshot] * is_candidate
+                driver.run_iteration(driver.create_result(job))
+        driver.advance_time(0.5)
+    return snapshots
+
+
+@pytest.mark.parametrize("is_built", [True, False])
+def test_candidate_whose_training_fails_delays_no_purge(is_built):
+    driver = create_driver() if is_built else ControlDriver()
+    create_ensemble(driver)
+    fail_candidate_training(driver, 5)
+    erasure_id = erase_user(driver, 5, 2)
+    snapshots = fail_candidate_training(driver, 15)
+    driver.sweep_nodes()
+    assert driver.get_state(erasure_id) == "purged"
+    assert any(snapshot.ignores_checkpoints and snapshot.erasure_sequence == 1 for snapshot in snapshots)
+    assert MAX_SHARD_COUNT + 2 in driver.list_dropped_shards()
+
+
+def test_candidate_whose_training_fails_cannot_be_promoted_until_it_trains_again(driver):
+    ingest_into_all_ensembles(driver)
+    fail_candidate_training(driver, 4)
+    with pytest.raises(EnsembleBusyError, match="ValueError in train_slice"):
+        driver.run_iteration(protocol.PromoteEnsemble("second"))
+    fail_candidate_training(driver, 15)
+    driver.replace_leader()
+    with pytest.raises(ConflictError, match="training of ensemble second fails"):
+        driver.run_iteration(protocol.PromoteEnsemble("second"))
+    for _ in range(30):
+        finish_jobs(driver)
+    driver.run_iteration(protocol.PromoteEnsemble("second"))
+    assert get_promoted_name(driver) == "second"
+
+
+def test_failing_training_ends_an_audit_with_an_error(driver):
+    erase_user(driver, 5, 2)
+    (ticket,) = driver.run_iteration(protocol.RequestAudit(MAX_SHARD_COUNT + 2))
+    fail_candidate_training(driver, 15)
+    with pytest.raises(ConflictError, match="ValueError in train_slice"):
+        driver.run_iteration(protocol.PollAudit(MAX_SHARD_COUNT + 2, ticket))
+
+
+def promote_after_erasure_during_build(driver):
+    """Return the id of an erasure that `default` has yet to retrain, and that the promoted `second` cannot count."""
+    create_ensemble(driver)
+    while driver.machine.shards.pending_copy_counts[1]:
+        finish_jobs(driver, ensemble_ids=())
+    erasure_id = erase_user(driver, founding_index=5, local_index=2)
+    for _ in range(100):
+        finish_jobs(driver, ensemble_ids=[1])
+    driver.run_iteration(protocol.PromoteEnsemble("second"))
+    assert get_promoted_name(driver) == "second"
+    assert driver.machine.shards.find_shard(5).untrained
+    return erasure_id
+
+
+def request_deletion(driver):
+    with contextlib.suppress(EnsembleBusyError):
+        driver.run_iteration(protocol.DeleteEnsemble(0))
+
+
+def test_deletion_waits_for_the_counts_of_an_erasure_that_arrived_during_the_build():
+    driver = ControlDriver()
+    erasure_id = promote_after_erasure_during_build(driver)
+    driver.replace_leader()
+    with pytest.raises(EnsembleBusyError, match="ensemble default is still retraining 1 of its shards"):
+        driver.run_iteration(protocol.DeleteEnsemble(0))
+    driver.advance_time(5)
+    (job,) = (job for job in driver.list_jobs() if job.snapshot.shard_index == 5)
+    shard_result = formats.ShardResult(erasure_id, 5, 3, array("I", [3]).tobytes(), 0)
+    driver.run_iteration(replace(driver.create_result(job), results=[shard_result]))
+    erase_user(driver, founding_index=5, local_index=2)  # `second` counts this one, so it delays no deletion.
+    driver.run_iteration(protocol.DeleteEnsemble(0))
+    driver.advance_time(5)
+    status = driver.machine.erasures.get_details(erasure_id).status
+    assert (status.get_state(), status.matched_records, status.has_partial_counts) == ("retrained", 3, False)
+
+
+@pytest.mark.parametrize("slot_count", [6, 16])
+def test_deletion_succeeds_under_a_steady_stream_of_erasures(slot_count):
+    driver = ControlDriver(trainer_count=slot_count, training_seconds=4)
+    erasure_id = promote_after_erasure_during_build(driver)
+    # The retrain must start again and compete with the stream. One failed job does not permit the deletion.
+    (job,) = (job for job in driver.list_jobs() if job.snapshot.shard_index == 5)
+    driver.run_iteration(protocol.FailJob(job.attempt_id, "the store is unavailable"))
+    run_erasure_stream(driver, 4, lambda: request_deletion(driver))
+    assert driver.machine.shards.catalog.find_ensemble(0) is not None
+    run_erasure_stream(driver, 6, lambda: request_deletion(driver))
+    assert driver.machine.shards.catalog.find_ensemble(0) is None
+    assert not driver.machine.erasures.get_details(erasure_id).status.has_partial_counts
+
+
+def test_ensemble_whose_jobs_fail_is_deleted_without_its_counts():
+    driver = ControlDriver()
+    erasure_id = promote_after_erasure_during_build(driver)
+    for _ in range(30):
+        for job in driver.list_jobs():
+            driver.run_iteration(protocol.FailJob(job.attempt_id, "ValueError in train_slice"))
+        driver.advance_time(0.5)
+    driver.run_iteration(protocol.DeleteEnsemble(0))
+    assert driver.machine.erasures.get_details(erasure_id).status.has_partial_counts
