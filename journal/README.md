@@ -164,7 +164,13 @@ iteration, individual erasure and ingest job.
 - [A backup soon after a restore lacks acknowledged records](bug-backup-during-copy-jobs.md)
 - [A backup identifies purged users without the secrets](bug-backup-identifies-purged-users.md)
 - [A restore needs the plug-in of a deleted ensemble](bug-backup-restore-needs-deleted-plug-in.md)
+- [The cluster was `healthy` although its storage failed](bug-disks-failing-storage-reported-healthy.md)
 - [One failed S3 listing counted as an empty bucket](bug-disks-listing-error-with-status-200.md)
+- [`missing_copy_count` was 0 before the repair](bug-disks-missing-copies-counted-as-zero.md)
+- [One disk confirmed a write twice](bug-disks-one-disk-confirmed-twice.md)
+- [A replacement that shared a name or an address misled `quorum add`](bug-disks-replacement-shares-name-or-address.md)
+- [A restore forgot the old disk of a node with a new address](bug-disks-restore-forgot-moved-node.md)
+- [A node that had started with two entries in `nodes` refused a third](bug-disks-two-listed-nodes-cannot-grow.md)
 - [Erasures were `purged` while an unmounted disk held the text](bug-disks-unmounted-disk-counted-as-destroyed.md)
 - [`audit --ensemble` passes a build that has no model](bug-ensembles-audit-passes-empty-build.md)
 - [`ensemble create` builds another model without a word](bug-ensembles-create-builds-another-model.md)

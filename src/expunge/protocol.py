@@ -360,6 +360,12 @@ class PollSweep(Request[SweepView], frozen=True):
     # Durable objects that this store should hold and does not, and those of which no store has a valid copy.
     missing_copy_count: int = 0
     lost_keys: tuple[str, ...] = ()
+    # The nodes among which the store divided the copies for that count. Empty before its first count, and None with s3.
+    counted_node_names: frozenset[str] | None = None
+    # The members whose stores do not answer this one's heartbeats.
+    unreachable_nodes: tuple[NodeConfig, ...] = ()
+    # With s3, the last failure of a request, until a later check of the bucket has succeeded.
+    bucket_error: str = ""
     free_bytes: int = 0
     # The store refuses batches.
     is_disk_full: bool = False

@@ -3,16 +3,22 @@
 import json
 import socket
 from collections import Counter
-from contextlib import ExitStack
+from contextlib import ExitStack, nullcontext
 from pathlib import Path
 
 import pytest
 
 from expunge.cluster.credentials import generate_secrets, read_secrets, write_secrets
-from expunge.cluster.deployment import resolve_local_deployment, resolve_node_deployment, store_deployment
+from expunge.cluster.deployment import (
+    resolve_local_deployment,
+    resolve_node_deployment,
+    store_deployment,
+    write_quorum_file,
+)
 from expunge.cluster.files import lock_data_directory
 from expunge.cluster.ports import reserve_ports
 from expunge.cluster.validation import check_machine
+from expunge.config import Quorum
 from expunge.errors import InvalidInputError
 
 NODES = 'nodes = [{name = "a", host = "127.0.0.1"}, {name = "b", host = "127.0.0.2"}]\nsecrets_file = "secrets.json"\n'
@@ -202,3 +208,22 @@ def test_secrets_are_written_to_a_bare_file_name(tmp_path, monkeypatch):
     write_secrets(Path("secrets.json"), secrets)
     assert read_secrets(tmp_path / "secrets.json") == secrets
     assert [(path.name, path.stat().st_mode & 0o777) for path in tmp_path.iterdir()] == [("secrets.json", 0o600)]
+
+
+@pytest.mark.parametrize(
+    ("member_names", "generation", "can_grow"), [("ab", 1, False), ("ab", 4, True), ("abd", 7, True)]
+)
+def test_two_listed_nodes_can_grow_unless_they_founded_the_cluster(
+    tmp_path, write_config, member_names, generation, can_grow
+):
+    def resolve_deployment(names):
+        nodes = ", ".join(f'{{name = "{name}", host = "127.0.0.{ord(name)}"}}' for name in names)
+        config_path = write_config(f'[cluster]\nmetadata = "etcd"\nnodes = [{nodes}]\nsecrets_file = "secrets.json"')
+        return resolve_node_deployment(tmp_path / "data", config_path, "a")
+
+    write_secrets(tmp_path / "secrets.json", generate_secrets())
+    quorum = Quorum(generation, resolve_deployment(member_names).config.cluster.nodes)
+    store_deployment(deployment := resolve_deployment("ab"), "model-1")
+    write_quorum_file(deployment, quorum)
+    with nullcontext() if can_grow else pytest.raises(InvalidInputError, match="fewer than 3 nodes"):
+        assert len(resolve_deployment("abd").config.cluster.nodes) == 3

@@ -4,6 +4,7 @@ import pytest
 
 from expunge import protocol
 from expunge.api import QuorumStatus
+from expunge.config import NodeConfig
 from expunge.control.health import CONTACT_TIMEOUT_SECONDS, format_index_ranges
 from expunge.control.status import DEADLINE_MISS_NOTICE_SECONDS, DEADLINE_MISS_PROBLEM_SECONDS, create_status
 from tests.support.control import NODES, ControlDriver
@@ -35,6 +36,7 @@ def get_verdict(driver):
         ({"nodes": NODES[:2]}, ("degraded", ["store_down"])),
         ({"missing_copy_count": 1}, ("degraded", ["copies_missing"])),
         ({"lost_keys": ("shard-0/1-segment",)}, ("degraded", ["objects_lost"])),
+        ({"bucket_error": "S3 AccessDenied"}, ("degraded", ["bucket_failing"])),
         ({"has_unread_data": True}, ("degraded", ["unread_data"])),
         ({"is_disk_full": True, "has_predictor": False}, ("down", ["no_predictors", "disk_full"])),
     ],
@@ -116,3 +118,40 @@ def test_verdict_follows_the_voters_that_the_deadline_leaves(dropped_count, expe
 def test_list_of_shards_is_truncated():
     assert format_index_ranges([0, 1, 2, 7]) == "0-2, 7"
     assert format_index_ranges(range(0, 4096, 2)).endswith("16, 18 and 2,038 more")
+
+
+def test_quorum_of_two_stays_degraded_after_the_removal_of_the_lost_node():
+    driver = ControlDriver()
+    send_reports(driver)
+    send_reports(driver, nodes=NODES[:2])
+    driver.run_iteration(protocol.RemoveNode(NODES[2].name))
+    status = create_status(driver.machine, "node-0", 0, quorum=QuorumStatus(["node-0", "node-1"]))
+    assert "quorum_too_small" in [problem.code for problem in status.problems]
+
+
+@pytest.mark.parametrize(("reporter_count", "expected_codes"), [(1, []), (2, ["store_down"])])
+def test_store_that_polls_is_down_if_most_peers_cannot_call_it(reporter_count, expected_codes):
+    driver = ControlDriver()
+    send_reports(driver)
+    for node in NODES[:reporter_count]:
+        driver.run_iteration(protocol.PollSweep(node, node.name, unreachable_nodes=(NODES[2],)))
+    assert get_verdict(driver)[1] == expected_codes
+
+
+def test_missing_copy_count_is_zero_only_once_every_copy_is_counted():
+    driver, nodes = ControlDriver(), [*NODES, NodeConfig("node-3", "fourth-host")]
+
+    def report_counts(senders, counted_nodes):
+        driver.advance_time(CONTACT_TIMEOUT_SECONDS + 0.5)
+        names = frozenset(node.name for node in counted_nodes)
+        driver.run_iteration(*(protocol.PollSweep(node, node.name, counted_node_names=names) for node in senders))
+        return [node.missing_copy_count for node in create_status(driver.machine, "node-0", 0).nodes]
+
+    assert report_counts(nodes, []) == [1, 1, 1, 1]
+    assert report_counts(nodes, nodes) == [0, 0, 0, 0]
+    assert report_counts(NODES, nodes) == [0, 0, 0, 1]
+    assert report_counts(NODES, NODES) == [0, 0, 0, 0]
+    assert report_counts(NODES[:2], NODES[:2]) == [0, 0, 1, 1]
+    driver.run_iteration(protocol.RemoveNode("node-3"))
+    assert report_counts(NODES, nodes) == [1, 1, 1]
+    assert report_counts(NODES, NODES) == [0, 0, 0]

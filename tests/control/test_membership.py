@@ -11,7 +11,7 @@ from expunge.control.membership import (
 from expunge.control.polls import answer_poll
 from expunge.control.status import create_status
 from expunge.control.write_batch import WriteBatch
-from expunge.errors import ForbiddenError
+from expunge.errors import ForbiddenError, UnavailableError
 from tests.support.control import NODES, ControlDriver
 
 NODE = NODES[2]
@@ -54,6 +54,7 @@ def sweep_all_nodes(driver, poll):
     ],
 )
 def test_purge_waits_only_for_a_directory_that_was_left_behind(driver, changes, expected_state):
+    driver.advance_time(DRAINING_TIMEOUT_SECONDS + 1)
     driver.run_iteration(poll := replace(FIRST_POLL, **changes))
     driver.replace_leader()
     erasure_id = erase_and_rewrite(driver)
@@ -142,3 +143,27 @@ def test_node_without_a_store_serves_predictions_and_delays_no_purge(driver):
     membership = driver.machine.membership
     assert [item.poll.node_name for item in driver.machine.predictors.list_serving()] == ["worker"]
     assert [member.record.node for member in membership.list_required_sweepers()] == list(NODES)
+
+
+def test_second_store_with_a_name_joins_only_once_the_first_has_stopped(driver):
+    poll = replace(MOVED_POLL, node=replace(NODE, host="new-machine"))
+    for _ in range(2):
+        driver.replace_leader()
+        with pytest.raises(UnavailableError, match="new-machine"):
+            driver.run_iteration(poll)
+        driver.run_iteration(FIRST_POLL)
+    codes = [problem.code for problem in create_status(driver.machine, "node-0", 0).problems]
+    assert "duplicate_node" in codes and "unswept_directory" not in codes
+    driver.advance_time(DRAINING_TIMEOUT_SECONDS + 1)
+    driver.run_iteration(poll)
+    assert poll.node in driver.machine.membership.list_storage_nodes()
+
+
+@pytest.mark.parametrize(("disk_id", "expected_count"), [("first-disk", 0), ("second-disk", 1)])
+def test_restore_remembers_the_disk_of_a_node_that_has_a_new_address(driver, disk_id, expected_count):
+    node = replace(NODE, host="new-machine")
+    save_restored_members(write_batch := WriteBatch(), [*NODES[:2], node], driver.stored)
+    driver.stored = write_batch.take_changes().state
+    driver.replace_leader()
+    driver.run_iteration(replace(FIRST_POLL, node=node, disk_id=disk_id))
+    assert len(driver.machine.membership.previous_directories) == expected_count

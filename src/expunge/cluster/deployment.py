@@ -420,14 +420,17 @@ def _check_deployment(deployment: Deployment, stored: StoredCluster | None) -> D
 def _check_node_changes(deployment: Deployment, stored_nodes: tuple[NodeConfig, ...]) -> None:
     nodes, directory = deployment.config.cluster.nodes, deployment.data_directory
     stored_names, names = [node.name for node in stored_nodes], [node.name for node in nodes]
-    if len(stored_nodes) < MIN_QUORUM_SIZE and names != stored_names:
+    quorum = deployment.read_quorum()
+    # `nodes` may also be short while a lost member of a larger cluster is being replaced.
+    was_larger = len(quorum.members) + (quorum.generation > FIRST_QUORUM_GENERATION) >= MIN_QUORUM_SIZE
+    if not (quorum.is_founded() and was_larger) and len(stored_nodes) < MIN_QUORUM_SIZE and names != stored_names:
         raise InvalidInputError(
             f"the cluster in {directory} has fewer than {MIN_QUORUM_SIZE} nodes, and cannot change them from"
             f" {stored_names} to {names}"
         )
     local_nodes = {node for node in nodes if deployment.node_name in (None, node.name)}
     has_moved = any(node.name in stored_names and node not in stored_nodes for node in local_nodes)
-    members = deployment.read_quorum().members
+    members = quorum.members
     # A node that keeps its address may only have missed the changes, and learns them from its peers.
     if has_moved and len(set(members) & set(nodes)) < compute_majority_size(len(members)):
         addresses = [f"{node.name} at {node.host}:{node.base_port}" for node in members]

@@ -32,7 +32,7 @@ async def serve_supervisor_port(
     async def exchange_quorum(request: ExchangeQuorum) -> SupervisorReport:
         await keeper.adopt_quorum(request.quorum)
         etcd = find_etcd(node)
-        return SupervisorReport(keeper.quorum, etcd.wait_reason if etcd else None)
+        return SupervisorReport(node.name, keeper.quorum, etcd.wait_reason if etcd else None)
 
     async def get_storage_report(request: GetStorageReport) -> StorageReport:
         if deployment.node_name is None:

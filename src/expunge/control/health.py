@@ -39,6 +39,8 @@ PROBLEM_SEVERITIES: dict[str, Severity] = {
     "unread_data": "degraded",
     "copies_missing": "degraded",
     "unswept_directory": "degraded",
+    "duplicate_node": "degraded",
+    "bucket_failing": "degraded",
     "disk_full": "degraded",
     "deadline_missed": "degraded",
     "purge_stalled": "degraded",
@@ -77,13 +79,15 @@ def compute_health(problems: Iterable[Problem]) -> Health:
     return "down" if "down" in severities else "degraded" if "degraded" in severities else "healthy"
 
 
-def add_verdict(status: ClusterStatus, leader_problems: Iterable[Problem] = ()) -> ClusterStatus:
+def add_verdict(
+    status: ClusterStatus, leader_problems: Iterable[Problem] = (), removed_node_count: int = 0
+) -> ClusterStatus:
     """Return `status` with its `health` and `problems`, the most severe first.
 
     The leader calls this. So does the reader of a status from a release that computed no verdict.
     """
     problems = [
-        *_list_process_problems(status),
+        *_list_process_problems(status, removed_node_count),
         *_list_zone_problems(status),
         *_list_storage_problems(status),
         *_list_erasure_problems(status),
@@ -112,13 +116,13 @@ def format_index_ranges(indexes: Sequence[int]) -> str:
     return f"{text} and {omitted_count:,} more" if omitted_count else text
 
 
-def _list_process_problems(status: ClusterStatus) -> Iterator[Problem]:
+def _list_process_problems(status: ClusterStatus, removed_node_count: int) -> Iterator[Problem]:
     nodes = status.nodes
     if names := [node.name for node in nodes if not node.is_store_up]:
         yield create_problem("store_down", f"No answer from the store on {', '.join(names)}. Purges wait for it.")
     if status.unreachable_services:
         yield create_problem("quorum_member_down", f"No answer from: {', '.join(status.unreachable_services)}.")
-    if (quorum := status.quorum) and len(quorum.members) < MIN_MEMBER_COUNT <= len(nodes):
+    if (quorum := status.quorum) and len(quorum.members) < MIN_MEMBER_COUNT <= len(nodes) + removed_node_count:
         yield create_problem("quorum_too_small", "The quorum tolerates no failure. Run `expunge quorum add NAME`.")
     if quorum and quorum.change:
         reason = f", and waits: {quorum.wait_reason}" if quorum.wait_reason else ""
@@ -160,7 +164,9 @@ def _list_zone_problems(status: ClusterStatus) -> Iterator[Problem]:
 def _list_storage_problems(status: ClusterStatus) -> Iterator[Problem]:
     if names := [node.name for node in status.nodes if node.is_disk_full]:
         yield create_problem("disk_full", f"No disk space for new records on {', '.join(names)}.")
-    if counts := _format_node_counts((node.name, node.missing_copy_count) for node in status.nodes):
+    # `store_down` and `new_leader` cover the other nodes.
+    reporting_nodes = [node for node in status.nodes if node.is_store_up and node.has_reported]
+    if counts := _format_node_counts((node.name, node.missing_copy_count) for node in reporting_nodes):
         yield create_problem("copies_missing", f"Object copies are missing: {counts}.")
 
 

@@ -22,7 +22,7 @@ from msgspec.structs import replace
 
 from expunge.config import ClusterConfig, NodeConfig
 from expunge.control.write_batch import WriteBatch, load_values
-from expunge.errors import ForbiddenError, InvalidInputError, NotFoundError, StateChangedError
+from expunge.errors import ForbiddenError, InvalidInputError, NotFoundError, StateChangedError, UnavailableError
 from expunge.protocol import PollSweep
 
 # The operator has declared a draining store's disk destroyed, so purges wait for it only while it polls.
@@ -53,6 +53,9 @@ class Member:
     sent_round: int = 0
     swept_round: int = 0
     report: PollSweep | None = None
+    # The last store that was refused because it has this member's name at another address.
+    duplicate_node: NodeConfig | None = None
+    duplicate_contact_time: float = -math.inf
 
 
 def load_members(stored: Mapping[str, bytes]) -> list[MemberRecord]:
@@ -69,14 +72,17 @@ def load_previous_directories(stored: Mapping[str, bytes]) -> dict[str, MemberRe
 def save_restored_members(write_batch: WriteBatch, nodes: Iterable[NodeConfig], stored: Mapping[str, bytes]) -> None:
     """Make `nodes` and the members of the old state `stored` the members of a restored cluster."""
     old_records = {record.node: record for record in load_members(stored)}
-    nodes = {node.name: node for node in (*old_records, *nodes)}.values()
+    nodes = list(nodes)
+    # Without any old address, this is a copy of the cluster, which is not responsible for the original's directories.
+    is_copy = old_records.keys().isdisjoint(nodes)
+    nodes = list({node.name: node for node in (*old_records, *nodes)}.values())
     records = [old_records.get(node, MemberRecord(node)) for node in nodes]
     for record in records:
         write_batch.save(_MEMBER_PREFIX + record.node.name, record)
-    # A node with another address belongs to a copy of the cluster, which is not responsible for these directories.
-    unchanged_names = {record.node.name for record in records if record.node in old_records}
-    for directory_id, record in load_previous_directories(stored).items():
-        if record.node.name in unchanged_names:
+    moved_records = [record for node, record in old_records.items() if node not in nodes and record.disk_id]
+    previous_directories = {record.get_directory_id(): record for record in moved_records}
+    for directory_id, record in (previous_directories | load_previous_directories(stored)).items():
+        if not is_copy:
             write_batch.save(_PREVIOUS_DIRECTORY_PREFIX + directory_id, record)
 
 
@@ -124,6 +130,16 @@ class Membership:
             return self.draining_stores.get(request.disk_id)
         return self.members.get(request.node.name)
 
+    def count_removed_nodes(self) -> int:
+        return len(self._removed_disk_ids)
+
+    def describe_name_conflict(self, name: str, now: float) -> str | None:
+        member = self.members.get(name)
+        if not member or not member.duplicate_node or now - member.duplicate_contact_time > DRAINING_TIMEOUT_SECONDS:
+            return None
+        old, new = (f"{node.host}:{node.base_port}" for node in (member.record.node, member.duplicate_node))
+        return f"{name} is a member at {old}, and also runs at {new}, where it joins once the first has stopped"
+
     # Events
 
     def record_poll(self, request: PollSweep, now: float) -> Member:
@@ -137,6 +153,8 @@ class Membership:
             member = member or self._start_draining(Member(record))
         else:
             # The equality of nodes ignores their zones.
+            if member is not None and member.record.node != record.node:
+                self._check_member_has_stopped(member, record, now)
             if member is None or member.record != record or member.record.node.zone != record.node.zone:
                 if member is not None and _has_left_directory(member.record, record):
                     self.previous_directories[member.record.get_directory_id()] = member.record
@@ -177,6 +195,13 @@ class Membership:
         for disk_id, member in list(self.draining_stores.items()):
             if self._has_timed_out(member, now):
                 self._finish_draining(disk_id)
+
+    def _check_member_has_stopped(self, member: Member, sender: MemberRecord, now: float) -> None:
+        """Two running stores with one name would otherwise replace each other at every poll."""
+        has_moved = sender.disk_id == member.record.disk_id and member.report is None
+        if member.record.disk_id and not has_moved and not self._has_timed_out(member, now):
+            member.duplicate_node, member.duplicate_contact_time = sender.node, now
+            raise UnavailableError(self.describe_name_conflict(sender.node.name, now))
 
     def _is_directory_deleted(self, previous: MemberRecord, request: PollSweep) -> bool:
         """An absent directory may be unmounted, unless its disk has moved to the sender, or the sender has seen it."""

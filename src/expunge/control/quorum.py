@@ -125,6 +125,11 @@ def _check_node_answers(node: NodeConfig, reachable_nodes: Collection[NodeConfig
 def _prepare_addition(quorum: Quorum, node: NodeConfig, reachable_nodes: Collection[NodeConfig]) -> Quorum:
     if len(quorum.members) >= MAX_MEMBER_COUNT:
         raise InvalidInputError(f"the quorum has {MAX_MEMBER_COUNT} members, which is the limit: remove one first")
+    for member in quorum.members:
+        if (member.host, member.base_port) == (node.host, node.base_port):
+            raise InvalidInputError(
+                f"{node.name} has the address of {member.name}: run `expunge quorum remove {member.name}` first"
+            )
     _check_node_answers(node, reachable_nodes)
     return Quorum(quorum.generation + 1, quorum.members, QuorumChange("add", node))
 

@@ -23,6 +23,7 @@ from expunge.control.health import CONTACT_TIMEOUT_SECONDS, add_verdict, create_
 from expunge.control.machine import ControlMachine
 from expunge.control.membership import MemberRecord
 from expunge.control.recovery_report import describe_findings
+from expunge.control.replicas import REPLICA_COUNT
 from expunge.control.retrain_estimate import (
     compute_desired_slot_count,
     estimate_recovery_seconds,
@@ -87,7 +88,8 @@ def create_status(
         retention=machine.retention.create_status(machine.unix_time),
         **_get_ensemble_fields(machine, catalog.get_ensemble(None)),
     )
-    status = add_verdict(status, [*_list_leader_problems(machine), *driver_problems])
+    leader_problems = [*_list_leader_problems(machine), *driver_problems]
+    status = add_verdict(status, leader_problems, machine.membership.count_removed_nodes())
     status.warnings.extend(problem.message for problem in status.problems if problem.code in WARNING_PROBLEM_CODES)
     return status if ensemble.id == catalog.promoted_id else replace(status, **_get_ensemble_fields(machine, ensemble))
 
@@ -180,6 +182,13 @@ def _list_leader_problems(machine: ControlMachine) -> Iterator[Problem]:
         yield create_problem("objects_lost", f"{len(lost_keys)} object(s) have no valid copy, such as {lost_keys[0]}.")
     if errors := [f"On {report.node.name}, {report.model_error}." for report in reports if report.model_error]:
         yield create_problem("model_nonconforming", errors[0])
+    if errors := [f"{report.node.name}: {report.bucket_error}" for report in reports if report.bucket_error]:
+        yield create_problem(
+            "bucket_failing", f"Ingest, retraining and purges need the bucket, which fails on {errors[0]}"
+        )
+    for name in machine.membership.members:
+        if conflict := machine.membership.describe_name_conflict(name, machine.now):
+            yield create_problem("duplicate_node", f"{conflict}.")
     if messages := list(_describe_kept_records(reports)):
         yield create_problem("unread_data", " ".join(messages))
     archive_lag_seconds = machine.archive.get_lag_seconds(machine.now)
@@ -263,12 +272,41 @@ def _list_workers(machine: ControlMachine) -> list[WorkerStatus]:
     return [WorkerStatus(name, trainer_counts[name], busy_counts[name], predictor_counts[name]) for name in names]
 
 
+def _find_live_store_names(machine: ControlMachine) -> set[str]:
+    """A live store polls the leader, and is not unreachable for most of the other stores that do."""
+    # A store's timeout starts no earlier than this leader's term.
+    members = [
+        member
+        for member in machine.membership.members.values()
+        if machine.now - max(member.contact_time, machine.start_time) < CONTACT_TIMEOUT_SECONDS
+    ]
+    failure_counts = Counter(node for member in members if member.report for node in member.report.unreachable_nodes)
+    return {member.record.node.name for member in members if 2 * failure_counts[member.record.node] < len(members)}
+
+
+def _find_uncounted_names(machine: ControlMachine, live_names: set[str]) -> set[str]:
+    """Return the members whose copies are not known to exist, on them or on the nodes that substitute for them."""
+    if machine.config.cluster.s3:
+        return set()
+    members = machine.membership.members
+    down_names = members.keys() - live_names
+    uncounted_names = set() if len(live_names) >= REPLICA_COUNT else set(down_names)
+    for name in live_names:
+        counted_names = report.counted_node_names if (report := members[name].report) else frozenset[str]()
+        if counted_names and counted_names <= members.keys():
+            uncounted_names |= down_names & counted_names
+        elif counted_names is not None:
+            uncounted_names |= down_names | {name}
+    return uncounted_names
+
+
 def _list_nodes(machine: ControlMachine) -> list[NodeStatus]:
     trainer_counts, predictor_counts = _count_processes(machine)
+    live_names = _find_live_store_names(machine)
+    uncounted_names = _find_uncounted_names(machine, live_names)
     nodes = []
     for name, member in sorted(machine.membership.members.items()):
-        # A store's timeout starts no earlier than this leader's term.
-        is_store_up = machine.now - max(member.contact_time, machine.start_time) < CONTACT_TIMEOUT_SECONDS
+        is_store_up = name in live_names
         node = NodeStatus(name, is_store_up, trainer_counts[name], predictor_counts[name], 0, 0, has_reported=False)
         node = replace(node, zone=member.record.node.zone, disk_id=member.record.disk_id)
         if report := member.report:
@@ -280,6 +318,8 @@ def _list_nodes(machine: ControlMachine) -> list[NodeStatus]:
                 oldest_unwritten_seconds=report.oldest_unwritten_seconds,
                 has_reported=True,
             )
+        if name in uncounted_names:
+            node = replace(node, missing_copy_count=max(1, node.missing_copy_count))
         if report and is_store_up and machine.now - machine.start_time >= CONTACT_TIMEOUT_SECONDS:
             node = replace(
                 node,

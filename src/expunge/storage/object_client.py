@@ -160,10 +160,13 @@ class ObjectClient(ABC):
                 if data is not None:
                     return data
         except CorruptCopyError:
-            # If this report is lost, the scrub finds the copy later.
-            with contextlib.suppress(UnavailableError):
-                await self._call(self._node, ReportCorruptCopy(object_range.key), 0, _READ_HEDGE_SECONDS)
+            await self._report_corrupt_copy(object_range.key)
         return await self._read_remote_copy(object_range, only_node_name)
+
+    async def _report_corrupt_copy(self, key: str, timeout_seconds: float = _READ_HEDGE_SECONDS) -> None:
+        """If this report is lost, the scrub, a listing or another read finds the copy later."""
+        with contextlib.suppress(UnavailableError):
+            await self._call(self._node, ReportCorruptCopy(key), 0, timeout_seconds)
 
     async def _read_remote_copy(self, object_range: ObjectRange, only_node_name: str) -> memoryview:
         if only_node_name:

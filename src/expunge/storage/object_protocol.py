@@ -23,8 +23,8 @@ class ObjectPatch(Message, frozen=True):
     literals: bytes
 
 
-class WriteObjects(BulkRequest[None], frozen=True):
-    """Store copies of objects of one group, in order. Raises AttemptClosedError or DiskFullError.
+class WriteObjects(BulkRequest[str], frozen=True):
+    """Store objects of one group in order, and return the node's name. Raises AttemptClosedError or DiskFullError.
 
     The copies are durable, except for a write of the class MODEL and for an object whose `reference.node` is set.
     """
@@ -82,7 +82,7 @@ class CacheObject(Request[None], frozen=True):
 
 
 class ReportCorruptCopy(Request[None], frozen=True):
-    """A process of this node read a file that did not match its digest. The store verifies it and repairs it."""
+    """A process of this node found a corrupt file, or no valid object in the bucket. The store verifies that."""
 
     key: str
 
@@ -91,6 +91,8 @@ class ConfirmCopies(Request[list[str]], frozen=True):
     """Verify and fsync this store's copies, and return the keys of the valid ones. Without references, a heartbeat."""
 
     references: list[ObjectReference]
+    # Another node, which has taken over the address, raises UnavailableError.
+    node_name: str
 
 
 # The calls of a restore. A store answers them only while it is restoring, when it sweeps nothing.

@@ -27,6 +27,7 @@ class QuorumFile(msgspec.Struct, frozen=True):
 
 
 class SupervisorReport(Message, frozen=True):
+    node_name: str
     quorum: Quorum
     # Why the node's managed etcd member has not started.
     etcd_wait_reason: str | None = None

@@ -55,13 +55,17 @@ class ReplicatedObjectStore(ObjectClient):
         size = sum(reference.size for reference in references)
         get_request = functools.cache(lambda: create_write_request(objects, io_class))
 
+        async def send_request(node: NodeConfig, request: WriteObjects) -> None:
+            if (node_name := await self._call(node, request, size)) != node.name:
+                raise UnavailableError(f"{node_name} runs at the address of {node.name}")
+
         async def write_copy(node: NodeConfig) -> None:
             if any(patch.base_keys for patch in patches):
                 with contextlib.suppress(NotFoundError):
-                    await self._call(node, WriteObjects(references, io_class, list(patches), memoryview(b"")), size)
+                    await send_request(node, WriteObjects(references, io_class, list(patches), memoryview(b"")))
                     return
             start_time = time.monotonic()
-            await self._call(node, get_request(), size)
+            await send_request(node, get_request())
             if io_class is IoClass.MODEL and time.monotonic() - start_time > hedge_seconds:
                 self._pool.peers.report_degraded(node, "store")  # No disk was involved, so its link is slow.
 

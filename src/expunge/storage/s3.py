@@ -20,6 +20,7 @@ _UPLOAD_HEDGE_SECONDS = 5
 # A second upload competes with the first for bandwidth, so the hedge delay grows with the size at this rate.
 _HEDGE_BYTES_PER_SECOND = 4e6
 _MAX_UPLOADER_COUNT = 2
+_REPORT_TIMEOUT_SECONDS = 0.5
 
 
 class S3ObjectStore(ObjectClient):
@@ -49,9 +50,11 @@ class S3ObjectStore(ObjectClient):
         try:
             data = await self._bucket.read(object_range.key, object_range.offset, object_range.size)
         except NotFoundError:
+            await self._report_corrupt_copy(object_range.key, _REPORT_TIMEOUT_SECONDS)
             raise ObjectLostError(f"{object_range.key} is not in the bucket") from None
         except UnavailableError as error:
             raise ObjectUnavailableError(f"{object_range.key}: {error}") from error
         if not await self._hash_bytes(matches_digest, data, object_range.digest):
+            await self._report_corrupt_copy(object_range.key, _REPORT_TIMEOUT_SECONDS)
             raise ObjectLostError(f"{object_range.key} in the bucket does not match its digest")
         return data

@@ -27,7 +27,7 @@ async def wait_for_holders(cluster: StoreCluster, indexes: list[int]) -> None:
 
 async def wait_for_confirmed_copy(cluster: StoreCluster, index: int, reference: ObjectReference) -> None:
     """A file is visible before its write has finished, and a store ignores reports of damage until then."""
-    node, request = cluster.nodes[index], ConfirmCopies([reference])
+    node, request = cluster.nodes[index], ConfirmCopies([reference], cluster.nodes[index].name)
     async with asyncio.timeout(WAIT_SECONDS):
         while not await cluster.pool.call(node.host, node.get_port("store"), request, WAIT_SECONDS):
             await asyncio.sleep(0.005)

@@ -16,7 +16,7 @@ import msgspec
 from expunge.config import FIRST_QUORUM_GENERATION, NodeConfig, ProcessSettings, Quorum, QuorumChange, Service
 from expunge.control.machine import ControlMachine
 from expunge.control.quorum import advance_change, find_ledger_blocker, is_change_applied, plan_request
-from expunge.errors import ExpungeError, UnavailableError
+from expunge.errors import ExpungeError, InvalidInputError, UnavailableError
 from expunge.protocol import ChangeQuorum, QuorumProgress, Reply, Request
 from expunge.services.controller.prefix_owner import maintain_prefix_owner
 from expunge.storage.ledger_protocol import GetLedgerReport
@@ -61,6 +61,10 @@ class QuorumDriver:
         nodes |= {node.name: node for node in machine.membership.list_storage_nodes()}
         # During a change, a request only waits for it or reverts it, whichever nodes answer.
         reachable_nodes = {} if quorum.change else await self._publish_quorum(quorum, nodes.values())
+        conflict = machine.membership.describe_name_conflict(request.name, machine.now)
+        if conflict and request.action == "add":
+            is_running = nodes.get(request.name) in reachable_nodes
+            raise InvalidInputError(f"{conflict}: stop one of them") if is_running else UnavailableError(conflict)
         next_quorum = plan_request(quorum, request.action, request.name, nodes, reachable_nodes)
         if next_quorum != quorum:
             await self._commit_quorum(stored_data, next_quorum)
@@ -105,7 +109,7 @@ class QuorumDriver:
         if reason := find_ledger_blocker(quorum, {node.name: report for node, report in reports.items()}):
             return reason
         if reason := await self._reconcile_etcd():
-            report = (await self._call_nodes([change.node], "supervisor", ExchangeQuorum(quorum))).get(change.node)
+            report = (await self._call_supervisors([change.node], quorum)).get(change.node)
             return f"{reason}: {report.etcd_wait_reason}" if report and report.etcd_wait_reason else reason
         if is_change_applied(quorum) and not machine.grantors.has_handed_over(quorum.generation, time.monotonic()):
             return "the leases that the old members granted may not have expired"
@@ -146,7 +150,7 @@ class QuorumDriver:
             await etcd_members.remove_etcd_member(self._etcd, member_id)
 
     async def _is_up(self, node: NodeConfig) -> bool:
-        return bool(await self._call_nodes([node], "supervisor", ExchangeQuorum(self._view.get_quorum())))
+        return bool(await self._call_supervisors([node], self._view.get_quorum()))
 
     async def _read_quorum(self) -> tuple[bytes | None, Quorum]:
         """Return the stored value and the current record. After a restore, only the nodes may still have that."""
@@ -164,9 +168,16 @@ class QuorumDriver:
         self._has_work.set()
 
     async def _publish_quorum(self, quorum: Quorum, nodes: Iterable[NodeConfig]) -> dict[NodeConfig, SupervisorReport]:
-        reports = await self._call_nodes({*nodes, *quorum.list_nodes()}, "supervisor", ExchangeQuorum(quorum))
+        reports = await self._call_supervisors({*nodes, *quorum.list_nodes()}, quorum)
         self._published_generation = max(self._published_generation, quorum.generation)
         return reports
+
+    async def _call_supervisors(
+        self, nodes: Iterable[NodeConfig], quorum: Quorum
+    ) -> dict[NodeConfig, SupervisorReport]:
+        """The answer of a node that has taken over another's address does not count for that one."""
+        reports = await self._call_nodes(nodes, "supervisor", ExchangeQuorum(quorum))
+        return {node: report for node, report in reports.items() if report.node_name == node.name}
 
     async def _call_nodes(
         self, nodes: Iterable[NodeConfig], service: Service, request: Request[Reply]

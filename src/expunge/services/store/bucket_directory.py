@@ -9,14 +9,14 @@ import asyncio
 import contextlib
 import time
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 
 from expunge.errors import NotFoundError, UnavailableError
 from expunge.services.readiness import Readiness
 from expunge.services.store.late_uploads import LateUploads
 from expunge.services.store.references import References, get_group
-from expunge.storage.bucket import Bucket
+from expunge.storage.bucket import SAFETY_CHECK_INTERVAL_SECONDS, Bucket
 from expunge.storage.durability import sync_path
 from expunge.storage.object_files import KEY_PATTERN
 from expunge.storage.object_inventory import find_last_attempt_id
@@ -37,6 +37,11 @@ class BucketDirectory:
         self.change_counts: Counter[str] = Counter()
         self.late_uploads = LateUploads(delay_seconds)
         self.last_listed_attempt_id = 0
+        # See `PollSweep.bucket_error`.
+        self.error = ""
+        self._error_time = 0.0
+        # The keys that a listing or a read has not found, for `BucketVerifier`.
+        self.suspect_keys: set[str] = set()
         self._bucket = bucket
         self._references = references
         self._is_swept = is_swept
@@ -73,25 +78,33 @@ class BucketDirectory:
         # No await lies between this check and the registration of the upload, for which a later sweep waits.
         self._references.check_write(request.reference)
         self._add_key(key)
-        upload = asyncio.create_task(self._bucket.write(key, request.data, self._record_unknown_outcome))
+        upload = asyncio.create_task(self._write_object(key, request.data))
         self._uploads[upload] = key
         upload.add_done_callback(self._uploads.pop)
-        try:
-            await asyncio.shield(upload)
-        except NotFoundError as error:
-            raise UnavailableError(f"the bucket does not exist: {error}") from error
+        await asyncio.shield(upload)
+
+    async def _write_object(self, key: str, data: memoryview) -> None:
+        with self._record_errors():
+            await self._bucket.write(key, data, self._record_unknown_outcome)
 
     async def update_listing(self) -> None:
-        """List the bucket if that is due. After UnavailableError or NotFoundError, no sweep is complete."""
+        """List the bucket if that is due. After UnavailableError, no sweep is complete."""
         view = self._references.view
         node_names = {node.name for node in view.nodes}
         # Nothing is uploaded before a cluster's first attempt. A removed node may have died during a PUT.
         if (self._may_follow_crash and view.last_attempt_id > 0) or self._listed_node_names - node_names:
             self._record_unknown_outcome()
         self._may_follow_crash = False
+        if self.error and time.monotonic() >= self._error_time + SAFETY_CHECK_INTERVAL_SECONDS:
+            with self._record_errors():
+                await self._bucket.delete([])  # Checks the owner, a write and a deletion.
+            self.error = ""
         start_time = time.monotonic()
         if node_names != self._listed_node_names or self.late_uploads.is_listing_due(start_time):
-            keys = list(filter(KEY_PATTERN.fullmatch, await self._bucket.list_keys()))
+            with self._record_errors():
+                keys = list(filter(KEY_PATTERN.fullmatch, await self._bucket.list_keys()))
+            references = (item for group in self._references.groups.values() for item in group.by_key.values())
+            self.suspect_keys |= {item.key for item in references if not item.node}.difference(keys)
             for key in keys:
                 self._add_key(key)
             self.last_listed_attempt_id = find_last_attempt_id(keys)
@@ -104,13 +117,21 @@ class BucketDirectory:
 
     async def delete(self, group: str, keys: Iterable[str]) -> None:
         keys = list(keys)
-        try:
+        with self._record_errors():
             await self._bucket.delete(keys)
-        except NotFoundError as error:
-            raise UnavailableError(f"the bucket does not exist: {error}") from error
         for key in keys:
             del self.sizes[group][key]
         self.change_counts[group] += 1
+
+    @contextlib.contextmanager
+    def _record_errors(self) -> Iterator[None]:
+        try:
+            yield
+        except (UnavailableError, NotFoundError) as error:
+            self.error, self._error_time = str(error), time.monotonic()
+            if isinstance(error, NotFoundError):
+                raise UnavailableError(f"the bucket does not exist: {error}") from error
+            raise
 
     def _record_unknown_outcome(self) -> None:
         self.late_uploads.record_unknown_outcome(time.monotonic())

@@ -10,6 +10,7 @@ P8: a deletion cancels that flush and clears the buffer.
 import asyncio
 import contextlib
 import logging
+import os
 import shutil
 import time
 from collections import Counter, defaultdict
@@ -81,6 +82,22 @@ class ObjectDirectory:
         await self._wait_for_keys(list(self._operations))
         self.disk.close()
         self._buffer_executor.shutdown(wait=False, cancel_futures=True)
+
+    async def verify_index(self) -> None:
+        """Invalidate the copies that another program has deleted, and index the files that it has added."""
+        try:
+            listed_keys = await asyncio.to_thread(self.disk.list_changed_groups)
+        except OSError as error:
+            logger.error("cannot list the objects: %s", error)
+            return
+        for group, keys in listed_keys.items():
+            sizes = self.sizes.get(group, {})
+            # The listing may precede a write or a deletion, so each difference is checked again without an await.
+            for key in keys.symmetric_difference(sizes).difference(self.buffered):
+                if not os.path.exists(get_object_path(self.disk.path, key)):
+                    self.invalidate_copy(key)
+                elif key not in sizes:
+                    self._set_size(key, INVALID_SIZE)
 
     def get_free_bytes(self) -> int:
         return shutil.disk_usage(self.disk.path).free

@@ -57,7 +57,7 @@ class Drainer:
         nodes = {node.name: node for node in self._references.view.nodes}
         for name in get_layout(nodes.values()).select_owners(get_placement_group(reference.key)):
             host, port = nodes[name].host, nodes[name].get_port("store")
-            if await self._pool.call(host, port, ConfirmCopies([reference]), _CALL_TIMEOUT_SECONDS):
+            if await self._pool.call(host, port, ConfirmCopies([reference], name), _CALL_TIMEOUT_SECONDS):
                 continue
             # Members repair only from members, so this store must push its copy, unless that is corrupt.
             if (data := await self._directory.read(get_whole_range(reference), IoClass.REPAIR)) is not None:

@@ -53,6 +53,8 @@ class ObjectDisk:
         self.scheduler = IoScheduler(os.path.join(os.path.dirname(path), _PROBE_FILE_NAME))
         self._file_groups = FileGroups()
         self._created_groups: set[str] = set()
+        # By group, the modification times of its directory at the last two calls of `list_changed_groups`.
+        self._modification_times: dict[str, tuple[int, int | None]] = {}
         # Separate threads, so that cached reads do not wait for an fsync.
         self._cache_executor = ThreadPoolExecutor(THREAD_COUNT, "cached-objects")
 
@@ -79,6 +81,25 @@ class ObjectDisk:
             self._file_groups.delete_files(str(directory), dict.fromkeys(temporary_paths, 0))
             self._add_group(directory.name)
         return sizes
+
+    def list_changed_groups(self) -> dict[str, set[str]]:
+        """Return the keys of the files of each group whose directory has recently changed or vanished. This blocks.
+
+        Each change is listed twice, because a second one in the same clock tick leaves the modification time as it is.
+        """
+        old_times, times = self._modification_times, dict[str, tuple[int, int | None]]()
+        keys: dict[str, set[str]] = {group: set() for group in self._created_groups.copy()}
+        with os.scandir(self.path) as entries:
+            for entry in filter(os.DirEntry.is_dir, entries):
+                group, modification_time = entry.name, entry.stat().st_mtime_ns
+                times[group] = (modification_time, old_times[group][0] if group in old_times else None)
+                if old_times.get(group) == (modification_time, modification_time):
+                    keys.pop(group, None)
+                else:
+                    paths = (f"{group}/{name}" for name in os.listdir(entry.path))
+                    keys[group] = set(filter(KEY_PATTERN.fullmatch, paths))
+        self._modification_times = times
+        return keys
 
     async def read_range(self, object_range: ObjectRange, io_class: IoClass) -> bytes | memoryview | None:
         """Return the verified bytes, or None if the file does not exist. Raises CorruptCopyError."""

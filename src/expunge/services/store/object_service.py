@@ -9,7 +9,14 @@ from collections.abc import Callable
 from typing import Any
 
 from expunge.data.object_kinds import ObjectKind, get_object_kind
-from expunge.errors import AttemptClosedError, InvalidInputError, NotFoundError, ObjectUnavailableError, OverloadedError
+from expunge.errors import (
+    AttemptClosedError,
+    InvalidInputError,
+    NotFoundError,
+    ObjectUnavailableError,
+    OverloadedError,
+    UnavailableError,
+)
 from expunge.formats import ObjectReference
 from expunge.protocol import Request
 from expunge.services.readiness import Readiness
@@ -65,7 +72,7 @@ class ObjectService:
         await self._directory.is_indexed.wait()
         return create_inventory(request, {key for sizes in self._directory.sizes.values() for key in sizes})
 
-    async def _admit_write(self, request: WriteObjects) -> None:
+    async def _admit_write(self, request: WriteObjects) -> str:
         if (queued_bytes := self._queued_bytes[request.io_class]) >= self._max_queued_bytes:
             raise OverloadedError(f"the disk of {self._node_name} is behind: {queued_bytes=}")
         size = sum(reference.size for reference in request.references)
@@ -74,6 +81,7 @@ class ObjectService:
             await self._write_objects(request)
         finally:
             self._queued_bytes[request.io_class] -= size
+        return self._node_name
 
     async def _write_objects(self, request: WriteObjects) -> None:
         await self.is_swept.wait()
@@ -139,6 +147,8 @@ class ObjectService:
         self._directory.invalidate_copy(request.key)
 
     async def _confirm_copies(self, request: ConfirmCopies) -> list[str]:
+        if request.node_name != self._node_name:
+            raise UnavailableError(f"{self._node_name} runs at the address of {request.node_name}")
         await self.is_swept.wait()
         return [
             reference.key

@@ -63,6 +63,11 @@ class Repairer:
         # The references, the change count, the layout and the live nodes with which each group last needed no repair.
         self._complete_states: dict[str, tuple[GroupReferences, int, ReplicaLayout, frozenset[str]]] = {}
         self._missing_keys: set[str] = set()
+        # The manifests that this node holds and could not read in the last pass. Each may list missing objects.
+        self._unread_manifest_count = 0
+        # See the fields of PollSweep.
+        self.counted_node_names: frozenset[str] = frozenset()
+        self.unreachable_nodes: set[NodeConfig] = set()
         # Since when each model has been missing. None before the first pass.
         self._missing_model_times: dict[str, float] | None = None
         # For each key of which no member had a valid copy, the view count at which that was first seen.
@@ -74,10 +79,14 @@ class Repairer:
             self._missing_model_times or {},
             time.monotonic() - 2 * self._options.write_delay_seconds,
         )
-        return sum(model_times.get(key, -math.inf) <= earliest_time for key in self._missing_keys)
+        missing_count = sum(model_times.get(key, -math.inf) <= earliest_time for key in self._missing_keys)
+        return missing_count + self._unread_manifest_count
 
     def record_lost_key(self, key: str) -> None:
         self._lost_view_counts.setdefault(key, self._references.view_count)
+
+    def clear_lost_key(self, key: str) -> None:
+        self._lost_view_counts.pop(key, None)
 
     def list_lost_keys(self) -> tuple[str, ...]:
         """Return the lost keys that a view requested after the loss still references; others were merely swept."""
@@ -96,6 +105,12 @@ class Repairer:
             scrubber = Scrubber(self._directory, self._references, self._options)
             tasks.create_task(repeat_forever(scrubber.scrub_copies, self._options.scrub_pause_seconds))
 
+    async def check_index_and_peers(self) -> None:
+        """With s3, where a node holds no replicas, this step is repeated in place of `run`."""
+        await self._directory.verify_index()
+        self._update_membership()
+        await self._probe_peers()
+
     def _update_membership(self) -> None:
         now = time.monotonic()
         self._peers = {node.name: node for node in self._references.view.nodes if node.name != self._node.name}
@@ -113,14 +128,23 @@ class Repairer:
 
     async def _probe_peers(self) -> None:
         async def probe_peer(peer: NodeConfig) -> None:
-            with contextlib.suppress(ExpungeError):
-                await self._pool.call(peer.host, peer.get_port("store"), ConfirmCopies([]), _HEARTBEAT_TIMEOUT_SECONDS)
+            request = ConfirmCopies([], peer.name)
+            try:
+                await self._pool.call(peer.host, peer.get_port("store"), request, _HEARTBEAT_TIMEOUT_SECONDS)
+            except ExpungeError:
+                if time.monotonic() - self._last_answer_times.get(peer.name, math.inf) > _HEARTBEAT_TIMEOUT_SECONDS:
+                    self.unreachable_nodes.add(peer)
+            else:
                 self._last_answer_times[peer.name] = time.monotonic()
+                self.unreachable_nodes.discard(peer)
 
+        self.unreachable_nodes.intersection_update(self._peers.values())
         await asyncio.gather(*(probe_peer(peer) for peer in self._peers.values()))
 
     async def _repair_groups(self) -> None:
+        await self._directory.verify_index()
         self._update_membership()
+        unread_manifests: list[ObjectReference] = []
         missing: list[ObjectReference] = []
         surplus: list[ObjectReference] = []
         manifest_deadline = time.monotonic() + _PASS_SECONDS
@@ -139,6 +163,8 @@ class Repairer:
                 with contextlib.suppress(UnavailableError, TimeoutError):
                     async with asyncio.timeout(_MANIFEST_TIMEOUT_SECONDS):
                         await group_references.read_manifests(self._objects)
+            if is_needed:
+                unread_manifests.extend(filter(self._directory.has_copy, group_references.unread_manifests))
             group_missing, group_surplus = self._compare_copies(group_references)
             missing.extend(group_missing)
             surplus.extend(group_surplus)
@@ -150,6 +176,7 @@ class Repairer:
         missing = self._exclude_new_models(missing)
         overdue = [reference for reference in missing if reference.key in self._missing_keys]
         self._missing_keys = {reference.key for reference in missing}
+        self._unread_manifest_count, self.counted_node_names = len(unread_manifests), self._live_names
         self._lost_view_counts = {
             key: view_count for key, view_count in self._lost_view_counts.items() if key in self._missing_keys
         }
@@ -229,6 +256,6 @@ class Repairer:
             return []
         if time.monotonic() - self._last_answer_times[peer.name] > _CONFIRM_TIMEOUT_SECONDS / 3:
             raise UnavailableError(f"{peer.name} does not answer heartbeats")
-        request = ConfirmCopies(references)
+        request = ConfirmCopies(references, peer.name)
         keys = await self._pool.call(peer.host, peer.get_port("store"), request, _CONFIRM_TIMEOUT_SECONDS)
         return [reference for reference in references if reference.key in keys]

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import itertools
 import logging
 from collections.abc import Awaitable, Callable
@@ -10,10 +11,11 @@ from typing import Any
 
 from expunge.config import ProcessSettings
 from expunge.control.deltas import apply_view_delta
-from expunge.errors import ForbiddenError, NotFoundError, UnavailableError
+from expunge.errors import ForbiddenError, UnavailableError
 from expunge.protocol import PollSweep, Request, SweepView
 from expunge.services.leader_client import LeaderClient
 from expunge.services.store.bucket_directory import BucketDirectory
+from expunge.services.store.bucket_verifier import BucketVerifier
 from expunge.services.store.catalog_copy import CatalogWriter
 from expunge.services.store.concurrency import repeat_forever, run_until_stopped
 from expunge.services.store.directory import ObjectDirectory
@@ -36,7 +38,7 @@ from expunge.services.worker.relay import WorkerRelay, list_relay_tokens
 from expunge.storage.object_backends import open_bucket, open_object_store
 from expunge.storage.object_files import get_objects_directory
 from expunge.storage.object_inventory import find_last_attempt_id
-from expunge.storage.object_protocol import UploadObject
+from expunge.storage.object_protocol import ReportCorruptCopy, UploadObject
 from expunge.storage.restore_files import delete_restore_files, write_restore_marker
 from expunge.transport.rpc import Handler, RpcPool, RpcServer
 
@@ -59,6 +61,7 @@ class Store:
         node, cluster = settings.node, settings.config.cluster
         self._settings = settings
         self._poll_leader = poll_leader
+        self._options = options
         if settings.is_restoring and not Path(settings.node_directory, "disk_id").exists():
             write_restore_marker(Path(settings.node_directory).parent)
         self._disk_id = load_disk_id(Path(settings.node_directory))
@@ -94,6 +97,7 @@ class Store:
             )
             self._bucket = (directory, Sweeper(directory, self._references, self._objects))
             handlers[UploadObject] = directory.upload_object
+            handlers[ReportCorruptCopy] = functools.partial(self._record_suspect_key, directory)
         self._catalog_writer = CatalogWriter(settings.node_directory, bucket)
         self.request_types = list(handlers)
         handlers = {request_type: self._refuse_while_draining(handler) for request_type, handler in handlers.items()}
@@ -136,6 +140,8 @@ class Store:
         self._initial_attempt_id = find_last_attempt_id(itertools.chain(*self._directory.sizes.values()))
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._write_behind.run())
+            if self._bucket is not None:
+                self._start_bucket_checks(self._bucket[0], tasks)
             while True:
                 view = await self._send_heartbeat()
                 if view is None or not self._references.apply_view(view):
@@ -157,6 +163,15 @@ class Store:
                 self._swept_position = sweep.result()
                 if self._swept_position != (view.leader_term, view.round):
                     await asyncio.sleep(_RETRY_SECONDS)
+
+    def _start_bucket_checks(self, directory: BucketDirectory, tasks: asyncio.TaskGroup) -> None:
+        verifier = BucketVerifier(directory.suspect_keys, self._references, self._objects, self._repairer)
+        for step in (verifier.verify_keys, self._repairer.check_index_and_peers):
+            tasks.create_task(repeat_forever(step, self._options.repair_interval_seconds))
+
+    async def _record_suspect_key(self, directory: BucketDirectory, request: ReportCorruptCopy) -> None:
+        self._directory.invalidate_copy(request.key)
+        directory.suspect_keys.add(request.key)
 
     def _start_draining(self, tasks: asyncio.TaskGroup) -> None:
         logger.warning("this disk was removed from the cluster, so its objects move to the members")
@@ -193,7 +208,7 @@ class Store:
         self._service.is_swept.set()  # Local copies are served while requests to the bucket are retried.
         try:
             await directory.update_listing()
-        except (UnavailableError, NotFoundError) as error:
+        except UnavailableError as error:
             logger.error("cannot list the bucket: %s", error)
             return self._swept_position
         return min(position, directory.late_uploads.confirm_sweep(await sweeper.sweep()))
@@ -216,6 +231,9 @@ class Store:
             oldest_unwritten_seconds=self._directory.get_oldest_buffered_seconds(),
             missing_copy_count=self._repairer.get_missing_copy_count(),
             lost_keys=self._repairer.list_lost_keys(),
+            counted_node_names=None if self._bucket else self._repairer.counted_node_names,
+            unreachable_nodes=tuple(self._repairer.unreachable_nodes),
+            bucket_error=self._bucket[0].error if self._bucket else "",
             free_bytes=self._directory.get_free_bytes(),
             model_error=self._settings.model_error,
             trainer_count=self._settings.trainer_count if "trainer" in roles else 0,

@@ -1,0 +1,46 @@
+"""Finds out whether the objects that a listing or a read has missed in the bucket are lost."""
+
+import contextlib
+import time
+
+from expunge.errors import UnavailableError
+from expunge.services.store.references import References, get_group
+from expunge.services.store.repairer import Repairer
+from expunge.storage.object_client import ObjectLostError
+from expunge.storage.objects import ObjectStore
+
+# A lost object is read again at this interval, since the operator may put it back.
+RECHECK_INTERVAL_SECONDS = 10
+
+
+class BucketVerifier:
+    def __init__(
+        self, suspect_keys: set[str], references: References, objects: ObjectStore, repairer: Repairer
+    ) -> None:
+        """Others add to `suspect_keys`. A key leaves it once it is readable or unreferenced."""
+        self._suspect_keys = suspect_keys
+        self._references = references
+        self._objects = objects
+        self._repairer = repairer
+        self._recheck_times: dict[str, float] = {}
+
+    async def verify_keys(self) -> None:
+        now = time.monotonic()
+        self._recheck_times = {key: due_time for key, due_time in self._recheck_times.items() if due_time > now}
+        for key in self._suspect_keys - self._recheck_times.keys():
+            self._recheck_times[key] = time.monotonic() + RECHECK_INTERVAL_SECONDS
+            with contextlib.suppress(UnavailableError):
+                await self._verify_key(key)
+
+    async def _verify_key(self, key: str) -> None:
+        group = self._references.get_group(get_group(key))
+        if key not in group.by_key:
+            await group.read_manifests(self._objects)
+        try:
+            if reference := group.by_key.get(key):
+                await self._objects.get(reference)
+        except ObjectLostError:
+            self._repairer.record_lost_key(key)
+        else:
+            self._suspect_keys.discard(key)
+            self._repairer.clear_lost_key(key)

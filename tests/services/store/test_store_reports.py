@@ -1,0 +1,76 @@
+"""A store counts only copies that exist, and reports the calls that fail."""
+
+import dataclasses
+
+import pytest
+from msgspec.structs import replace
+
+from expunge.errors import UnavailableError
+from expunge.services.store import bucket_directory, bucket_verifier
+from expunge.storage.object_client import ObjectLostError
+from tests.support.store_cluster import FAST_OPTIONS, put_shard, run_store_cluster
+from tests.support.waiting import wait_until_async
+
+KEY = "shard-0/1-segment"
+DATA = b"records"
+
+
+async def commit_segment(cluster):
+    objects = cluster.open_objects()
+    segment = await objects.put(KEY, DATA)
+    await cluster.sweep(last_attempt_id=1, shards=[await put_shard(objects, 1, [segment])])
+    return segment
+
+
+async def test_store_with_two_names_confirms_a_write_once(cluster):
+    await cluster.stop_nodes(0, 1)
+    objects = cluster.open_objects(2)
+    objects.set_nodes([*cluster.nodes, replace(cluster.nodes[2], name="lost-node")])
+    with pytest.raises(UnavailableError):
+        await objects.put(KEY, DATA)
+
+
+async def test_store_does_not_answer_for_the_previous_node_at_its_address(cluster):
+    lost_node = replace(cluster.nodes[2], name="lost-node")
+    await cluster.sweep(nodes=[*cluster.nodes, lost_node])
+    await wait_until_async(lambda: all(poll.unreachable_nodes == (lost_node,) for poll in cluster.last_polls.values()))
+
+
+async def test_deleted_copy_is_repaired_and_added_garbage_is_swept_without_a_scrub(cluster):
+    await commit_segment(cluster)
+    await wait_until_async(lambda: cluster.list_holders(KEY) == {0, 1, 2})
+    cluster.get_path(0, KEY).unlink()
+    (garbage_path := cluster.get_path(0, "shard-0/1-old-segment")).write_bytes(DATA)
+    await wait_until_async(lambda: cluster.list_holders(KEY) == {0, 1, 2} and not garbage_path.exists())
+
+
+async def test_count_names_the_nodes_among_which_the_copies_are_divided(tmp_path):
+    async with run_store_cluster(
+        tmp_path, options=dataclasses.replace(FAST_OPTIONS, owner_timeout_seconds=1)
+    ) as cluster:
+        await wait_until_async(lambda: len(cluster.last_polls["node-0"].counted_node_names) == 3)
+        await cluster.stop_nodes(2)
+        await wait_until_async(lambda: cluster.last_polls["node-0"].counted_node_names == {"node-0", "node-1"})
+
+
+async def test_bucket_error_is_reported_until_the_bucket_works(tmp_path, mock_s3, monkeypatch):
+    async with run_store_cluster(tmp_path, 1, s3=mock_s3.config) as cluster:
+        mock_s3.intercept_request = lambda request: (403, "AccessDenied")
+        with pytest.raises(UnavailableError):
+            await cluster.open_objects().put(KEY, DATA)
+        await wait_until_async(lambda: "AccessDenied" in cluster.last_polls["node-0"].bucket_error)
+        mock_s3.intercept_request = lambda request: None
+        monkeypatch.setattr(bucket_directory, "SAFETY_CHECK_INTERVAL_SECONDS", 0)
+        await wait_until_async(lambda: not cluster.last_polls["node-0"].bucket_error)
+
+
+async def test_object_that_a_read_misses_in_the_bucket_is_lost_until_it_returns(tmp_path, mock_s3, monkeypatch):
+    monkeypatch.setattr(bucket_verifier, "RECHECK_INTERVAL_SECONDS", 0.1)
+    async with run_store_cluster(tmp_path, 1, s3=mock_s3.config) as cluster:
+        segment = await commit_segment(cluster)
+        del mock_s3.objects[f"expunge/cluster/{KEY}"]
+        with pytest.raises(ObjectLostError):
+            await cluster.open_objects().get(segment)
+        await wait_until_async(lambda: cluster.last_polls["node-0"].lost_keys == (KEY,))
+        mock_s3.objects[f"expunge/cluster/{KEY}"] = DATA
+        await wait_until_async(lambda: not cluster.last_polls["node-0"].lost_keys)
