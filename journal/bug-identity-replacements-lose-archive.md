@@ -29,7 +29,8 @@ none. The parts must also share an address or their first entry. That misses a s
 erasure, so the changelog tells users to count their archives.
 
 A first design let any holder of the marker write the archive. A snapshot that is started on machines which have all left would then
-write into production's, so such a cluster only reads it, and creates its own.
+write into production's, so such a cluster only reads it, and creates its own. My first version also let a rehearsal on all the replaced
+machines write the abandoned part of a split archive, from which production would have applied its trial erasures. I found that by rereading.
 
 ## Cost
 
@@ -42,5 +43,6 @@ it may also read their first blocks. I did not measure it.
 - tests/services/store/test_archive_ownership.py::test_leader_keeps_the_archive_after_every_machine_was_replaced
 - tests/services/store/test_archive_ownership.py::test_both_parts_of_a_split_archive_are_read
 - tests/services/store/test_archive_ownership.py::test_released_archive_of_a_rehearsal_is_not_read
+- tests/services/store/test_archive_ownership.py::test_rehearsal_at_the_addresses_of_an_abandoned_part_does_not_write_it
 
-The last two write the split archives in the format of 0.3.0 themselves. They do not run that release.
+The last three write the split archives in the format of 0.3.0 themselves. They do not run that release.

@@ -53,7 +53,10 @@ async def find_archive_by_location(location: ArchiveLocation, cluster: ClusterLo
             f"the archives {archive_ids} all name this cluster's location: delete the directory ID and the file"
             " owners/ID of each that belongs to a rehearsal or to another cluster"
         )
-    return await location.open_archive(archive_ids[0], owners[archive_ids[0]])
+    archive = await location.open_archive(archive_ids[0], owners[archive_ids[0]])
+    # The abandoned part of a split archive names machines that have left its cluster, which still reads it.
+    parts = [] if archive.owner.generation else await find_split_archives(location, archive)
+    return None if any(part.owner.generation or part.version > archive.version for part in parts) else archive
 
 
 def _has_same_location(cluster: ClusterLocation, recorded: Owner) -> bool:

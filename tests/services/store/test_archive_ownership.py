@@ -87,6 +87,16 @@ async def test_rehearsal_on_most_addresses_of_a_released_record_only_reads_that_
     assert await list_head_sequences(create_hosts_client("abc"), [record]) == [1]
 
 
+async def test_rehearsal_at_the_addresses_of_an_abandoned_part_does_not_write_it(create_hosts_client):
+    copy, items = create_hosts_client("abc"), create_chain(3)
+    await create_released_archive(copy, "abc", items[:1], 3)
+    record = await create_released_archive(copy, "def", items[:2], 5)
+    assert await list_head_sequences(copy, []) == [1, 2]
+    archive, _ = await adopt_archive(copy)
+    await archive.append_entries(items[archive.head.sequence :], RESTORED_VERSION)
+    assert await list_head_sequences(create_hosts_client("def", generation=19), [record]) == [1, 2]
+
+
 async def test_cluster_that_grows_onto_the_hosts_of_a_rehearsal_ignores_its_archive(create_hosts_client):
     copy_archive = await create_hosts_client("xyz").open_archive()
     await copy_archive.append_entries(create_chain(1), RESTORED_VERSION)
