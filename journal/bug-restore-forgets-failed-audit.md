@@ -20,6 +20,8 @@ A copy of a shard took its checkpoints whatever the audit had shown, and a resto
 
 The copy of such a shard has no model and no checkpoint, and says why in a new field with a default. A restore treats a shard likewise if the backup or the old control state says so, and the repair and its audit continue after the start.
 
+The first version took every pending retrain from nothing for a failed audit. Dropped checkpoints cause one too, so the snapshot now says which it is.
+
 A backup from before the failed audit still has the faulty model, as the cluster had then. The next background audit finds it again.
 
 ## Cost

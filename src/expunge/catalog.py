@@ -66,6 +66,12 @@ class Catalog(Struct, frozen=True, array_like=True):
     last_id: int
     promoted_id: int
     ensembles: tuple[EnsembleDefinition, ...]
+    # The `revision` that a restore has replaced. None once an ensemble has been created, promoted or deleted since.
+    original_revision: int | None = None
+
+    def get_precedence(self) -> tuple[int, int]:
+        """Order catalogs by their last change. A restore does not make one newer than that of a later backup."""
+        return self.revision if self.original_revision is None else self.original_revision, self.revision
 
     def find_ensemble(self, ensemble_id: int) -> EnsembleDefinition | None:
         return next((ensemble for ensemble in self.ensembles if ensemble.id == ensemble_id), None)

@@ -56,10 +56,12 @@ class ShardSnapshot(Message, frozen=True):
     erasure_sequence: int
     ledger_head: LedgerHead
     model: ModelReference | None
-    # The shard failed an audit, so the job drops the checkpoints of `manifest` and trains from nothing.
+    # The job drops the checkpoints of `manifest` and trains from nothing.
     ignores_checkpoints: bool = False
     # The records that are dated before this day since 1970 are left out too.
     cutoff_day: int = 0
+    # The shard awaits the repair of a failed audit, so `model` and the checkpoints may be wrong.
+    has_failed_audit: bool = False
 
 
 class Job(Message, frozen=True):

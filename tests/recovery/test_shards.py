@@ -7,7 +7,8 @@ from msgspec.structs import replace
 
 from expunge.catalog import get_ensemble_id
 from expunge.control.status import create_status
-from expunge.protocol import AcceptRecovery, DeleteEnsemble, PromoteEnsemble, UnreadData
+from expunge.errors import EnsembleBusyError
+from expunge.protocol import AcceptRecovery, DeleteEnsemble, PinShard, PromoteEnsemble, UnreadData
 from expunge.recovery.evidence import Inventory, LedgerContents, OldState
 from expunge.recovery.shards import ShardCondition
 from tests.control.test_restored_ensembles import create_driver
@@ -164,10 +165,39 @@ def test_restore_without_the_ledger_reports_the_lost_objects_of_the_intact_metad
 def test_restore_during_the_repair_of_a_failed_audit_continues_the_repair():
     driver = ControlDriver()
     evidence = collect_evidence(driver)
-    evidence.metadata.shards.find_shard(1).record.needs_full_retrain = True
+    for shards in (evidence.metadata.shards, driver.machine.shards):
+        # Shard 0 only lacks checkpoints, and its model is correct.
+        for index in (0, 1):
+            shards.find_shard(index).record.needs_full_retrain = True
+        shards.find_shard(1).record.has_failed_audit = True
+    pins = [driver.machine.handle_request(PinShard(index)) for index in (0, 1)]
+    assert [pin.snapshot.has_failed_audit for pin in pins] == [False, True]
     evidence, plan = plan_restore(evidence)
     assert plan.shards.failed_audit_indexes == {1}
     evidence.inventory.copies[1] = replace(evidence.inventory.copies[1], has_failed_audit=True)
     execute_plan(driver, evidence)
     records = [shard.record for shard in driver.machine.shards]
     assert [item.index for item in records if item.has_failed_audit and item.needs_repair_audit] == [1]
+
+
+def test_ensemble_is_not_promoted_until_it_has_received_its_copies(driver):
+    evidence = lose_shard(collect_evidence(driver), driver.machine.shards.by_ensemble[1][1].record.index)
+    execute_plan(driver, plan_restore(evidence, put_records_in_first_shards(100, 99))[0])
+    with pytest.raises(EnsembleBusyError, match="still being copied"):
+        driver.run_iteration(PromoteEnsemble("second"))
+
+
+@pytest.mark.parametrize(("is_changed_between", "expected_name"), [(False, "second"), (True, "default")])
+def test_later_backup_replaces_the_restored_ensembles_unless_they_have_changed(
+    driver, is_changed_between, expected_name
+):
+    first_backup = create_backup(driver)
+    driver.run_iteration(PromoteEnsemble("second"))
+    driver.run_iteration(DeleteEnsemble(0))
+    second_backup, empty_state = create_backup(driver), OldState(driver.config, {}, 0)
+    evidence = collect_evidence(driver, metadata=empty_state, inventory=Inventory(), backup=first_backup)
+    execute_plan(driver, plan_restore(evidence, put_records_in_first_shards(100, 100))[0])
+    if is_changed_between:
+        driver.run_iteration(DeleteEnsemble(1))
+    _, plan = plan_restore(collect_evidence(driver, backup=second_backup), put_records_in_first_shards(100, 100))
+    assert plan.record.report.ensemble == expected_name

@@ -243,7 +243,7 @@ def test_backup_during_the_repair_of_a_failed_audit_restores_no_model_and_no_che
     shard = InMemoryShard()
     shard.ingest([create_record(f"u{index}", index) for index in range(4)])
     shard.train()
-    copy = restore_shard(shard, create_backup(shard, ignores_checkpoints=True)).copy
+    copy = restore_shard(shard, create_backup(shard, has_failed_audit=True)).copy
     result = shard.train()
     assert copy.model is None and result.trained_slice_count == result.slice_count > 0
     assert copy.has_failed_audit

@@ -103,6 +103,8 @@ class EnsembleManager:
         self.history.check_revision(request.revision, name, PROMOTED_MODEL_NAME)
         if not ensemble.is_ready:
             raise ConflictError(f"ensemble {name} is still being built; `expunge ensemble list` shows its progress")
+        if self._shards.pending_copy_counts[ensemble.id]:
+            raise EnsembleBusyError(f"records are still being copied to ensemble {name}")
         shards = self._shards.by_ensemble[ensemble.id]
         if any(shard.record.has_failed_training for shard in shards):
             raise ConflictError(f"the training of ensemble {name} fails; `expunge ensemble list` shows the error")
@@ -234,15 +236,17 @@ class EnsembleManager:
     def _finish_build(self, ensemble: EnsembleDefinition) -> None:
         catalog, ready = self._shards.catalog, replace(ensemble, ready_sequence=self._header.ledger_head.sequence)
         ensembles = tuple(ready if item.id == ensemble.id else item for item in catalog.ensembles)
-        self._change_catalog(replace(catalog, ensembles=ensembles))
+        self._change_catalog(replace(catalog, ensembles=ensembles), catalog.original_revision)
         del self._copied_batch_numbers[ensemble.id]
         for shard in self._shards.by_ensemble[ensemble.id]:
             if shard.record.model is not None:
                 self._versions.record_replacement(shard.record.index, None, shard.record.model)
 
-    def _change_catalog(self, catalog: Catalog) -> None:
+    def _change_catalog(self, catalog: Catalog, original_revision: int | None = None) -> None:
         self.history.record_replaced_catalog(self._shards.catalog, self._versions.header.version)
-        self._shards.apply_catalog(replace(catalog, revision=self._versions.header.version + 1))
+        self._shards.apply_catalog(
+            replace(catalog, revision=self._versions.header.version + 1, original_revision=original_revision)
+        )
         self._write_batch.save(CATALOG_KEY, self._shards.catalog)
         self._versions.apply_catalog()
         self._erasures.apply_catalog()

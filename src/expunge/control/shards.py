@@ -72,6 +72,7 @@ def create_snapshot(shard: Shard, kind: JobKind, header: HeaderRecord) -> ShardS
         model=record.model,
         ignores_checkpoints=record.needs_full_retrain or is_reset,
         cutoff_day=cutoff_days.get(kind, record.trained_cutoff_day),
+        has_failed_audit=shard.awaits_audit_repair,
     )
 
 

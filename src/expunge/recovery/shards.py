@@ -75,7 +75,7 @@ def plan_shards(evidence: Evidence, history: History) -> ShardPlan:
     # A disk without a catalog has the founding one.
     catalogs = [old_state.shards.catalog, resolve_catalog(None, evidence.config), *inventory.catalogs]
     catalogs += [evidence.backup.catalog] if evidence.backup else []
-    newest = max(catalogs, key=lambda catalog: catalog.revision)
+    newest = max(catalogs, key=Catalog.get_precedence)
     assessor = _ShardAssessor(evidence)
     catalog = newest
     if consent.is_restore:
@@ -97,7 +97,7 @@ def plan_shards(evidence: Evidence, history: History) -> ShardPlan:
         is_metadata_current=assessor.is_metadata_current,
         is_backup_covered=assessor.is_backup_covered,
         has_lost_results=not all(key in inventory.readable_keys for key in (*old_state.list_root_keys(), *old_keys)),
-        failed_audit_indexes={shard.record.index for shard in old_state.shards if shard.record.needs_full_retrain},
+        failed_audit_indexes={shard.record.index for shard in old_state.shards if shard.awaits_audit_repair},
     )
 
 
@@ -268,7 +268,14 @@ def _renumber_catalog(catalog: Catalog, catalogs: list[Catalog], first_number: i
     # The new revision supersedes every copy of an earlier catalog. The founding catalog keeps revision 0.
     revision = first_number if catalog.revision else 0
     last_id = max(*(item.last_id for item in catalogs), *(item.id for item in catalog.ensembles))
-    return replace(catalog, revision=revision, last_id=last_id, ensembles=tuple(ensembles))
+    original_revision, _ = catalog.get_precedence()
+    return replace(
+        catalog,
+        revision=revision,
+        last_id=last_id,
+        ensembles=tuple(ensembles),
+        original_revision=original_revision or None,
+    )
 
 
 def _rebuild_small_ensembles(catalog: Catalog, assessor: _ShardAssessor) -> Catalog:

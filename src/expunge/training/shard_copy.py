@@ -85,7 +85,7 @@ class ShardCopier(ObjectAccess):
         )
         manifest = read_manifest(snapshot, self)
         model = snapshot.model
-        if snapshot.ignores_checkpoints:
+        if snapshot.has_failed_audit:
             manifest, model = replace(manifest, checkpoints=[]), None
         # The model is read before the first write, because a slow destination can outlast the source's pin.
         model_data = self._read_model(model)
@@ -130,7 +130,7 @@ class ShardCopier(ObjectAccess):
             results=list(results),
             undated_count=count_undated_records(new_manifest),
             has_markers=bool(new_manifest.marker_runs),
-            has_failed_audit=snapshot.ignores_checkpoints,
+            has_failed_audit=snapshot.has_failed_audit,
         )
 
     def _read_model(self, model: ModelReference | None) -> Data | None:

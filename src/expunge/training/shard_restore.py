@@ -186,7 +186,15 @@ class ShardRestorer:
         head = self.ledger_head
         has_failed_audit = shard_index in self.failed_audit_indexes or bool(copy and copy.has_failed_audit)
         return ShardSnapshot(
-            shard_index, manifest, [], self.first_number, head.sequence, head, model, has_failed_audit, self.cutoff_day
+            shard_index,
+            manifest,
+            [],
+            self.first_number,
+            head.sequence,
+            head,
+            model,
+            cutoff_day=self.cutoff_day,
+            has_failed_audit=has_failed_audit,
         )
 
     def _read_copied_segments(self, disks: DiskShard, keys: set[str], copy: ShardCopy) -> list[pa.Table]:

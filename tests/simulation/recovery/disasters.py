@@ -138,7 +138,7 @@ class Disaster:
         if self._metadata_source is None or self._metadata_source is not self._objects_source:
             return  # The stores' copy of the catalog may be a moment older than the truth.
         old_catalog = self._metadata_source.ensembles
-        if self._backup and self._backup.snapshot.ensembles.revision > old_catalog.revision:
+        if self._backup and self._backup.snapshot.ensembles.get_precedence() > old_catalog.get_precedence():
             old_catalog = self._backup.snapshot.ensembles
         if not old_catalog.find_ensemble(catalog.promoted_id):
             raise ViolationError("ensembles", f"after {self.kind}, the deleted {catalog.promoted_id=} is served")

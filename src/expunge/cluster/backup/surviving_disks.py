@@ -31,7 +31,7 @@ from expunge.formats import (
 from expunge.protocol import Request
 from expunge.recovery.evidence import Inventory, StoredManifest
 from expunge.recovery.history import get_attempt_id
-from expunge.services.store.catalog_copy import read_bucket_catalog
+from expunge.services.store.catalog_copy import read_bucket_catalogs
 from expunge.storage.bucket import Bucket
 from expunge.storage.object_files import KEY_PATTERN
 from expunge.storage.object_protocol import (
@@ -85,8 +85,9 @@ class SurvivingDisks:
         self._holders.clear()
         await asyncio.gather(*map(list_node, self.descriptions))
         if self._bucket:
-            self._add_keys(self._bucket, list(filter(KEY_PATTERN.fullmatch, await self._bucket.list_keys())))
-            self.catalogs += filter(None, [await read_bucket_catalog(self._bucket)])
+            keys = await self._bucket.list_keys()
+            self._add_keys(self._bucket, list(filter(KEY_PATTERN.fullmatch, keys)))
+            self.catalogs += await read_bucket_catalogs(self._bucket, keys)
         shard_indexes = sorted(index for index in map(parse_shard_group, self._holders) if index is not None)
         manifests = map_in_threads(lambda shard_index: read_stored_manifests(self, shard_index), shard_indexes)
         self.manifests = await asyncio.to_thread(dict, zip(shard_indexes, manifests, strict=True))

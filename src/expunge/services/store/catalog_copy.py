@@ -14,7 +14,7 @@ from typing import TYPE_CHECKING, TypeVar
 import msgspec
 
 from expunge.catalog import Catalog, EnsembleDefinition
-from expunge.errors import ExpungeError, NotFoundError
+from expunge.errors import ExpungeError
 from expunge.storage.durability import replace_file
 
 if TYPE_CHECKING:
@@ -42,8 +42,9 @@ class CatalogWriter:
         try:
             await asyncio.to_thread(self._write_files, catalog, data)
             if self._bucket is not None:
-                # A late PUT is harmless, because the catalog holds no records.
-                await self._bucket.write(CATALOG_FILE_NAME, memoryview(data), report_unknown_outcome=lambda: None)
+                # Each revision has its own key, so neither a late PUT nor a lagging store replaces a later catalog.
+                key = f"{catalog.revision}-{CATALOG_FILE_NAME}"
+                await self._bucket.write(key, memoryview(data), report_unknown_outcome=lambda: None)
         except (OSError, ExpungeError) as error:
             logger.error("cannot save the catalog of ensembles: %s", error)
         else:
@@ -71,10 +72,11 @@ def read_deleted_ensembles(node_directory: str) -> tuple[EnsembleDefinition, ...
     return ()
 
 
-async def read_bucket_catalog(bucket: "Bucket") -> Catalog | None:
-    with contextlib.suppress(NotFoundError):
-        return _decode_file(CATALOG_FILE_NAME, await bucket.read(CATALOG_FILE_NAME, 0, 1024**2), Catalog)
-    return None
+async def read_bucket_catalogs(bucket: "Bucket", keys: list[str]) -> list[Catalog]:
+    """Return the catalogs among the listed `keys`. Releases before 0.4.0 wrote one, without a revision in its key."""
+    keys = [key for key in keys if key.endswith(CATALOG_FILE_NAME)]
+    catalogs = [_decode_file(key, await bucket.read(key, 0, 1024**2), Catalog) for key in keys]
+    return list(filter(None, catalogs))
 
 
 def _decode_file(file_name: str, data: bytes | memoryview, value_type: type[Value]) -> Value | None:
