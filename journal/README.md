@@ -225,6 +225,7 @@ iteration, individual erasure and ingest job.
 - [An erasure directly after a restore never gets its counts](bug-restore-null-counts.md)
 - [An old disk keeps a purged user's checkpoint after a restore](bug-restore-old-disk-keeps-checkpoint.md)
 - [A restore promotes a deleted ensemble](bug-restore-promotes-deleted-ensemble.md)
+- [A restore's report omits lost records](bug-restore-report-omits-lost-records.md)
 - [A restore merges two ensembles that have one id](bug-restore-reused-ensemble-id.md)
 - [A restore without a ledger or an archive does not warn of lost erasures](bug-restore-silent-about-unknown-erasures.md)
 - [Two restores at once lose records](bug-restore-two-at-once.md)

@@ -114,8 +114,8 @@ class CheckedLedger(ledger.Ledger):
         self._preferred_node = cluster.ledger.nodes[0]  # The real choice is not seeded.
         self._state = cluster.ledger
 
-    async def write_watermark(self, commit_number, head):
-        await super().write_watermark(commit_number, head)
+    async def write_watermark(self, commit_number, head, change_number):
+        await super().write_watermark(commit_number, head, change_number)
         self._state.confirmed_commit_number = max(self._state.confirmed_commit_number, commit_number)
 
     async def read_watermark(self):

@@ -56,6 +56,8 @@ class WriteWatermark(Struct, frozen=True):
 
     commit_number: int
     ledger_head: LedgerHead
+    # The committed `HeaderRecord.change_number`.
+    change_number: int
 
 
 class ReadFinishedErasures(Struct, frozen=True):

@@ -120,6 +120,7 @@ class Leader:
         # Whether a serving poll has arrived since the last Tick, and since the start of the last iteration.
         self._has_unanswered_poll = self._has_new_report = False
         self._has_committed = False
+        self._committed_change_number = 0
         self._commit_number = machine.leader_term
         # The clocks before the commit in progress was sent, or None between commits.
         self._commit_start: ClockReading | None = None
@@ -305,6 +306,7 @@ class Leader:
     def _finish_iteration(self, now: float) -> None:
         """Act on the machine's state, which now equals the committed one."""
         self.machine.handle_commit(self._commit_number, now)
+        self._committed_change_number = self.machine.header.change_number
         if any(request.awaits_watermark for request in self._applied_requests):
             self.machine.required_watermark = CommitWatermark(self._commit_number, self.machine.header.ledger_head)
         self._write_watermark()
@@ -390,7 +392,7 @@ class Leader:
         """One write is in progress at a time. The next covers all the commits that have landed meanwhile."""
         commit_number, ledger_head = self.machine.required_watermark
         if events.WatermarkWritten not in self._ledger_deadlines and commit_number > self.machine.commit_watermark:
-            self._commands.append(events.WriteWatermark(commit_number, ledger_head))
+            self._commands.append(events.WriteWatermark(commit_number, ledger_head, self._committed_change_number))
 
     def _handle_watermark(self, commit_number: int) -> None:
         self.machine.handle_watermark(commit_number)

@@ -43,6 +43,8 @@ class LedgerContents:
     lost_majority_watermark: int | None = None
     # The watermark that the last restore wrote, and the commit that was the cluster's last then, if it knew that.
     restored_commit: tuple[int, int] | None = None
+    # `HeaderRecord.change_number` at the watermark. None if a release before 0.4.0 wrote that.
+    change_number: int | None = None
 
 
 @dataclass(frozen=True)

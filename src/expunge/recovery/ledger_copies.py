@@ -10,6 +10,7 @@ from expunge.formats import EPOCH_SHIFT, ErasureDetails, LedgerEntry, LedgerHead
 from expunge.recovery.evidence import ArchiveContents, Evidence, LedgerContents
 from expunge.recovery.plan import RecoveryPlan
 from expunge.storage.ledger import (
+    CHANGE_NUMBER_KEY,
     ENTRY_PREFIX,
     FINISHED_ERASURE_PREFIX,
     LOST_MAJORITY_KEY,
@@ -71,6 +72,8 @@ class LedgerCopies:
                 contents.revocation_epochs[item.key.removeprefix(FINISHED_ERASURE_PREFIX)] = get_revocation_epoch(item)
             elif item.key.startswith((VERSION_PREFIX, _BACKUP_MARKER_PREFIX)):
                 self._plain_items[item.key] = item
+            elif item.key == CHANGE_NUMBER_KEY:
+                contents.change_number = item.rank
             elif item.key == LOST_MAJORITY_KEY:
                 contents.lost_majority_watermark = item.rank
             elif item.key == _RESTORED_COMMIT_KEY:

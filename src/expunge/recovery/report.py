@@ -69,13 +69,18 @@ def _find_start_of_lost_changes(evidence: Evidence) -> float | None:
     last_epoch = max((item.version for item in evidence.archives), default=0) >> EPOCH_SHIFT
     attempt_ids = map(get_attempt_id, evidence.inventory.readable_keys)
     if any(old_state.header.reserved_attempt_id < item < (last_epoch + 1) << EPOCH_SHIFT for item in attempt_ids):
-        return None  # The disks are newer than the metadata, and nothing shows by how much.
-    has_lost_changes = any(
-        evidence.is_archive_ahead()
-        if item.change_number is None or old_state.header.format_version < _FIRST_COUNTING_FORMAT
-        else item.change_number > old_state.header.change_number
-        for item in evidence.archives
-    )
+        # The objects are newer than the metadata. The ledger on the same disks dates them, but not those of a bucket.
+        disk_number = None if evidence.config.cluster.s3 else evidence.nodes.change_number
+        has_lost_changes = disk_number is not None and any(
+            (item.change_number or 0) > disk_number for item in evidence.archives
+        )
+    else:
+        has_lost_changes = any(
+            evidence.is_archive_ahead()
+            if item.change_number is None or old_state.header.format_version < _FIRST_COUNTING_FORMAT
+            else item.change_number > old_state.header.change_number
+            for item in evidence.archives
+        )
     # A state without records may be that of a cluster which has just been started on empty disks.
     saved_at = old_state.header.saved_at if old_state.list_root_keys() else 0
     return max(saved_at, backup.started_at if backup else 0) if has_lost_changes else None

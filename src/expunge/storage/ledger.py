@@ -51,6 +51,8 @@ _HEDGE_SECONDS = 0.25
 # No node answers sooner than this after it has lost writes. A supervisor waits as long before it restarts a process.
 MIN_RECOVERY_SECONDS = 1
 WATERMARK_KEY = "mark"
+# Its rank is `HeaderRecord.change_number`, which dates the disks after the loss of the metadata store.
+CHANGE_NUMBER_KEY = "change-number"
 # Its rank is the watermark at which a majority of the members last started with empty databases.
 LOST_MAJORITY_KEY = "lost-majority"
 ENTRY_PREFIX = "entry/"
@@ -184,9 +186,14 @@ class Ledger:
         """Ask a majority for the entry. For a committed one, False proves that the ledger has lost writes."""
         return bool(await self.read_items([_get_entry_key(head)]))
 
-    async def write_watermark(self, commit_number: int, head: LedgerHead) -> None:
+    async def write_watermark(self, commit_number: int, head: LedgerHead, change_number: int = 0) -> None:
         """Record on a majority that `commit_number` enforced the entries through `head`. Nodes keep the highest."""
-        await self.merge_items([create_item(WATERMARK_KEY, commit_number, msgpack.encode(head))])
+        await self.merge_items(
+            [
+                create_item(WATERMARK_KEY, commit_number, msgpack.encode(head)),
+                create_item(CHANGE_NUMBER_KEY, change_number, b""),
+            ]
+        )
 
     async def read_watermark(self) -> tuple[int, LedgerHead]:
         items = await self.read_items([WATERMARK_KEY])

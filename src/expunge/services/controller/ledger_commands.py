@@ -12,7 +12,7 @@ async def execute_ledger_command(ledger: Ledger, command: events.LedgerCommand) 
             case events.AppendEntry():
                 return events.EntryAppended(await ledger.append_entry(command.entry))
             case events.WriteWatermark():
-                await ledger.write_watermark(command.commit_number, command.ledger_head)
+                await ledger.write_watermark(command.commit_number, command.ledger_head, command.change_number)
                 return events.WatermarkWritten(command.commit_number)
             case events.ReadFinishedErasures():
                 return events.FinishedErasuresRead(command.lookup_id, await ledger.get_erasures(command.erasure_ids))
