@@ -18,7 +18,8 @@ An empty shard passes without a job, and every shard of a new build is empty.
 
 ## Fix
 
-The leader refuses the audit of an ensemble that is being built.
+The leader refuses the audit of an ensemble that is being built. I first committed this without running the simulations.
+Their gateway took the refusal for a ticket and crashed, and now accepts it.
 
 ## Cost
 

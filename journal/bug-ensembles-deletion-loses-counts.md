@@ -22,6 +22,8 @@ The deletion waits, with `ensemble_busy`, for those retrains. The bound is a fix
 cases still lose the counts, as the manual allows, because waiting could block for ever: a shard whose training fails, and the automatic
 rebuild of an ensemble that is 8,192 batches behind.
 
+A receipt blamed every missing count on a recovery. Its note now names these causes too.
+
 ## Cost
 
 With a slow model, `ensemble delete` right after a promotion may have to be repeated.

@@ -1,7 +1,10 @@
 """The TOML configuration, and the settings that the supervisor passes to each process."""
 
+import math
 from collections import Counter
+from collections.abc import Mapping
 from copy import copy
+from datetime import date, time
 from pathlib import Path
 from typing import Annotated, Any, Literal, TypeVar, get_args
 
@@ -358,6 +361,18 @@ class ProcessSettings(Struct, frozen=True, kw_only=True):
     def get_public_role(self) -> Role:
         """Return the role under which `--roles` selects this process and `cluster.json` lists it."""
         return "store" if self.role == "ledger" or self.role == "reducer" or self.role == "grantor" else self.role
+
+
+def check_json_values(value: object, location: str) -> None:
+    """Refuse the TOML values that JSON would replace with null or with a string."""
+    if isinstance(value, Mapping):
+        for key, item in value.items():
+            check_json_values(item, f"{location}.{key}")
+    elif isinstance(value, list | tuple):
+        for item in value:
+            check_json_values(item, location)
+    elif isinstance(value, date | time) or (isinstance(value, float) and not math.isfinite(value)):
+        raise InvalidInputError(f"{location} = {value}: a date, a time, inf or nan must be given as a string")
 
 
 def load_config(path: Path) -> Config:

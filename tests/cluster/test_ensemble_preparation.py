@@ -5,6 +5,7 @@ import tomllib
 import msgspec
 import pytest
 
+from expunge.cluster.deployment import resolve_local_deployment
 from expunge.cluster.ensemble_preparation import complete_specification
 from expunge.config import Config
 from expunge.errors import InvalidInputError
@@ -62,3 +63,9 @@ def test_omitted_keys_keep_the_promoted_values(promoted, request_text, expected)
 def test_ambiguous_model_is_refused(promoted, request_text):
     with pytest.raises(InvalidInputError, match="ambiguous"):
         complete_specification(tomllib.loads(request_text), parse_specification(promoted))
+
+
+def test_new_cluster_refuses_an_option_that_json_would_change(tmp_path):
+    (tmp_path / "expunge.toml").write_text(PLUG_IN + "model.options.limit = inf\n")
+    with pytest.raises(InvalidInputError, match=r"model\.options\.limit = inf"):
+        resolve_local_deployment(tmp_path / "data", tmp_path / "expunge.toml")

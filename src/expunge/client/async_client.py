@@ -34,7 +34,6 @@ from expunge.client.bodies import (
     Id,
     Record,
     RecordChunk,
-    check_json_values,
     encode_erasure_body,
     encode_json,
     encode_prediction_body,
@@ -49,7 +48,7 @@ from expunge.client.gateways import Gateways
 from expunge.client.predictors import Predictors
 from expunge.client.session import JSON_HEADERS, HttpRequest, HttpSession, decode_reply
 from expunge.client.version_order import VersionOrder
-from expunge.config import TrainingSpecification
+from expunge.config import TrainingSpecification, check_json_values
 from expunge.errors import (
     ExpungeError,
     InvalidInputError,

@@ -3,7 +3,7 @@
 import math
 import operator
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from datetime import date, datetime, time
+from datetime import datetime
 from typing import Any, NamedTuple, SupportsIndex
 from uuid import UUID
 
@@ -52,18 +52,6 @@ def encode_json(value: object, location: str) -> bytes:
         raise InvalidInputError(f"{location}: a string is not valid Unicode") from None
     except TypeError as error:
         raise InvalidInputError(f"{location}: {error}") from error
-
-
-def check_json_values(value: object, location: str) -> None:
-    """Refuse the TOML values that JSON would replace with null or with a string."""
-    if isinstance(value, Mapping):
-        for key, item in value.items():
-            check_json_values(item, f"{location}.{key}")
-    elif isinstance(value, list | tuple):
-        for item in value:
-            check_json_values(item, location)
-    elif isinstance(value, date | time) or (isinstance(value, float) and not math.isfinite(value)):
-        raise InvalidInputError(f"{location} = {value}: a date, a time, inf or nan must be given as a string")
 
 
 def encode_id_body(fields: dict[str, object], location: str, verbatim_ids: bool) -> bytes:

@@ -34,6 +34,7 @@ from expunge.config import (
     Secrets,
     TlsConfig,
     TrainingSpecification,
+    check_json_values,
     load_config,
 )
 from expunge.control.quorum import compute_majority_size
@@ -395,6 +396,7 @@ def _complete_deployment(deployment: Deployment, config_path: Path | None, store
 def _check_deployment(deployment: Deployment, stored: StoredCluster | None) -> Deployment:
     check_cluster_config(deployment.config.cluster)
     if stored is None:
+        check_json_values(deployment.config.model.options, "model.options")
         return deployment
     directory = deployment.data_directory
     if stored.node_name != deployment.node_name:

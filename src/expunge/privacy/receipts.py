@@ -28,7 +28,10 @@ NOT_COVERED = (
     "Disk blocks that the file system has freed, swap, disk snapshots, and disks that were declared destroyed.",
     "A keyed hash of each erased id. It is kept so that records that arrive later are suppressed.",
 )
-LOST_COUNTS_NOTE = "The counts and digests that a retrained erasure lacks. They were lost in a recovery of the cluster."
+LOST_COUNTS_NOTE = (
+    "The counts and digests that a retrained erasure lacks. They were lost in a recovery of the cluster, or with an"
+    " ensemble that failed or was deleted."
+)
 # Reason -> whether the version could include the user, and the explanation.
 _VERSION_FINDINGS: dict[VersionReason, tuple[bool, str]] = {
     "after_first_clean_version": (False, "It is not older than the first clean version of the user's erasure."),
