@@ -28,6 +28,8 @@ REQUEST_OVERHEAD_BYTES = 8192
 # A smaller body is decoded on the event loop.
 MIN_THREAD_BYTES = 64 * 1024
 MAX_ATTEMPTS = 3
+# An Arrow body from this decoded size on is part of an import, for which the training of all new records pauses.
+MIN_BULK_BYTES = 1024**2
 # Up to this ratio of decoded size to body size, the reservation of an Arrow body also covers its records.
 MAX_UNRESERVED_EXPANSION = 2
 
@@ -71,7 +73,7 @@ class Ingestor:
             await reserve_bytes(stream.decoded_bytes)
         table = await asyncio.to_thread(stream.decode_records)
         table = await self.corrections.complete_dates(table, KEEP_UNDATED_METADATA.items() <= stream.metadata.items())
-        (result,) = await self._ingest_tables([table], is_bulk=True)
+        (result,) = await self._ingest_tables([table], is_bulk=stream.decoded_bytes >= MIN_BULK_BYTES)
         return result
 
     async def _ingest_tables(self, tables: list[pa.Table], is_bulk: bool = False) -> list[IngestResult]:

@@ -1,0 +1,25 @@
+"""Only the requests of an import pause the training of new records."""
+
+from types import SimpleNamespace
+from unittest.mock import AsyncMock
+
+import pyarrow as pa
+import pytest
+
+from expunge.config import EnsembleConfig
+from expunge.errors import OverloadedError
+from expunge.protocol import OpenIngest
+from expunge.services.gateway.ingest import Ingestor
+
+
+@pytest.mark.parametrize(("row_count", "expected_is_bulk"), [(10, False), (2000, False), (20_000, True)])
+async def test_arrow_body_is_bulk_only_if_large(row_count, expected_is_bulk):
+    table = pa.table({"user_id": ["ann"] * row_count, "text": ["word " * 20] * row_count, "label": [1] * row_count})
+    sink = pa.BufferOutputStream()
+    with pa.ipc.new_stream(sink, table.schema) as writer:
+        writer.write_table(table)
+    leader = SimpleNamespace(call=AsyncMock(side_effect=OverloadedError("refused")))
+    ingestor = Ingestor(SimpleNamespace(ensemble=EnsembleConfig(), leader=leader))
+    with pytest.raises(OverloadedError):
+        await ingestor.ingest_arrow(sink.getvalue().to_pybytes(), AsyncMock())
+    leader.call.assert_awaited_once_with(OpenIngest(expected_is_bulk))
