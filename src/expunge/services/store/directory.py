@@ -58,6 +58,8 @@ class ObjectDirectory:
         # Object sizes by group and key, and the number of changes to each group.
         self.sizes: dict[str, dict[str, int]] = defaultdict(dict)
         self.change_counts: Counter[str] = Counter()
+        # The sum of each group's valid sizes.
+        self._group_bytes: Counter[str] = Counter()
         # The surplus copies for which the repairer is asking their owners, or which it is deleting.
         self.dropping_keys: set[str] = set()
         self.is_indexed = asyncio.Event()
@@ -75,6 +77,8 @@ class ObjectDirectory:
     async def open(self) -> None:
         """Build the index, and delete the temporary files of earlier processes."""
         self.sizes.update(await asyncio.to_thread(self.disk.scan_files))
+        for group, sizes in self.sizes.items():
+            self._group_bytes[group] = sum(max(0, size) for size in sizes.values())
         self.is_indexed.set()
 
     async def close(self) -> None:
@@ -131,6 +135,13 @@ class ObjectDirectory:
         reserve_bytes = min(self._reserve_bytes, usage.total // 10)
         if get_group(reference.key) != BATCH_GROUP and not reference.node:
             reserve_bytes //= 16
+        else:
+            # A rewrite keeps all old segments of its shard until it commits.
+            shard_bytes = max((size for group, size in self._group_bytes.items() if group != BATCH_GROUP), default=0)
+            reserve_bytes = max(reserve_bytes, shard_bytes + reserve_bytes // 8)
+        if get_group(reference.key) == BATCH_GROUP:
+            # An erasure's job must first compact its shard's batches, and a batch stays until all its shards have.
+            reserve_bytes += self._group_bytes[BATCH_GROUP] + self._pending_write_bytes + reference.size
         free_bytes = usage.free - self._pending_write_bytes
         if free_bytes - reference.size < reserve_bytes:
             raise DiskFullError(f"no room for size={reference.size} with {free_bytes=} and {reserve_bytes=}")
@@ -311,6 +322,7 @@ class ObjectDirectory:
 
     def _set_size(self, key: str, size: int) -> None:
         group = get_group(key)
+        self._group_bytes[group] += max(0, size) - max(0, self.sizes[group].get(key, 0))
         self.sizes[group][key] = size
         self.change_counts[group] += 1
 

@@ -11,6 +11,7 @@ CACHE_MEMORY_SHARE = 1 / 2
 class StoreOptions:
     # Batches and recomputable objects are refused below this much free space (at most a tenth of the disk), so that
     # retraining and purging still work. Other objects are refused below a sixteenth of it, which the ledger keeps.
+    # `ObjectDirectory.check_free_space` raises it for a large shard and for the batches that await compaction.
     reserve_bytes: int = 2 * 1024**3
     # The memory for checkpoints and models that are not yet on the disk. Without it, they are written at once.
     buffer_bytes: int = 0

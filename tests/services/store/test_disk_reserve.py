@@ -1,0 +1,50 @@
+"""Ingest leaves the space that the jobs of an erasure need."""
+
+import os
+import shutil
+
+import pytest
+
+from expunge.errors import DiskFullError
+from tests.support.store_cluster import run_store_cluster
+
+DISK_BYTES = 1_000_000
+OBJECT_DATA = bytes(20_000)
+
+
+@pytest.fixture
+async def objects(tmp_path, monkeypatch):
+    """Yield an object store on disks of DISK_BYTES, where each file takes the size of OBJECT_DATA."""
+    usage = shutil.disk_usage(tmp_path)._replace(total=DISK_BYTES)
+
+    def get_disk_usage(path):
+        used_bytes = len(OBJECT_DATA) * sum(len(names) for _, _, names in os.walk(path))
+        return usage._replace(free=DISK_BYTES - used_bytes)
+
+    monkeypatch.setattr(shutil, "disk_usage", get_disk_usage)
+    async with run_store_cluster(tmp_path) as cluster:
+        yield cluster.open_objects()
+
+
+async def write_until_full(objects, key_prefix, max_count=100):
+    """Return the number of objects that were written."""
+    for index in range(max_count):
+        try:
+            await objects.put(f"{key_prefix}-{index}", OBJECT_DATA)
+        except DiskFullError:
+            return index
+    return max_count
+
+
+async def test_accepted_batches_can_be_compacted(objects):
+    batch_count = await write_until_full(objects, "batches/1-batch")
+    assert batch_count >= 15
+    assert await write_until_full(objects, "shard-0/2-segment", batch_count) == batch_count
+
+
+async def test_shard_larger_than_the_fixed_reserve_can_be_rewritten(objects):
+    assert await write_until_full(objects, "shard-0/1-segment", 18) == 18
+    batch_count = await write_until_full(objects, "batches/2-batch")
+    assert batch_count > 0
+    await write_until_full(objects, "shard-1/3-segment", batch_count)
+    assert await write_until_full(objects, "shard-0/4-segment", 18) == 18
