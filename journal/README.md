@@ -206,6 +206,15 @@ iteration, individual erasure and ingest job.
 - [A date of only digits is read as 1978 or 1799, and retention removes its record](bug-ingest-misreads-numeric-dates.md)
 - [Ingest refuses values that data frames and common tools write](bug-ingest-refuses-ordinary-values.md)
 - [Rounded ids are stored, so an erasure of the real id misses them](bug-ingest-stores-rounded-ids.md)
+- [Erasures during a slow wave empty the vote at its deadline](bug-jobs-early-fences-empty-vote.md)
+- [A requested audit never runs under steady erasures](bug-jobs-erasures-starve-audit.md)
+- [A failing node with many slots gets every retry](bug-jobs-failing-node-gets-every-retry.md)
+- [On a disk that ingest has filled, erasures do not finish](bug-jobs-full-disk-blocks-erasures.md)
+- [With a second ensemble and live ingest, no erasure is purged](bug-jobs-live-ingest-blocks-unpromoted-purge.md)
+- [Under live ingest, a wave is never purged](bug-jobs-live-ingest-blocks-wave-purge.md)
+- [A job that holds the GIL or kills its trainer repeats for ever, without an error](bug-jobs-lost-trainer-repeats-job.md)
+- [A slow build stops the training of the promoted ensemble](bug-jobs-slow-build-blocks-training.md)
+- [Small Arrow requests keep all new records out of the vote](bug-jobs-small-arrow-bodies-pause-training.md)
 - [A leader that nobody can call is never replaced](bug-leader-unreachable.md)
 - [An idle leader that is cut off from the ledger keeps leading](bug-leader-without-ledger.md)
 - [An argument with two ids erased neither](bug-lists-argument-with-two-ids.md)

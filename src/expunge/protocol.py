@@ -93,6 +93,8 @@ class PollJobs(Request["JobAssignment"], frozen=True):
     known_attempt_ids: list[int]
     # For a new leader to adopt. With None, the trainer sends them only after `JobAssignment.requests_offers`.
     offers: "tuple[OfferedJob, ...] | None" = ()
+    # By ensemble id, the most seconds by which its plug-in has delayed a poll of this trainer, by holding the GIL.
+    poll_delays: dict[int, float] | None = None
 
 
 class JobAssignment(Message, frozen=True):

@@ -225,3 +225,12 @@ async def test_pipelined_job_finishes_while_another_waits_for_the_reads_of_a_cor
         report = await cluster.reports.get()
         assert report.attempt_id == job.attempt_id
         assert report.model.weights_digest == compute_expected_digest([*RECORDS, correction])
+
+
+async def test_audit_matches_while_an_erasure_of_its_shard_is_pending() -> None:
+    async with run_trainer() as cluster:
+        await asyncio.to_thread(cluster.shard.train)
+        cluster.shard.erase(erasure=["u0"])
+        await cluster.assign_jobs(cluster.shard.create_job("audit"))
+        outcome = (await cluster.reports.get()).outcome
+        assert outcome.served_digest == outcome.computed_digest == compute_expected_digest(RECORDS)

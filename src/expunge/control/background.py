@@ -264,7 +264,8 @@ class BackgroundDispatcher:
         return not shard.is_built and self._table.pending_copy_counts[get_ensemble_id(shard.record.index)] > 0
 
     def _is_ingest_job_due(self, shard: Shard) -> bool:
-        if self._awaits_copies(shard):
+        # Train jobs start first in an iteration, so under live ingest a due rewrite would never find the shard free.
+        if self._awaits_copies(shard) or (shard.unclean_time is not None and self._is_rewrite_due(shard)):
             return False
         return not self._holds_excess_batches(shard) and scheduler.is_ingest_job_due(
             shard, self._unpromoted_count, self._conditions, self._ingest.bulk_end_time, self._now

@@ -24,7 +24,7 @@ from expunge.control.ingest import IngestTracker
 from expunge.control.job_queue import JobQueue
 from expunge.control.shard_table import ShardTable
 from expunge.control.shards import ShardTransitions
-from expunge.control.state import Shard
+from expunge.control.state import Attempt, Shard
 from expunge.control.trainers import TrainerPool
 from expunge.control.versions import VersionTracker
 from expunge.protocol import Job, JobKind
@@ -36,6 +36,8 @@ MAX_SCANNED_SHARDS_PER_SECOND = 5120
 MAX_SCANNED_SHARDS = 256
 # While erasure jobs wait for a slot, new data gets this share of the slots' time.
 INGEST_SLOT_SHARE = 1 / 64
+# Overdue audits get up to this share of the slots' time, one at a time.
+AUDIT_SLOT_SHARE = 1 / 8
 # A short wave ends before new data has earned this much slot time.
 INITIAL_INGEST_TOKEN_SECONDS = -0.25
 
@@ -86,9 +88,13 @@ class Dispatcher:
         # These are in the order in which the jobs became due.
         self._ingest_jobs = JobQueue(trainers)
         self._audit_jobs = JobQueue(trainers)
+        self._overdue_audit_jobs = JobQueue(trainers)
         self._wave_rewrite_jobs = JobQueue(trainers)
         # The rewrites that need not wait for those of a wave.
         self._urgent_rewrite_jobs = JobQueue(trainers)
+        # The last overdue audit, which no erasure job preempts, and the earliest start of the next one.
+        self._protected_audit: Attempt | None = None
+        self._next_audit_time = -math.inf
         # The last shard that was told to restore its dropped checkpoints.
         self._restoring_shard: Shard | None = None
 
@@ -108,6 +114,7 @@ class Dispatcher:
         self._fences.fence_due_erasures()
         for shard in changed_shards | closed_shards:
             self._fences.review_shard(shard)
+            self._queue_overdue_audit(shard)
             self._queue_erasure_job(shard)
         if admitted_erasures:
             self._fences.fence_admitted_erasures(admitted_erasures, self._estimate_remaining_seconds())
@@ -202,6 +209,7 @@ class Dispatcher:
                 self._urgent_rewrite_jobs.append_shard(shard, self._now)
             elif not self._is_ingest_job_near(shard):
                 self._wave_rewrite_jobs.append_shard(shard, self._now)
+        self._queue_overdue_audit(shard)
         if shard.untrained:
             return
         if shard.lacks_checkpoints and self._can_restore_checkpoints():
@@ -212,6 +220,10 @@ class Dispatcher:
             self._ingest_jobs.append_shard(shard, self._now)
         if self._is_audit_due(shard):
             self._audit_jobs.append_shard(shard, self._now)
+
+    def _queue_overdue_audit(self, shard: Shard) -> None:
+        if scheduler.is_audit_overdue(shard, self._now):
+            self._overdue_audit_jobs.append_shard(shard, self._now)
 
     def _can_restore_checkpoints(self) -> bool:
         """One shard at a time, while no wave needs the slots and no purge needs the disks."""
@@ -249,12 +261,29 @@ class Dispatcher:
         if self._wave_rewrite_jobs:
             max_count = self._count_allowed_rewrites()
             self._start_queued_jobs("rewrite", self._wave_rewrite_jobs, self._is_wave_rewrite_due, max_count)
+        if self._overdue_audit_jobs and self._can_start_overdue_audit():
+            self._overdue_audit_jobs.start_jobs("audit", self._is_audit_due, self._start_protected_audit, 1, self._now)
         if self._erasure_jobs:
             self._spend_ingest_tokens()
             self._start_erasure_jobs()
         self._start_queued_jobs("audit", self._audit_jobs, self._is_audit_due)
         if self._ingest_jobs:
             self._start_ingest_jobs()
+
+    def _can_start_overdue_audit(self) -> bool:
+        is_running = any(shard.attempt is self._protected_audit for shard in self._trainers.audited_shards)
+        return self._now >= self._next_audit_time and not is_running
+
+    def _start_protected_audit(self, shard: Shard, kind: JobKind) -> None:
+        self._start_job(shard, kind)
+        self._protected_audit = shard.attempt
+        slot_count = AUDIT_SLOT_SHARE * self._trainers.count_slots("train")
+        self._next_audit_time = self._now + self._trainers.estimate_job_seconds(shard) / slot_count
+
+    def _find_preemptible_audit(self) -> Shard | None:
+        """Return the shard of the audit that started last, which loses the least work."""
+        shards = reversed(self._trainers.audited_shards)
+        return next((shard for shard in shards if shard.attempt is not self._protected_audit), None)
 
     def _start_ingest_jobs(self) -> None:
         """When live ingest begins, all shards are due at once. Their models would delay predictions and fences."""
@@ -281,7 +310,7 @@ class Dispatcher:
         self._start_queued_jobs("train", self._ingest_jobs, self._is_ingest_job_due, min(token_count, slot_count))
 
     def _start_erasure_jobs(self) -> None:
-        while self._erasure_jobs and (self._trainers.count_free_slots("train") or self._trainers.audited_shards):
+        while self._erasure_jobs and (self._trainers.count_free_slots("train") or self._find_preemptible_audit()):
             if not self._trainers.count_free_slots("train"):
                 shard = self._erasure_jobs.get_first_shard()
                 self._erasure_jobs.remove_shard(shard)
@@ -296,9 +325,8 @@ class Dispatcher:
             elif scheduler.is_rewrite_overdue(shard, self._now) and self._can_start_rewrite(shard):
                 self._start_job(shard, "rewrite")
             else:
-                if not self._trainers.count_free_slots("train"):
-                    # An erasure takes the slot of the audit that started last, which loses the least work.
-                    self._transitions.close_attempt(next(reversed(self._trainers.audited_shards)))
+                if not self._trainers.count_free_slots("train") and (audited_shard := self._find_preemptible_audit()):
+                    self._transitions.close_attempt(audited_shard)
                 if self._trainers.count_free_slots("train"):
                     self._start_job(shard, "train")
                 else:  # The audit's trainer is suspended.

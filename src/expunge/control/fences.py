@@ -109,7 +109,30 @@ class FencePolicy:
             if max_count <= 0:
                 return
             if 0 < erasure.unenforced_count <= max_count:
-                self._apply_fences(scheduler.select_early_fences(erasure, max_count))
+                fences = scheduler.select_early_fences(erasure, max_count)
+                if fences and self._has_lasting_voter({fence.shard for fence in fences}):
+                    self._apply_fences(fences)
+
+    def _has_lasting_voter(self, shards: set[Shard]) -> bool:
+        """Return whether no deadline drops some other voter before `shards`, or else before a retrain adds a voter.
+
+        P4: the floor does not ensure that, because it also counts the voters that a wave's deadline will drop.
+        """
+        last_fence_time = max(map(self._get_deadline_fence_time, shards))
+        retrain_seconds = max(shard.full_training_seconds for shard in shards)
+        return any(
+            self._get_deadline_fence_time(shard)
+            >= min(last_fence_time, self._now + 2 * max(retrain_seconds, shard.full_training_seconds))
+            for shard in self._shards
+            if shard.is_voting and shard not in shards
+        )
+
+    def _get_deadline_fence_time(self, shard: Shard) -> float:
+        if not shard.unenforced:
+            return math.inf
+        erasure = shard.unenforced[0]
+        deadline_seconds = scheduler.get_deadline_seconds(self._config, erasure.record.status)
+        return erasure.received_time + scheduler.get_fence_age_seconds(deadline_seconds)
 
     def _apply_fences(self, fences: Iterable[scheduler.Fence]) -> None:
         for fence in fences:

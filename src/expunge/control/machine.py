@@ -230,11 +230,11 @@ class ControlMachine:
                     raise ConflictError("the ensemble is still being built, so it has no model to audit")
                 # Attempt ids only rise, so an audit with this id or a higher one has started after the request.
                 ticket = self.header.reserved_attempt_id + 1
-                self.transitions.request_audit(self.get_shard(request.shard_index), ticket)
+                self.transitions.request_audit(self.get_shard(request.shard_index), ticket, self.now)
                 return ticket
             case protocol.PollAudit():
                 # A new leader learns of the request from the poll.
-                self.transitions.request_audit(self.get_shard(request.shard_index), request.ticket)
+                self.transitions.request_audit(self.get_shard(request.shard_index), request.ticket, self.now)
             case protocol.ConfirmRetention():
                 self.retention.confirm_setting(request.max_age_days, self.unix_time)
                 return msgspec.json.encode(self.retention.create_status(self.unix_time))

@@ -73,6 +73,8 @@ WAVE_REWRITE_SLOT_SHARE = 1 / 4
 EXPECTED_REWRITE_SECONDS = 2
 # An ingest job starts within this time after it is due, unless it waits for a slot.
 INGEST_START_DELAY_SECONDS = 0.2
+# A requested audit yields to erasure work for this long.
+MAX_AUDIT_DELAY_SECONDS = 15
 MAX_SHARD_BATCHES = 512
 # A batch delays a purge until all its shards have compacted it.
 # Rewrite jobs compact it once the ingest jobs are this late.
@@ -151,8 +153,10 @@ def should_cancel_job(shard: Shard, now: float) -> bool:
         return False
     if attempt.prefetch_number:
         return _has_new_individual_erasure(shard, attempt.job.snapshot.erasure_sequence, now)
-    if attempt.job.kind in ("audit", "copy"):
-        return attempt.job.kind == "audit" or (shard.is_promoted and not shard.is_copy_overdue)
+    if attempt.job.kind == "audit":
+        return not _may_audit_precede_retrain(shard, attempt.start_time)
+    if attempt.job.kind == "copy":
+        return shard.is_promoted and not shard.is_copy_overdue
     if attempt.job.kind == "rewrite":
         return not is_rewrite_overdue(shard, now)
     job_sequence = attempt.job.snapshot.erasure_sequence
@@ -328,12 +332,13 @@ def is_ingest_job_due(
 def is_ingest_job_near(shard: Shard, shard_count: int, conditions: ClusterConditions, now: float) -> bool:
     """Return whether a rewrite that started now would still hold the shard when its next ingest job is due.
 
-    This is true for at most half of each interval, so the rewrite gets its turn in the other half.
+    This is true for at most half of the time between two train jobs, so the rewrite starts in the other half.
     """
     if shard.untrained_time is None:
         return False
-    window_seconds = min(EXPECTED_REWRITE_SECONDS, conditions.ingest_interval_seconds / 2)
-    return 0 < get_ingest_job_time(shard, shard_count, conditions) + INGEST_START_DELAY_SECONDS - now < window_seconds
+    job_time = get_ingest_job_time(shard, shard_count, conditions)
+    idle_seconds = min(conditions.ingest_interval_seconds, job_time - shard.last_publication_time)
+    return 0 < job_time + INGEST_START_DELAY_SECONDS - now < min(EXPECTED_REWRITE_SECONDS, idle_seconds / 2)
 
 
 def is_ingest_job_urgent(shard: Shard, bulk_end_time: float) -> bool:
@@ -341,8 +346,21 @@ def is_ingest_job_urgent(shard: Shard, bulk_end_time: float) -> bool:
     return not shard.is_voting or shard.untrained_time is None or shard.untrained_time <= bulk_end_time
 
 
+def is_audit_overdue(shard: Shard, now: float) -> bool:
+    return shard.is_promoted and now >= shard.audit_request_time + MAX_AUDIT_DELAY_SECONDS
+
+
+def _may_audit_precede_retrain(shard: Shard, start_time: float) -> bool:
+    """P4: before its deadline, a pending erasure must have time for an earlier retrain, the audit and its own."""
+    deadline_seconds = shard.untrained[0].record.status.deadline_seconds or 0
+    has_time = 3 * shard.full_training_seconds <= get_fence_age_seconds(deadline_seconds)
+    return has_time and is_audit_overdue(shard, start_time)
+
+
 def is_audit_possible(shard: Shard, now: float) -> bool:
-    return shard.is_voting and not shard.untrained and can_start_job(shard, now) and now >= shard.audit_retry_time
+    if shard.untrained and not _may_audit_precede_retrain(shard, now):
+        return False
+    return shard.is_voting and can_start_job(shard, now) and now >= shard.audit_retry_time
 
 
 def is_audit_requested(shard: Shard) -> bool:
@@ -351,8 +369,9 @@ def is_audit_requested(shard: Shard) -> bool:
 
 
 def is_background_audit_due(config: Config, shard: Shard, unix_time: float) -> bool:
+    """An `audited_at` far in the future came from a wrong clock."""
     interval_seconds = config.training.audit_interval_seconds
-    return interval_seconds > 0 and unix_time >= shard.record.audited_at + interval_seconds
+    return interval_seconds > 0 and abs(unix_time - shard.record.audited_at) >= interval_seconds
 
 
 def is_audit_due(config: Config, shard: Shard, is_idle: bool, now: float, unix_time: float) -> bool:

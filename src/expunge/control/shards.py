@@ -11,6 +11,7 @@ Invariants, which `tests/support/invariants.py` checks:
 """
 
 import math
+from collections import Counter
 from collections.abc import Collection, Iterable, Mapping
 
 from msgspec.structs import replace
@@ -41,7 +42,9 @@ MAX_FAILED_AUDIT_ATTEMPTS = 8
 # Training has failed after this many attempts in a row, if they span more time than the restart of a store.
 MIN_FAILED_TRAINING_ATTEMPTS = 3
 MIN_FAILED_TRAINING_SECONDS = 8
-HUNG_TRAINER_PENALTY_SECONDS = 86_400
+# Workers come and go, so the loss of a trainer is a job's error only from this many failed attempts on.
+MIN_REPORTED_LOSS_ATTEMPTS = 3
+HUNG_NODE_PENALTY_SECONDS = 3600
 
 
 def load_shards(stored: Mapping[str, bytes], config: Config, now: float) -> ShardTable:
@@ -119,13 +122,15 @@ class ShardTransitions:
         shard.record.needs_full_retrain = True
         self._save_shard(shard)
 
-    def request_audit(self, shard: Shard, ticket: int) -> None:
+    def request_audit(self, shard: Shard, ticket: int, now: float) -> None:
         """Raise ConflictError if the audit has failed repeatedly since `ticket`, or waits for training that fails."""
         if shard.record.has_failed_training and shard.error and (shard.untrained or not shard.is_voting):
             raise ConflictError(f"the shard has no model to audit, because its training fails: {shard.error}")
         if sum(attempt_id >= ticket for attempt_id in shard.failed_audit_attempt_ids) == MAX_FAILED_AUDIT_ATTEMPTS:
             raise ConflictError(f"the audit job failed {MAX_FAILED_AUDIT_ATTEMPTS} times: {shard.error}")
         shard.audit_ticket = max(shard.audit_ticket, ticket)
+        if ticket > shard.audited_attempt_id:
+            shard.audit_request_time = min(shard.audit_request_time, now)
 
     def set_promotion_pending(self, shards: Iterable[Shard], is_pending: bool) -> None:
         for shard in shards:
@@ -202,6 +207,7 @@ class ShardTransitions:
         """Commit a rewrite. A train job's result waits in its attempt until `publication.py` publishes it."""
         shard, attempt = self._trainers.get_attempt(result.attempt_id)
         self._trainers.record_finish(attempt)
+        shard.node_failure_counts.pop(attempt.job.kind, None)
         if attempt.job.kind == "rewrite":
             self._commit_rewrite(shard, attempt, result, now, unix_time)
         elif attempt.result is None:
@@ -220,8 +226,23 @@ class ShardTransitions:
     def remove_timed_out_trainers(self, now: float) -> None:
         for trainer in self._trainers.list_timed_out_trainers(now):
             for job in trainer.list_jobs():
-                self._abandon_attempt(*self._trainers.get_attempt(job.attempt_id))
+                self._record_lost_attempt(*self._trainers.get_attempt(job.attempt_id), now)
             self._trainers.remove_trainer(trainer)
+
+    def _record_lost_attempt(self, shard: Shard, attempt: Attempt, now: float) -> None:
+        kind = attempt.job.kind
+        if attempt.progress_time >= attempt.start_time:  # The next attempt resumes from the committed checkpoints.
+            shard.node_failure_counts.pop(kind, None)
+        if shard.node_failure_counts.get(kind, Counter()).total() + 1 < MIN_REPORTED_LOSS_ATTEMPTS:
+            self._count_node_failure(shard, attempt)
+            self._abandon_attempt(shard, attempt)
+        else:
+            message = f"{attempt.trainer_id} stopped polling during the {kind} job, which may crash it or hold the GIL"
+            self.record_failure(shard, attempt, message, now)
+
+    def _count_node_failure(self, shard: Shard, attempt: Attempt) -> None:
+        if trainer := self._trainers.trainers.get(attempt.trainer_id):
+            shard.node_failure_counts.setdefault(attempt.job.kind, Counter())[trainer.node_name] += 1
 
     # Durable changes
 
@@ -278,7 +299,7 @@ class ShardTransitions:
             self._erasures.add_results(result.results, weights_digest)
         self._commit_manifest(shard, attempt, result, now, unix_time)
         shard.untrained_time = shard.batches[0].commit_time if shard.batches else None
-        shard.last_training_time = attempt.start_time
+        shard.last_training_time, shard.last_publication_time = attempt.start_time, now
         shard.has_backlog = bool(shard.unenforced) and not is_fence_allowed
         shard.is_copy_overdue = bool(record.copy_target_ids and shard.untrained)
         shard.is_model_lost = False
@@ -341,6 +362,7 @@ class ShardTransitions:
     def finish_copy(self, shard: Shard, attempt: Attempt) -> None:
         """The caller commits the job's batches."""
         self.remove_copy_targets(shard, [target.id for target in attempt.job.copy_targets])
+        shard.node_failure_counts.pop("copy", None)
         shard.error = None
         self.close_attempt(shard)
 
@@ -370,7 +392,8 @@ class ShardTransitions:
         """A shard that fails is retrained from nothing. The dispatcher decides whether it votes meanwhile."""
         shard.audited_attempt_id = attempt_id
         shard.audit_outcome = outcome
-        shard.failed_audit_attempt_ids = ()
+        shard.failed_audit_attempt_ids, shard.audit_request_time = (), math.inf
+        shard.node_failure_counts.pop("audit", None)
         shard.error = None
         shard.record.audited_at = shard.record.last_audit_at = unix_time
         has_failed = outcome.served_digest != outcome.computed_digest
@@ -388,12 +411,13 @@ class ShardTransitions:
             case "rewrite":
                 shard.rewrite_retry_time = now + RETRY_DELAY_SECONDS
             case "audit":
-                shard.audit_retry_time = now + RETRY_DELAY_SECONDS
+                shard.audit_retry_time, shard.audit_request_time = now + RETRY_DELAY_SECONDS, math.inf
                 attempt_ids = (*shard.failed_audit_attempt_ids, attempt.job.attempt_id)
                 shard.failed_audit_attempt_ids = attempt_ids[-MAX_FAILED_AUDIT_ATTEMPTS:]
             case "copy":
                 shard.copy_retry_time = now + RETRY_DELAY_SECONDS
         self._trainers.penalize_trainer(attempt.trainer_id, now)
+        self._count_node_failure(shard, attempt)
         shard.last_node_name = ""
         self._abandon_attempt(shard, attempt)
 
@@ -418,7 +442,9 @@ class ShardTransitions:
             if now > max(attempt.start_time, attempt.progress_time) + timeout_seconds:
                 message = f"the {attempt.job.kind} job on {attempt.trainer_id} made no progress: {timeout_seconds=:.0f}"
                 self.record_failure(shard, attempt, message, now)
-                self._trainers.penalize_trainer(attempt.trainer_id, now, HUNG_TRAINER_PENALTY_SECONDS)
+                # Each other job that hangs on that node would lose a whole timeout too.
+                node_name = self._trainers.trainers[attempt.trainer_id].node_name
+                self._trainers.penalize_node(node_name, now, HUNG_NODE_PENALTY_SECONDS)
                 shard.timeout_count += 1
 
     def _replace_model(self, shard: Shard, model: ModelReference | None) -> None:

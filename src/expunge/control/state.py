@@ -6,7 +6,7 @@ Unix time, which outlasts a leader; one that ends in `_time` is on the leader's 
 
 import math
 from array import array
-from collections import deque
+from collections import Counter, deque
 from dataclasses import dataclass, field
 
 import msgspec
@@ -23,7 +23,7 @@ from expunge.formats import (
     ObjectReference,
     ShardResult,
 )
-from expunge.protocol import AuditOutcome, FinishShardJob, Job
+from expunge.protocol import AuditOutcome, FinishShardJob, Job, JobKind
 
 HEADER_KEY = "header"
 SHARD_PREFIX = "shard/"
@@ -183,7 +183,9 @@ class Shard:
     # Since when the shard has had records that no model has seen, and erased records in its segments.
     untrained_time: float | None = None
     unclean_time: float | None = None
+    # When the last published train job started, and when it was published.
     last_training_time: float = -math.inf
+    last_publication_time: float = -math.inf
     # The node that has the checkpoint from which the next job on new records starts.
     last_node_name: str = ""
     # The last train job dropped checkpoints, because memory was short.
@@ -199,11 +201,15 @@ class Shard:
     first_failure_time: float = math.inf
     # The next rewrite job is a reset: it applies every tombstone and discards the checkpoints, in place of a train job.
     needs_reset: bool = False
+    # By node name, the attempts of each kind that have failed or lost their trainer since that kind made progress.
+    node_failure_counts: dict[JobKind, Counter[str]] = field(default_factory=dict)
     # Jobs that have timed out since the last publication.
     timeout_count: int = 0
     # An audit is requested while `audit_ticket` is above the attempt id of the last finished audit.
     audit_ticket: int = 0
     audited_attempt_id: int = 0
+    # Since when a request has waited without an audit attempt that finished or failed.
+    audit_request_time: float = math.inf
     audit_outcome: AuditOutcome | None = None
     # The last audit attempts that ended with an error instead of an outcome, oldest first.
     failed_audit_attempt_ids: tuple[int, ...] = ()

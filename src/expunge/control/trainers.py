@@ -8,6 +8,7 @@ from collections.abc import Iterable
 from dataclasses import dataclass, field
 from itertools import chain
 
+from expunge.catalog import get_ensemble_id
 from expunge.config import NodeConfig
 from expunge.control.replicas import get_layout, rank_nodes
 from expunge.control.scheduler import MAX_SHORT_JOB_SECONDS, is_bound_by_reads
@@ -18,6 +19,8 @@ from expunge.formats import get_shard_group
 from expunge.protocol import MAX_ENDING_JOBS, Job, JobKind, PollJobs, is_worker_name
 
 TRAINER_TIMEOUT_SECONDS = 3
+# During the job of a plug-in that holds the GIL, the timeout grows by this multiple of the longest reported delay.
+POLL_DELAY_FACTOR = 2
 # A poll is held for half of this at most. A trainer that is silent for longer is probably dead, and gets no job.
 UNRESPONSIVE_SECONDS = 1
 # A trainer whose job failed is chosen last for this long. One that fails every job is otherwise always free.
@@ -57,6 +60,8 @@ class Trainer:
     ending_jobs: dict[int, Job] = field(default_factory=dict)
     # The jobs that it has finished since its last assignment. It need not be told to cancel them.
     finished_attempt_ids: set[int] = field(default_factory=set)
+    # See `PollJobs.poll_delays`.
+    poll_delays: dict[int, float] = field(default_factory=dict)
 
     def list_jobs(self) -> list[Job]:
         return [*self.ending_jobs.values(), *self.slots.values()]
@@ -88,6 +93,7 @@ class TrainerPool:
         # None if `_job_durations` has changed since it was computed.
         self._median_job_seconds: float | None = 0
         self._outcomes = JobOutcomes()
+        self._node_penalty_end_times: dict[str, float] = {}
         self.slow_node_names: frozenset[str] = frozenset()
 
     # Trainers
@@ -99,9 +105,20 @@ class TrainerPool:
             self._worker_trainer_count += is_worker_name(request.node_name)
             self._update_free_slots(trainer)
         self.trainers[request.trainer_id].contact_time = now
+        self.trainers[request.trainer_id].poll_delays = request.poll_delays or {}
 
     def list_timed_out_trainers(self, now: float) -> list[Trainer]:
-        return [trainer for trainer in self.trainers.values() if now - trainer.contact_time > TRAINER_TIMEOUT_SECONDS]
+        return [
+            trainer
+            for trainer in self.trainers.values()
+            if (excess_seconds := now - trainer.contact_time - TRAINER_TIMEOUT_SECONDS) > 0
+            and not any(self._may_delay_poll(job, excess_seconds) for job in trainer.list_jobs())
+        ]
+
+    def _may_delay_poll(self, job: Job, delay_seconds: float) -> bool:
+        ensemble_id = get_ensemble_id(job.snapshot.shard_index)
+        delays = (trainer.poll_delays.get(ensemble_id, 0) for trainer in self.trainers.values())
+        return job.kind in ("train", "audit") and any(delay_seconds <= POLL_DELAY_FACTOR * delay for delay in delays)
 
     def remove_trainer(self, trainer: Trainer) -> None:
         """The caller has closed the attempts of the trainer's jobs."""
@@ -128,6 +145,10 @@ class TrainerPool:
     def penalize_trainer(self, trainer_id: str, now: float, seconds: float = FAILURE_PENALTY_SECONDS) -> None:
         if trainer := self.trainers.get(trainer_id):
             trainer.penalty_end_time = max(trainer.penalty_end_time, now + seconds)
+
+    def penalize_node(self, node_name: str, now: float, seconds: float) -> None:
+        self._node_penalty_end_times = {name: end for name, end in self._node_penalty_end_times.items() if now < end}
+        self._node_penalty_end_times[node_name] = now + seconds
 
     # Free slots
 
@@ -203,14 +224,18 @@ class TrainerPool:
     def select_trainer(self, shard: Shard, job: Job, now: float) -> Trainer:
         """Return a free trainer, preferably one without a penalty on the shard's home node, or else on an owner.
 
+        Only the nodes on which this job has failed least often are eligible, since a fault may affect all their slots.
         If all have a penalty, a hash of the attempt id selects one. With a round-robin, each of two retried jobs could
         always get the trainer that fails it.
         """
         slot_kind, free_trainers = JOB_SLOT_KINDS[job.kind], self._get_free_trainers(job.kind)
         node_names = chain([self.get_home_node(shard)], self.list_segment_nodes(shard), free_trainers)
-        if trainer := self._find_free_trainer(node_names, slot_kind, now):
+        if counts := shard.node_failure_counts.get(job.kind):
+            min_count = min(counts[name] for name in free_trainers)
+            free_trainers = {name: by_id for name, by_id in free_trainers.items() if counts[name] == min_count}
+        if trainer := self._find_free_trainer((name for name in node_names if name in free_trainers), slot_kind, now):
             return trainer
-        trainer_ids = [trainer.id for trainer in self.list_free_trainers(job.kind)]
+        trainer_ids = [trainer_id for by_id in free_trainers.values() for trainer_id in by_id]
         return self.trainers[rank_nodes(str(job.attempt_id), trainer_ids)[0]]
 
     def select_speculative_trainer(self, shard: Shard, attempt: Attempt, now: float) -> Trainer | None:
@@ -224,6 +249,8 @@ class TrainerPool:
     def _find_free_trainer(self, node_names: Iterable[str], slot_kind: SlotKind, now: float) -> Trainer | None:
         """Of the first node that has any without a penalty, return the one with the fewest jobs that still write."""
         for name in node_names:
+            if now < self._node_penalty_end_times.get(name, now):
+                continue
             trainers = self._free_trainers[slot_kind].get(name, {}).values()
             if candidates := [trainer for trainer in trainers if now >= trainer.penalty_end_time]:
                 return min(candidates, key=lambda trainer: len(trainer.ending_jobs))

@@ -7,7 +7,7 @@ import logging
 import secrets
 import threading
 import traceback
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 
@@ -37,6 +37,7 @@ from expunge.services.object_access import BlockingObjectAccess, LocalObjectAcce
 from expunge.services.tombstone_follower import TombstoneFollower
 from expunge.services.trainer.audit_ledger import AuditLedger
 from expunge.services.trainer.segment_patches import SegmentPatcher
+from expunge.services.trainer.watchdog import JobWatchdog, is_plug_in
 from expunge.storage.io_classes import IoClass
 from expunge.storage.ledger import Ledger
 from expunge.storage.local_objects import LocalObjects
@@ -93,7 +94,10 @@ class Trainer:
         self._batch_indexes = BatchIndexCache()
         # Rewrites have their own thread, so that purging never waits for a long retrain.
         self._training_executor = ThreadPoolExecutor(1 + MAX_ENDING_JOBS, "training")
-        self._training_lock = threading.Lock()
+        # By ensemble id, so that no job waits for the cancelled job of a slower ensemble. Plug-ins may share global
+        # state, such as a library's random generator, so they all have the key None.
+        self._training_locks: dict[int | None, threading.Lock] = defaultdict(threading.Lock)
+        self._watchdog = JobWatchdog()
         self._compute_lock = threading.Lock()
         self._rewrite_executor = ThreadPoolExecutor(1, "rewrite")
         self._file_executor = ThreadPoolExecutor(_FILE_THREAD_COUNT, "files")
@@ -104,12 +108,13 @@ class Trainer:
         self._offers: dict[int, OfferedJob] = {}
 
     async def run_until_stopped(self, stop: asyncio.Event) -> None:
-        """Run jobs until `stop` is set. The leader reassigns the jobs that are then abandoned."""
+        """Run jobs until `stop` is set or a thread is stuck. The leader reassigns the jobs that are then abandoned."""
         try:
             async with asyncio.TaskGroup() as tasks:
                 polling = tasks.create_task(self._poll_assignments(tasks))
+                monitoring = tasks.create_task(self._watchdog.stop_on_stuck_thread(stop))
                 await stop.wait()
-                for task in (polling, *self._attempts.values()):
+                for task in (polling, monitoring, *self._attempts.values()):
                     task.cancel()
         finally:
             for executor in (self._training_executor, self._rewrite_executor, self._file_executor):
@@ -119,7 +124,8 @@ class Trainer:
         should_offer = True
         while True:
             offers = tuple(self._offers.values()) if should_offer else None
-            request = PollJobs(self._id, self._settings.node.name, list(self._attempts), offers)
+            poll_delays = self._watchdog.measure_poll_delays()
+            request = PollJobs(self._id, self._settings.node.name, list(self._attempts), offers, poll_delays)
             try:
                 assignment = await self._leader.call(request)
             except UnavailableError as error:
@@ -207,6 +213,7 @@ class Trainer:
             objects.start_operation(self._leader.call(AnnounceJobEnd(job.attempt_id), _COMMIT_TIMEOUT_SECONDS))
 
         head, is_audit = job.snapshot.ledger_head, job.kind == "audit"
+        training_lock = self._training_locks[None if is_plug_in(ensemble) else ensemble.id]
         context = JobContext(
             job=job,
             specification=ensemble.specification,
@@ -217,7 +224,7 @@ class Trainer:
             commit_checkpoints=commit_checkpoints,
             announce_end=announce_end if job.should_announce_end and not job.is_pipelined else lambda: None,
             # Pipelined jobs exclude each other by the compute lock, and a second shared lock could deadlock with it.
-            training_lock=threading.Lock() if job.is_pipelined else self._training_lock,
+            training_lock=threading.Lock() if job.is_pipelined else training_lock,
             batch_indexes=self._batch_indexes,
             cancellation=threading.Event(),
             min_slice_seconds=self._settings.config.training.min_slice_seconds,
@@ -228,8 +235,10 @@ class Trainer:
                 return run_job(context)
 
         executor = self._rewrite_executor if job.kind == "rewrite" else self._training_executor
+        future = executor.submit(run_in_thread)
+        self._watchdog.add_thread(future, ensemble, context)
         try:
-            return await loop.run_in_executor(executor, run_in_thread)
+            return await asyncio.wrap_future(future)
         finally:
             context.cancellation.set()
             objects.cancel_operations()

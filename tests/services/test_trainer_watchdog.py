@@ -1,0 +1,113 @@
+"""A model call that does not return, or that holds the GIL, against a scripted leader."""
+
+import asyncio
+import contextlib
+import ctypes
+import signal
+import threading
+
+import pytest
+from msgspec.structs import replace
+
+from expunge.catalog import EnsembleDefinition
+from expunge.cluster.credentials import generate_secrets
+from expunge.config import Config, ModelConfig, NodeConfig, ProcessSettings
+from expunge.protocol import FailJob, FinishShardJob, PollJobs
+from expunge.services.tombstone_follower import TombstoneFollower
+from expunge.services.trainer import server, watchdog
+from expunge.services.trainer.audit_ledger import AuditLedger
+from expunge.training.jobs import run_job
+from tests.services.test_trainer import ScriptedCluster
+from tests.support.in_memory_shard import ONE_SHARD
+from tests.support.waiting import WAIT_SECONDS
+
+PLUG_IN = replace(ONE_SHARD, model=ModelConfig("tests.support.model_plugins:ByteModel"))
+
+
+def create_job(cluster, ensemble_id, specification=PLUG_IN):
+    return replace(cluster.shard.create_job("train"), ensemble=EnsembleDefinition(ensemble_id, "next", specification))
+
+
+@contextlib.asynccontextmanager
+async def run_blocked_trainer(monkeypatch, specification=PLUG_IN, block_thread=None):
+    """Yield the cluster and the trainer's task, once a job of ensemble 1 is in a model call that blocks."""
+    has_started, may_return = threading.Event(), threading.Event()
+
+    def run_blocking_job(context):
+        if has_started.is_set():
+            return run_job(context)
+        with context.hold_training_lock():
+            has_started.set()
+            (block_thread or may_return.wait)()
+        return FailJob(context.job.attempt_id, "unblocked")
+
+    monkeypatch.setattr(server, "run_job", run_blocking_job)
+    cluster, stop, config = ScriptedCluster(), asyncio.Event(), Config(ensemble=ONE_SHARD.ensemble)
+    settings = ProcessSettings(
+        role="trainer", node=NodeConfig("node-0"), node_directory="", config=config, secrets=generate_secrets()
+    )
+    follower = TombstoneFollower(cluster, cluster.shard.key, None)
+    trainer = server.Trainer(settings, cluster, cluster, follower, AuditLedger(cluster))
+    task = asyncio.create_task(trainer.run_until_stopped(stop))
+    try:
+        await cluster.assign_jobs(create_job(cluster, 1, specification))
+        assert await asyncio.to_thread(has_started.wait, WAIT_SECONDS)
+        yield cluster, task
+    finally:
+        may_return.set()
+        stop.set()
+        await task
+
+
+async def is_finished_in_time(awaitable):
+    finished, _ = await asyncio.wait([asyncio.ensure_future(awaitable)], timeout=WAIT_SECONDS)
+    return bool(finished)
+
+
+@pytest.mark.parametrize("specification", [PLUG_IN, ONE_SHARD])
+async def test_built_in_model_trains_beside_the_cancelled_job_of_another_ensemble(monkeypatch, specification):
+    monkeypatch.setattr(watchdog, "CANCELLATION_TIMEOUT_SECONDS", 3600)
+    async with run_blocked_trainer(monkeypatch, specification) as (cluster, _):
+        await cluster.assign_jobs(cluster.shard.create_job("train"))
+        assert await is_finished_in_time(report := asyncio.create_task(cluster.reports.get()))
+        assert isinstance(report.result(), FinishShardJob)
+
+
+async def test_trainer_ends_only_if_a_stuck_job_is_cancelled(monkeypatch):
+    monkeypatch.setattr(watchdog, "CANCELLATION_TIMEOUT_SECONDS", 0.25)
+    async with run_blocked_trainer(monkeypatch) as (cluster, task):
+        await asyncio.sleep(1)
+        assert not task.done()
+        cluster.jobs = []
+        assert await is_finished_in_time(task)
+
+
+async def test_trainer_ends_instead_of_training_two_plug_ins_at_once(monkeypatch):
+    monkeypatch.setattr(watchdog, "CANCELLATION_TIMEOUT_SECONDS", 3600)
+    monkeypatch.setattr(watchdog, "PREEMPTION_TIMEOUT_SECONDS", 1)
+    async with run_blocked_trainer(monkeypatch) as (cluster, task):
+        cluster.jobs = [create_job(cluster, 2)]
+        assert await is_finished_in_time(task)
+        assert cluster.reports.empty()
+
+
+@pytest.mark.parametrize(
+    ("specification", "is_paused", "expected_ids"), [(PLUG_IN, False, [1]), (PLUG_IN, True, []), (ONE_SHARD, False, [])]
+)
+async def test_poll_reports_only_a_plug_in_that_holds_the_gil(monkeypatch, specification, is_paused, expected_ids):
+    def hold_gil():
+        # A call through PyDLL holds the GIL, so the signal's handler runs afterwards, as it does after a pause.
+        ctypes.PyDLL(None).system(f"sleep 4; kill -{int(signal.SIGCONT) * is_paused} $PPID".encode())
+
+    monkeypatch.setattr(watchdog, "MIN_REPORTED_DELAY_SECONDS", 3.5)
+    async with run_blocked_trainer(monkeypatch, specification, hold_gil) as (cluster, _):
+        await cluster.reports.get()
+        polls, call_leader = asyncio.Queue(), cluster.call
+
+        async def record_poll(request, *arguments):
+            if isinstance(request, PollJobs):
+                polls.put_nowait(request)
+            return await call_leader(request, *arguments)
+
+        cluster.call = record_poll
+        assert list((await polls.get()).poll_delays) == expected_ids
