@@ -182,6 +182,7 @@ iteration, individual erasure and ingest job.
 - [A promotion succeeds although no predictor serves it](bug-ensembles-promotion-returns-unserved-version.md)
 - [Steady erasures block a rollback and a build](bug-ensembles-steady-erasures-block-rollback.md)
 - [An erasure started although part of its request was invalid](bug-erasure-starts-before-request-is-checked.md)
+- [A failed backup counts as recent, a corrected clock stops audits, and a failed audit raises no alert](bug-health-backups-audits-and-clock-errors.md)
 - [A start or a restore ignored the absence of its ledger archive](bug-identity-absent-archive-ignored.md)
 - [`adopt-prefix` transferred the records, and not their erasures](bug-identity-adoption-leaves-archive.md)
 - [A cluster that was founded again with the same secrets served a purged user](bug-identity-cluster-founded-again.md)
@@ -242,6 +243,7 @@ iteration, individual erasure and ingest job.
 - [A clock that jumps ahead expires records early](bug-retention-clock-jump.md)
 - [Enabling retention deletes records with an unset date](bug-retention-earlier-unset-date.md)
 - [An export directly after `confirm-retention` has expired records](bug-retention-export-after-confirmation.md)
+- [Paused retention raises no alert](bug-retention-pause-raises-no-alert.md)
 - [A new retention limit expires records without a confirmation](bug-retention-removed-limit-stays-accepted.md)
 - [`Client.erase` of a data frame erased its column labels](bug-sdk-data-frame-erases-column-labels.md)
 - [A client returns a prediction below a version that it has already returned](bug-sdk-prediction-older-than-erasure.md)

@@ -2,7 +2,7 @@
 # docs/operations.md says what each alert means and what to do.
 
 groups:
-  # Every problem of the health verdict raises an alert: one of these, or the one below that covers its code.
+  # Every problem above a notice raises an alert: one of these, or the one below that covers its code.
   - name: expunge-health
     rules:
       - alert: ExpungeDown
@@ -73,11 +73,22 @@ groups:
         annotations:
           summary: An erasure that was received {{ $value | humanizeDuration }} ago is not yet purged.
 
+      # The problem is only a notice, so that the rolling restart that introduces the setting can finish.
+      - alert: ExpungeRetentionPaused
+        expr: max without (instance, level) (expunge_problem{code="retention_unconfirmed"}) == 1
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: Records are kept beyond max_age_days; check the clock and run `expunge confirm-retention`.
+
+      # The gauge counts only the promoted ensemble's shards.
       - alert: ExpungeAuditFailed
-        expr: max without (instance) (expunge_failed_audit_shards) > 0
+        expr: |
+          max without (instance) (expunge_failed_audit_shards) > 0
+          or max without (instance, code, level) (expunge_problem{code="audit_failed"}) == 1
         labels: { severity: critical }
         annotations:
-          summary: The served weights of {{ $value }} shard(s) differ from a retrain from nothing.
+          summary: The weights of at least {{ $value }} shard(s) differ from a retrain from nothing.
 
       - alert: ExpungeJobsFailing
         expr: max without (instance) (expunge_failing_shards) > 0
@@ -180,7 +191,7 @@ groups:
 
       - alert: ExpungeBackupOld
         expr: |
-          time() - max without (instance) (expunge_last_backup_timestamp_seconds) > 2 * 86400
+          abs(time() - max without (instance) (expunge_last_backup_timestamp_seconds)) > 2 * 86400
           and max without (instance) (expunge_records) > 0
         for: 1h
         labels: { severity: warning }

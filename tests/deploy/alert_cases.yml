@@ -184,6 +184,36 @@ tests:
           - { labels: '{alertname="ExpungeArchiveUnreachable"}', value: 1 }
       - { expr: 'ALERTS{severity="warning"}', eval_time: 3m, exp_samples: [] }
 
+  - name: retention that stays paused for longer than a rolling restart
+    interval: 1m
+    input_series:
+      - { series: 'expunge_problem{instance="a", code="retention_unconfirmed", level="notice"}', values: 1x90 }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertstate="firing"}', eval_time: 30m, exp_samples: [] }
+      - expr: *firing
+        eval_time: 70m
+        exp_samples: [{ labels: '{alertname="ExpungeRetentionPaused"}', value: 1 }]
+
+  - name: a failed audit of an unpromoted ensemble
+    interval: 1m
+    input_series:
+      - { series: 'expunge_failed_audit_shards{instance="a"}', values: 0x5 }
+      - { series: 'expunge_problem{instance="a", code="audit_failed", level="degraded"}', values: 1x5 }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 1m
+        exp_samples: [{ labels: '{alertname="ExpungeAuditFailed"}', value: 1 }]
+
+  - name: a backup that a wrong clock has dated 30 days ahead
+    interval: 1m
+    input_series:
+      - { series: 'expunge_last_backup_timestamp_seconds{instance="a"}', values: 2592000x90 }
+      - { series: 'expunge_records{instance="a"}', values: 1x90 }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 70m
+        exp_samples: [{ labels: '{alertname="ExpungeBackupOld"}', value: 1 }]
+
   - name: a long first import
     interval: 1m
     input_series:
