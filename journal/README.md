@@ -165,6 +165,7 @@ iteration, individual erasure and ingest job.
 - [A backup identifies purged users without the secrets](bug-backup-identifies-purged-users.md)
 - [A restore needs the plug-in of a deleted ensemble](bug-backup-restore-needs-deleted-plug-in.md)
 - [The cluster was `healthy` although its storage failed](bug-disks-failing-storage-reported-healthy.md)
+- [A cluster that had lost its metadata forgot its other disks](bug-disks-forgotten-with-the-metadata.md)
 - [One failed S3 listing counted as an empty bucket](bug-disks-listing-error-with-status-200.md)
 - [`missing_copy_count` was 0 before the repair](bug-disks-missing-copies-counted-as-zero.md)
 - [One disk confirmed a write twice](bug-disks-one-disk-confirmed-twice.md)

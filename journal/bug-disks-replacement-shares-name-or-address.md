@@ -29,6 +29,7 @@ Rejected: letting the newer disk win. The running old machine would get a newer 
 
 ## Cost
 
+The change broke eight unit tests, whose nodes all had the default address, until they got hosts of their own.
 A node that moves to another address waits up to 5 s. The manual has the order of the commands for both cases.
 
 ## Tests

@@ -19,11 +19,11 @@ The restore replaced the member's record, and dropped that node's previous direc
 ## Fix
 
 Only a restore without any old address is a copy. Any other stores the old record as a previous directory, which the node's first poll clears if it
-has the same disk and path. This needs the old metadata.
+has the same disk and path. Without the old metadata, the [stores have the list](bug-disks-forgotten-with-the-metadata.md).
 
 ## Cost
 
-`unswept_directory` shows until the moved node has started.
+None beyond the documented step for the old directory.
 
 ## Tests
 

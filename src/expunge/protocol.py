@@ -351,6 +351,8 @@ class SweepView(Message, frozen=True):
     previous_directories: tuple[str, ...] = ()
     catalog: Catalog | None = None
     delta: SweepDelta | None = None
+    # The successor of `PollSweep.disk_list`, or empty if that is current.
+    disk_list: bytes = b""
 
 
 class PollSweep(Request[SweepView], frozen=True):
@@ -381,6 +383,8 @@ class PollSweep(Request[SweepView], frozen=True):
     # Those of `SweepView.previous_directories` that hold no objects, and those of them that this process saw with some.
     absent_directories: tuple[str, ...] = ()
     deleted_directories: tuple[str, ...] = ()
+    # The last `SweepView.disk_list` that the store has saved. See `control/membership.py`.
+    disk_list: bytes = b""
     # False once a removed disk is drained.
     may_hold_objects: bool = False
     # The store keeps objects of `SweepView.unread_data`.

@@ -10,7 +10,7 @@ from datetime import UTC, datetime, timedelta
 from tests.cluster.test_restore import CRASHING_COMMAND
 from tests.cluster.test_restore_after_losses import kill_cluster, restore_from_disks
 from tests.support.commands import get_json_output, run_expunge
-from tests.support.disks import create_canary, find_canary, replace_directory
+from tests.support.disks import create_canary, declare_disks_destroyed, find_canary, replace_directory
 from tests.support.ensembles import build_ensemble, check_ensembles
 from tests.support.restores import (
     NO_ARCHIVE_CONFIG,
@@ -92,7 +92,12 @@ def test_start_on_empty_disks_is_unhealthy_and_a_restore_corrects_the_receipts_o
         shutil.rmtree(cluster.data_directory / name)
     cluster.start()
     with cluster.create_client() as client:
-        erasure = client.erase(["u0"], wait="purged")
+        erasure = client.erase(["u0"], wait="retrained")
+        # The disk may only be unmounted.
+        assert "unswept_directory" in list_problem_codes(client)
+        wait_until(lambda: client.get_status().purge_blocking_nodes == ["node-0"])
+        declare_disks_destroyed(client)
+        erasure.wait_until("purged", WAIT_SECONDS)
     assert erasure.matched_records == 0
     result = run_expunge("status", "--wait-healthy", "--wait-seconds", 0, "--data-directory", cluster.data_directory)
     assert result.returncode == 1 and "since an unknown time are lost" in result.stderr
@@ -269,6 +274,7 @@ def test_backup_is_restored_into_a_cluster_that_started_on_empty_disks_with_othe
     cluster.config_text = config_text
     cluster.start()
     with cluster.create_client() as client:
+        declare_disks_destroyed(client)
         client.erase(["u1"], wait="purged")
     cluster.stop()
     run_restore(cluster, tmp_path / "backup")

@@ -17,6 +17,7 @@ from expunge.recovery.history import SKIPPED_EPOCH_COUNT
 from tests.support.commands import get_json_output, run_expunge
 from tests.support.disks import (
     create_canary,
+    declare_disks_destroyed,
     find_canary,
     list_metadata_directories,
     read_files,
@@ -284,6 +285,7 @@ def test_lost_node_needs_a_flag_and_lost_etcd_majority_is_replaced(start_cluster
     version = run_restore(cluster, tmp_path / "backup", "--allow-two-ledgers")["version"]
     cluster.start()
     with cluster.create_client() as client:
+        declare_disks_destroyed(client)
         check_cluster(client, RECORDS, ["u0"])
         # Only the metadata has the status of an unfinished erasure. That of a purged one is in the archive.
         expected_version = erasure.first_clean_version if state == "purged" else version

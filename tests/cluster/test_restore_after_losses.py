@@ -12,7 +12,14 @@ import pyarrow.parquet as pq
 from expunge.cluster.temporary import TemporaryCluster
 from tests.cluster.test_restore import CRASHING_COMMAND
 from tests.support.commands import get_json_output
-from tests.support.disks import create_canary, find_canary, list_metadata_directories, read_files, replace_directory
+from tests.support.disks import (
+    create_canary,
+    declare_disks_destroyed,
+    find_canary,
+    list_metadata_directories,
+    read_files,
+    replace_directory,
+)
 from tests.support.restores import (
     NO_ARCHIVE_CONFIG,
     RECORDS,
@@ -105,6 +112,7 @@ def test_one_surviving_disk_keeps_its_records_and_a_damaged_segment_blocks_purge
     assert list(survivor.glob("etcd.replaced-*/member"))
     cluster.start()
     with cluster.create_client() as client:
+        declare_disks_destroyed(client, 2)
         check_cluster(client, records, ["u0"])
         erasure = client.erase(["damaged"], wait="retrained")
         wait_until(lambda: client.get_status().purge_blocking_nodes == ["node-2"])

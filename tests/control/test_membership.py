@@ -167,3 +167,13 @@ def test_restore_remembers_the_disk_of_a_node_that_has_a_new_address(driver, dis
     driver.replace_leader()
     driver.run_iteration(replace(FIRST_POLL, node=node, disk_id=disk_id))
     assert len(driver.machine.membership.previous_directories) == expected_count
+
+
+@pytest.mark.parametrize(("directory", "expected_state"), [("/second", "retrained"), ("/rehearsal", "purged")])
+def test_previous_directory_survives_the_loss_of_the_metadata(driver, directory, expected_state):
+    sweep_all_nodes(driver, MOVED_POLL)
+    disk_list = answer_poll(driver.machine, MOVED_POLL, True, driver.now).disk_list
+    driver = ControlDriver()
+    erasure_id = erase_and_rewrite(driver)
+    sweep_all_nodes(driver, replace(MOVED_POLL, directory=directory, disk_list=disk_list))
+    assert driver.get_state(erasure_id) == expected_state

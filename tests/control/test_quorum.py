@@ -12,7 +12,7 @@ from expunge.control import start_rule
 from expunge.control.quorum import LedgerReport, advance_change, find_ledger_blocker, has_majority, plan_request
 from expunge.errors import InvalidInputError, NotFoundError
 
-NODES = {name: NodeConfig(name) for name in "abcdefg"}
+NODES = {name: NodeConfig(name, f"host-{name}") for name in "abcdefg"}
 
 
 def create_quorum(names: str) -> Quorum:

@@ -151,6 +151,8 @@ def test_node_that_starts_after_a_recovery_from_empty_disks_keeps_its_records(tm
             )
         with run_nodes(tmp_path, names) as client:
             client.erase(["u1"])
+            wait_until(lambda: all(node.has_reported for node in client.get_status().nodes))
+            declare_disks_destroyed(client, len(MEMBER_NAMES))
             check_cluster(client, [*records, LATE_RECORD], ["u0", "u1"])
             wait_until(lambda: client.get_status().health == "healthy")
     assert not find_canary(tmp_path, "u1")

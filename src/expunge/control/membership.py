@@ -10,6 +10,8 @@
 A *draining* store runs on a removed disk. It hands its copies over and deletes them, and sweeps until it has none.
 A *previous directory* is one that a member has left for another path or disk, so that no store sweeps it. An emptied
 disk is one too, because it cannot be told from an unmounted one.
+
+Each store keeps the *disk list*, which is the members and the previous directories, so that it survives the metadata.
 """
 
 import hashlib
@@ -17,6 +19,7 @@ import math
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 
+import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
@@ -27,6 +30,8 @@ from expunge.protocol import PollSweep
 
 # The operator has declared a draining store's disk destroyed, so purges wait for it only while it polls.
 DRAINING_TIMEOUT_SECONDS = 5
+# The id of the disk that a node had before the whole cluster started on empty ones.
+_UNKNOWN_DISK_ID = "unknown"
 _MEMBER_PREFIX = "member/"
 _PREVIOUS_DIRECTORY_PREFIX = "previous-directory/"
 _DRAINING_PREFIX = "draining-disk/"
@@ -86,6 +91,12 @@ def save_restored_members(write_batch: WriteBatch, nodes: Iterable[NodeConfig], 
             write_batch.save(_PREVIOUS_DIRECTORY_PREFIX + directory_id, record)
 
 
+def save_unknown_disks(write_batch: WriteBatch, nodes: Iterable[NodeConfig]) -> None:
+    """Give each of `nodes` a previous directory, for a cluster of which only the archive was found."""
+    for record in (MemberRecord(node, _UNKNOWN_DISK_ID) for node in nodes):
+        write_batch.save(_PREVIOUS_DIRECTORY_PREFIX + record.get_directory_id(), record)
+
+
 class Membership:
     def __init__(
         self, write_batch: WriteBatch, stored: Mapping[str, bytes], cluster: ClusterConfig, now: float
@@ -130,6 +141,10 @@ class Membership:
             return self.draining_stores.get(request.disk_id)
         return self.members.get(request.node.name)
 
+    def encode_disk_list(self) -> bytes:
+        records = [*(member.record for member in self.members.values()), *self.previous_directories.values()]
+        return msgspec.json.encode([record for record in records if record.disk_id])
+
     def count_removed_nodes(self) -> int:
         return len(self._removed_disk_ids)
 
@@ -152,13 +167,14 @@ class Membership:
                 raise ForbiddenError(f"the disk of {record.node.name} was declared destroyed; empty its node directory")
             member = member or self._start_draining(Member(record))
         else:
-            # The equality of nodes ignores their zones.
             if member is not None and member.record.node != record.node:
                 self._check_member_has_stopped(member, record, now)
+            if member is None or not member.record.disk_id:
+                self._merge_disk_list(record, request.disk_list)
+            # The equality of nodes ignores their zones.
             if member is None or member.record != record or member.record.node.zone != record.node.zone:
                 if member is not None and _has_left_directory(member.record, record):
-                    self.previous_directories[member.record.get_directory_id()] = member.record
-                    self._write_batch.save(_PREVIOUS_DIRECTORY_PREFIX + member.record.get_directory_id(), member.record)
+                    self._save_previous_directory(member.record)
                 member = self._save_member(record)
             for directory_id, previous in list(self.previous_directories.items()):
                 has_returned = previous.node.name == record.node.name and not _has_left_directory(previous, record)
@@ -195,6 +211,28 @@ class Membership:
         for disk_id, member in list(self.draining_stores.items()):
             if self._has_timed_out(member, now):
                 self._finish_draining(disk_id)
+
+    def _merge_disk_list(self, sender: MemberRecord, disk_list: bytes) -> None:
+        """The state has no disk for `sender`. If that was a member before, the state has lost the other disks too."""
+        try:
+            records = msgspec.json.decode(disk_list, type=list[MemberRecord])
+        except (msgspec.DecodeError, UnicodeDecodeError):
+            return  # The disk is new, or its list is damaged.
+        if sender not in records:
+            return  # A disk at another address or path may belong to a copy of the cluster.
+        for record in records:
+            if record.disk_id != _UNKNOWN_DISK_ID:
+                self._forget_directory(MemberRecord(record.node, _UNKNOWN_DISK_ID).get_directory_id())
+            member = self.members.get(record.node.name)
+            is_in_use = member is not None and not _has_left_directory(record, member.record)
+            is_destroyed = record.disk_id in self._removed_disk_ids or record.get_directory_id() in self._known_names
+            is_removed = member is None and record.node.name in self._known_names
+            if not (is_in_use or is_destroyed or is_removed):
+                self._save_previous_directory(record)
+
+    def _save_previous_directory(self, record: MemberRecord) -> None:
+        self.previous_directories[record.get_directory_id()] = record
+        self._write_batch.save(_PREVIOUS_DIRECTORY_PREFIX + record.get_directory_id(), record)
 
     def _check_member_has_stopped(self, member: Member, sender: MemberRecord, now: float) -> None:
         """Two running stores with one name would otherwise replace each other at every poll."""

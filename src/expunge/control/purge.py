@@ -148,6 +148,8 @@ class PurgeTracker:
         member.sent_round = self.view.round
         known_round = request.known_round if request.known_term == self._leader_term else 0
         view = self._recent_views.find_delta(known_round) or self.view
+        if (disk_list := self._membership.encode_disk_list()) != request.disk_list:
+            view = replace(view, disk_list=disk_list)
         previous_directories = self._membership.list_local_previous_directories(request.node)
         is_draining = request.disk_id in self._membership.draining_stores
         if not previous_directories and not is_draining:

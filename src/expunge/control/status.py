@@ -202,6 +202,8 @@ def _list_leader_problems(machine: ControlMachine) -> Iterator[Problem]:
         )
     for directory_id, record in machine.membership.previous_directories.items():
         member = machine.membership.members.get(record.node.name)
+        if member and not member.record.disk_id:
+            continue  # The node has not started yet, and may still have that directory.
         message = _describe_previous_directory(directory_id, record, member.record if member else None)
         yield create_problem("unswept_directory", message)
     for member in machine.membership.draining_stores.values():

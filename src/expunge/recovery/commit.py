@@ -7,7 +7,7 @@ with the shards that it has written.
 from msgspec.structs import replace
 
 from expunge.catalog import FOUNDING_ENSEMBLE_ID, Routes, get_ensemble_id
-from expunge.control.membership import save_restored_members
+from expunge.control.membership import save_restored_members, save_unknown_disks
 from expunge.control.recovery_report import RECOVERY_KEY
 from expunge.control.retention import RETENTION_KEY
 from expunge.control.shard_table import CATALOG_KEY, ShardTable
@@ -49,6 +49,8 @@ def create_recovery_commit(evidence: Evidence, plan: RecoveryPlan) -> Changes:
         change_number = max([old_state.header.change_number, *(item.change_number or 0 for item in evidence.archives)])
         header = replace(old_state.header, change_number=change_number)
         shards = _fence_old_shards(evidence, plan, records)
+        if not old_state.stored:
+            save_unknown_disks(write_batch, evidence.config.cluster.nodes)
     kept_values = {key: old_state.stored[key] for key in kept_keys if key in old_state.stored}
 
     header.ledger_head, header.cutoff_day = plan.history.ledger.head, plan.cutoff_day

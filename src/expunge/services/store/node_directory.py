@@ -1,6 +1,8 @@
 """Identifies a node's directory, and inspects those that the node used before."""
 
+import asyncio
 import contextlib
+import logging
 import os
 import secrets
 from pathlib import Path
@@ -8,6 +10,8 @@ from pathlib import Path
 from expunge.errors import ExpungeError
 from expunge.storage.durability import create_directory, replace_file
 from expunge.storage.object_files import get_objects_directory
+
+logger = logging.getLogger(__name__)
 
 
 def load_disk_id(node_directory: Path) -> str:
@@ -48,6 +52,22 @@ class DirectoryWatcher:
             if is_same_directory and _read_disk_id(self._disk_id_path) == self._disk_id:
                 return
         raise DirectoryReplacedError(f"{self._disk_id_path.parent} is no longer that of disk_id={self._disk_id}")
+
+
+class DiskListFile:
+    """This node's copy of the disk list of `control/membership.py`."""
+
+    def __init__(self, node_directory: str) -> None:
+        self._path = Path(node_directory, "disks.json")
+        self.data = self._path.read_bytes() if self._path.exists() else b""
+
+    async def save_data(self, data: bytes) -> None:
+        """A failure is retried with the next view. It does not stop the sweep, which is what frees a full disk."""
+        try:
+            await asyncio.to_thread(replace_file, str(self._path), data, should_sync=True)
+            self.data = data
+        except OSError as error:
+            logger.error("cannot save %s: %s", self._path, error)
 
 
 def may_hold_other_objects(previous_directory: str, node_directory: str) -> bool:

@@ -23,6 +23,7 @@ from expunge.services.store.drainer import Drainer
 from expunge.services.store.node_directory import (
     DirectoryReplacedError,
     DirectoryWatcher,
+    DiskListFile,
     load_disk_id,
     may_hold_other_objects,
 )
@@ -66,6 +67,7 @@ class Store:
             write_restore_marker(Path(settings.node_directory).parent)
         self._disk_id = load_disk_id(Path(settings.node_directory))
         self._watcher = DirectoryWatcher(settings.node_directory, self._disk_id)
+        self._disk_list = DiskListFile(settings.node_directory)
         # The previous directories that this process has seen with objects.
         self._seen_directories: set[str] = set()
         self._objects = open_object_store(settings, pool)
@@ -201,6 +203,8 @@ class Store:
     async def _sweep_objects(self) -> tuple[int, int]:
         """Return the term and round of the last view whose garbage has left this disk and, with s3, the bucket."""
         await self._catalog_writer.save_catalog(self._references.view.catalog)
+        if disk_list := self._references.view.disk_list:
+            await self._disk_list.save_data(disk_list)
         position = await self._sweeper.sweep()
         if self._bucket is None:
             return position
@@ -241,6 +245,7 @@ class Store:
             directory="" if self._settings.is_local_cluster else self._settings.node_directory,
             absent_directories=absent_directories,
             deleted_directories=tuple(self._seen_directories.intersection(absent_directories)),
+            disk_list=self._disk_list.data,
             may_hold_objects=not self._is_drained(),
             is_disk_full=self._directory.is_full(),
             has_unread_data=any(sweeper.has_unread_data for sweeper in sweepers),
