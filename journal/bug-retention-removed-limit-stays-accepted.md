@@ -14,7 +14,7 @@ An empty cluster was started with 30 days, and then without a limit. After an in
 
 ## Cause
 
-The stored acceptance was never deleted. A second rule accepted any limit, even a lower one, that did not move the cutoff on that day.
+The stored acceptance was never deleted. A second rule accepted any new limit that did not move the cutoff on that day.
 
 ## Fix
 
@@ -28,4 +28,4 @@ limit of a cluster that was restored without its metadata, by the next slice bou
 ## Tests
 
 - tests/control/test_retention.py::test_limit_that_was_removed_needs_a_new_confirmation
-- tests/control/test_retention.py::test_lower_limit_that_leaves_the_cutoff_in_place_needs_a_confirmation
+- tests/control/test_retention.py::test_new_limit_that_leaves_the_cutoff_in_place_needs_a_confirmation

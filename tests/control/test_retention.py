@@ -93,7 +93,8 @@ def test_limit_that_was_removed_needs_a_new_confirmation(driver):
     assert record_cutoff(driver) == 960
 
 
-def test_lower_limit_that_leaves_the_cutoff_in_place_needs_a_confirmation(driver):
+def test_new_limit_that_leaves_the_cutoff_in_place_needs_a_confirmation(driver):
+    del driver.stored[RETENTION_KEY]  # As after a restore without the metadata.
     configure_retention(driver, 80)
     for _ in range(29):
         driver.advance_time(SECONDS_PER_DAY)

@@ -4,7 +4,9 @@ import shutil
 import signal
 
 import pytest
+from msgspec.structs import replace
 
+from expunge.services.controller.version_reservation import RESERVED_VERSION_COUNT
 from tests.support.disks import declare_disks_destroyed
 from tests.support.in_memory_shard import create_record
 from tests.support.system import (
@@ -87,6 +89,9 @@ def test_resumed_cluster_keeps_models_versions_and_erasures(start_cluster, metad
     cluster.start()
     with cluster.create_client() as client:
         assert get_settled_digests(client) == digests
-        assert client.predict(BODY["texts"]) == prediction
+        resumed = client.predict(BODY["texts"])
+        assert resumed.version > prediction.version
+        assert (resumed.version - prediction.version) % RESERVED_VERSION_COUNT == 0
+        assert replace(resumed, version=prediction.version) == prediction
         assert client.erase(["u0"]).info == erasure.info
         assert client.ingest([create_record("u0", 1, "replayed")]).suppressed == 1

@@ -11,7 +11,7 @@ from dataclasses import dataclass
 from expunge.formats import ErasureStatus, LedgerEntry
 
 # From this lag on, the health is degraded.
-MAX_LAG_SECONDS = MAX_ACKNOWLEDGMENT_DELAY_SECONDS = 2
+MAX_LAG_SECONDS = 2
 # Past this length, as in an outage, later commits are merged into the last element of the backlog.
 _MAX_BACKLOG_LENGTH = 1000
 _MAX_RECENT_ENTRIES = 64

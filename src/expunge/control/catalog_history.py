@@ -8,6 +8,7 @@ from expunge.errors import StateChangedError
 from expunge.formats import EPOCH_SHIFT
 from expunge.protocol import EnsembleRevisions, VersionEnsembles
 
+# Each catalog has at least one version, and version numbers have gaps.
 MAX_VERSION_COUNT = 100_000
 _REVISION_PREFIX = "ensemble-revision/"
 _ENSEMBLES_PREFIX = "past-ensembles/"
@@ -47,7 +48,7 @@ class CatalogHistory:
         if catalog.revision <= last_version:
             self._past_ensembles.append(_describe_catalog(catalog, last_version))
             self._write_batch.save(f"{_ENSEMBLES_PREFIX}{last_version}", self._past_ensembles[-1])
-        for item in [item for item in self._past_ensembles if item.last_version + MAX_VERSION_COUNT < last_version]:
+        for item in sorted(self._past_ensembles, key=lambda item: item.last_version)[:-MAX_VERSION_COUNT]:
             self._past_ensembles.remove(item)
             self._write_batch.save(f"{_ENSEMBLES_PREFIX}{item.last_version}", None)
 

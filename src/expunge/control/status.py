@@ -17,7 +17,6 @@ from expunge.api import (
     convert_time,
 )
 from expunge.catalog import EnsembleDefinition, get_local_index
-from expunge.control.archive_progress import MAX_ACKNOWLEDGMENT_DELAY_SECONDS
 from expunge.control.ensemble_status import create_ensemble_status, list_ensemble_problems
 from expunge.control.health import CONTACT_TIMEOUT_SECONDS, add_verdict, create_problem
 from expunge.control.machine import ControlMachine
@@ -170,8 +169,9 @@ def _list_leader_problems(machine: ControlMachine) -> Iterator[Problem]:
     if (retention := machine.retention.create_status(machine.unix_time)) and retention.unconfirmed_cutoff:
         yield create_problem(
             "retention_unconfirmed",
-            "Retention is paused, because max_age_days is new or lower, or the date has jumped. To remove every record"
-            f" dated before {retention.unconfirmed_cutoff}, run `expunge confirm-retention DAYS`.",
+            "Retention is paused, because max_age_days is new or lower, the date has jumped, or the cluster was down."
+            f" To remove every record dated before {retention.unconfirmed_cutoff}, run"
+            " `expunge confirm-retention DAYS`.",
         )
     reports = [member.report for member in machine.membership.members.values() if member.report]
     if names := sorted(machine.trainers.slow_node_names):
@@ -192,13 +192,14 @@ def _list_leader_problems(machine: ControlMachine) -> Iterator[Problem]:
     if messages := list(_describe_kept_records(reports)):
         yield create_problem("unread_data", " ".join(messages))
     archive_lag_seconds = machine.archive.get_lag_seconds(machine.now)
-    if machine.archive.error or archive_lag_seconds >= MAX_ACKNOWLEDGMENT_DELAY_SECONDS:
+    if machine.archive.error or machine.archive.is_lagging(machine.now):
         cause = f"fails ({machine.archive.error})" if machine.archive.error else "is slow or is being back-filled"
         yield create_problem(
             "archive_lagging",
-            f"The ledger archive {cause}, and is {archive_lag_seconds:.0f} s behind. Purges wait for it, and later"
-            " erasures would not survive a rollback of every disk. While it is unreachable, a power loss or a restart"
-            " of every member stops predictions until it is back.",
+            f"The ledger archive {cause}, and is {archive_lag_seconds:.0f} s behind. Erasures are enforced, but"
+            " acknowledgments and purges wait for it. While it is unreachable, a power loss or a restart of every"
+            " member stops predictions until it is back. If it is lost, set another ledger_archive and restart the"
+            " nodes one at a time, with --skip-archive-check.",
         )
     for directory_id, record in machine.membership.previous_directories.items():
         member = machine.membership.members.get(record.node.name)

@@ -8,6 +8,7 @@ One location holds the archives of any number of clusters, and of their copies:
     CLUSTER/ID/settings/successor                                     after a move, the next ArchiveRecord, as JSON
     CLUSTER/ID/watermarks/GENERATION_SEQUENCE_VERSION                 empty; the search for the head starts here
     CLUSTER/ID/changes/CHANGE_NUMBER                                  empty; see `HeaderRecord.change_number`
+    CLUSTER/ID/reservations/VERSION                                   empty; the first version of the last start
     CLUSTER/ID/GENERATION_entries_BLOCK/FIRST_LAST_DIGEST_VERSION     the entries with sequences FIRST to LAST
     CLUSTER/ID/GENERATION_erasures_BLOCK/DIGEST                       finished erasures
     KEY/layouts/CLUSTER                                               the ShardLayout of those archives, as JSON
@@ -204,6 +205,10 @@ class LedgerArchive:
 
     # Reading
 
+    async def read_reservation(self) -> int:
+        """Return the highest version that was passed to `write_reservation`, or 0."""
+        return max(await self._list_numbers("reservations"), default=0)
+
     async def read_first_version(self) -> int:
         """Return the lowest version that was archived with an entry, or `version` if there is no entry."""
         return min((file.version for file in await self._list_entry_files(0)), default=self.version)
@@ -309,6 +314,12 @@ class LedgerArchive:
             old_numbers = {*self._stored_change_numbers, change_number} - {self.change_number}
             self._stored_change_numbers = {self.change_number}
             await self.delete_files(f"{self.id}/changes/{number}" for number in old_numbers)
+
+    async def write_reservation(self, first_version: int) -> None:
+        """Record that the versions from `first_version` on may be used. Unlike `version`, it is not yet committed."""
+        await self._files.write_file(f"{self.id}/reservations/{first_version}", b"")
+        old_versions = [version for version in await self._list_numbers("reservations") if version < first_version]
+        await self.delete_files(f"{self.id}/reservations/{version}" for version in old_versions)
 
     async def put_erasures(self, erasures: Iterable[ErasureDetails]) -> None:
         """Store finished erasures, whose receipts would otherwise be lost with the ledger."""

@@ -20,7 +20,7 @@ from expunge.transport.rpc import BulkRequest
 MAX_PAGE_ITEMS = 1000
 MAX_PAGE_BYTES = 4 * 1024**2
 VERSION_PREFIX = "version/"
-RETAINED_VERSION_COUNT = 400
+RETAINED_VERSION_COUNT = 102_400
 
 
 def get_prefix_end(prefix: str) -> str:

@@ -211,6 +211,9 @@ async def test_newest_version_histories_are_kept(tmp_path: Path) -> None:
         ledger, key = cluster.open_ledger(), get_tombstone_key(cluster)
         for version in range(10, 4030, 10):
             await ledger.put_versions(VersionHistory(version, {}, {}))
+        assert (await ledger.get_versions(1, key)).version == 10  # Each start stores a short part.
+        for version in range(10, 4030, 10):
+            await ledger.put_versions(VersionHistory(version, {}, {step: {} for step in range(256)}))
         assert [(await ledger.get_versions(version, key)).version for version in (1, 100, 101)] == [30, 100, 110]
         assert await ledger.get_versions(4021, key) is None
 

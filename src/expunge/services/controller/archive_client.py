@@ -104,13 +104,13 @@ class ArchiveClient:
             await archive.write_id_rules(id_rules)
         return archive
 
-    async def prepare_archive(self, head: LedgerHead, version: int, merged_heads: Container[LedgerHead]) -> None:
+    async def prepare_archive(
+        self, head: LedgerHead, version: int, merged_heads: Container[LedgerHead]
+    ) -> LedgerArchive:
         """Put the configured archive on the chain of `head` and into the epoch of `version`, before that is served.
 
         The chain has every erasure of an archive that ends with one of `merged_heads`, perhaps under another sequence.
         """
-        if not self.is_enabled:
-            return
         archive = await self.open_archive()
         if archive.head in merged_heads and not await is_archive_on_chain(self.ledger, archive, head):
             archive = archive.create_generation(head.digest)
@@ -118,6 +118,7 @@ class ArchiveClient:
             await archive.write_watermark(version)
         elif archive.version >> EPOCH_SHIFT < version >> EPOCH_SHIFT:
             await archive.write_watermark(version)
+        return archive
 
     async def record_archive(self, archive: LedgerArchive | None) -> ArchiveRecord:
         """Make the ledger and the earlier archives name `archive`, or None if the cluster has none.

@@ -76,6 +76,10 @@ class Leadership:
             has_archive=guard.archive_client.is_enabled,
             quorum=quorum_driver.get_progress().quorum,
         )
+        reservation = guard.reservation
+        if reservation and reservation.skips_versions and reservation.stored_version == machine.versions.header.version:
+            machine.versions.forget_history(reservation.stored_version)  # The guard has moved it to the ledger.
+            machine.versions.start_version(reservation.first_version, set())
         self.leader = Leader(machine, create_identity(settings).key_fingerprint)
         self._monitor = ActivityMonitor(machine)
         self._commit_durations: deque[float] = deque([0.0], maxlen=201)
@@ -125,6 +129,9 @@ class Leadership:
     def answer_standby(self, request: protocol.WatchLeader) -> int | None:
         if self._term_end.done() or request.leader_id != self._log.position.leader_id:
             raise NotLeaderError("this controller does not lead in that term")
+        if self._log.position.commit_number == self.leader.machine.leader_term:
+            # After an answer, the standby would take over without the start-up checks and their skip of versions.
+            raise NotLeaderError("this controller has not committed in its term yet")
         now = time.monotonic()
         if request.has_heard:
             self._watch_times[request.node_name] = now

@@ -22,10 +22,12 @@ from expunge.recovery.ledger_copies import LedgerCopies
 from expunge.recovery.plan import plan_recovery
 from expunge.services.controller.archive_client import ArchiveClient, RollbackSuspectedError, is_archive_on_chain
 from expunge.services.controller.object_inventory import collect_inventory
+from expunge.services.controller.version_reservation import VersionReservation, plan_reservation
 from expunge.services.identity import create_identity
 from expunge.storage.archive_search import UNKNOWN_ID_RULES_MESSAGE, ArchiveSearch
 from expunge.storage.commit_log import CommitLog, LeadershipLostError, Position, read_position
 from expunge.storage.ledger import Ledger
+from expunge.storage.ledger_archive import LedgerArchive
 from expunge.storage.ledger_check import find_missing_entry
 from expunge.storage.metadata import MetadataStore
 from expunge.transport.quorum import QuorumError
@@ -47,12 +49,17 @@ class RollbackGuard:
         self.is_at_rest = True
         # The controller sets this after RollbackSuspectedError. Another leader's commits do not refute a suspicion.
         self.suspects_rollback = False
+        # Set by the last check of a cluster at rest, if it has an archive.
+        self.reservation: VersionReservation | None = None
+        # The archive to which `record_takeover` must still write `reservation`.
+        self._unreserved_archive: LedgerArchive | None = None
 
     async def check_state(self, position: Position, leader_id: bytes) -> Position:
         """Bring the state at `position` and the ledger up to date, and return the position from which to take over.
 
         Raises RolledBackError if that needs an operator.
         """
+        self._unreserved_archive = None
         if not self.is_at_rest and not self.suspects_rollback:
             return position
         # The archives are read before the position is confirmed, so they cannot be ahead merely of an outdated read.
@@ -70,13 +77,36 @@ class RollbackGuard:
         # The evidence includes the whole ledger, so it is collected only if the ends of the chains differ.
         if search.error or not await self._is_state_current(state, search):
             state = await self._recover_cluster(log, leader_id, state, search)
-        merged_heads = [archive.head for archive in search.archives if archive.is_own]
-        with self._apply_override(), self._report_archive_errors():
-            await self.archive_client.prepare_archive(
-                state.header.ledger_head, state.version_history.version, merged_heads
-            )
-        self.is_at_rest = self.suspects_rollback = False
+        if self.archive_client.is_enabled:
+            await self._prepare_archive(state, search)
+        self.suspects_rollback = False
+        self.is_at_rest = self._unreserved_archive is not None
         return log.position
+
+    async def record_takeover(self) -> None:
+        """Call this between a takeover and the first commit of its term.
+
+        Only the winner writes a reservation that skips nothing, or its rivals would take it for an earlier start's.
+        """
+        if self._unreserved_archive and self.reservation:
+            with self._apply_override(), self._report_archive_errors():
+                await self._unreserved_archive.write_reservation(self.reservation.first_version)
+        self.is_at_rest = False
+
+    async def _prepare_archive(self, state: OldState, search: ArchiveSearch) -> None:
+        version = state.version_history.version
+        merged_heads = [archive.head for archive in search.archives if archive.is_own]
+        with self._report_archive_errors():
+            reservation = await plan_reservation(version, search.archives)
+        if reservation.skips_versions:
+            await self._ledger.put_versions(state.version_history)  # A history holds only consecutive versions.
+        with self._apply_override(), self._report_archive_errors():
+            archive = await self.archive_client.prepare_archive(state.header.ledger_head, version, merged_heads)
+            if reservation.skips_versions:
+                await archive.write_reservation(reservation.first_version)
+            else:
+                self._unreserved_archive = archive
+        self.reservation = reservation
 
     async def watch_ledger(self, log: CommitLog, get_head: Callable[[], LedgerHead]) -> None:
         """Run for one term, and raise RollbackSuspectedError if the ledger loses an entry of the leader's chain."""

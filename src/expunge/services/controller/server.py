@@ -130,6 +130,7 @@ class Controller:
         position = await self._check_state(await self._wait_for_leader_timeout(standby))
         state = await standby.take_over(position, self._create_leader_id())
         self._log, self._standby = standby.log, self._create_standby()
+        await self._guard.record_takeover()
         self._leadership = Leadership(
             self._settings, self._log, state, self._ledger, self.probe, self._guard, self._quorum_driver
         )

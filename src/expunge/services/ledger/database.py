@@ -206,9 +206,11 @@ class LedgerDatabase:
             for start in range(0, len(items), MAX_PAGE_ITEMS):
                 self._insert_winners(items[start : start + MAX_PAGE_ITEMS])
             if any(item.key.startswith(VERSION_PREFIX) for item in items):
+                # The rank of a history is its number of steps.
                 connection.execute(
-                    "DELETE FROM items WHERE key IN"
-                    " (SELECT key FROM items WHERE key >= ? AND key < ? ORDER BY key DESC LIMIT -1 OFFSET ?)",
+                    "DELETE FROM items WHERE key IN (SELECT key FROM"
+                    " (SELECT key, sum(max(rank, 1)) OVER (ORDER BY key DESC) - max(rank, 1) AS later_count"
+                    " FROM items WHERE key >= ? AND key < ?) WHERE later_count >= ?)",
                     (VERSION_PREFIX, get_prefix_end(VERSION_PREFIX), RETAINED_VERSION_COUNT),
                 )
             if peer_cursors != self._saved_peer_cursors:
