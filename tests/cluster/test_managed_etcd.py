@@ -7,6 +7,7 @@ import shutil
 import signal
 from contextlib import suppress
 
+import psutil
 import pytest
 from aetcd import rpc
 
@@ -310,3 +311,37 @@ async def test_five_members_resume_with_one_absent_and_one_old(tmp_path):
         await write_with_retries(store, {"other": b""})
         assert await store.read(["key"]) == [b"2"]
         await store.close()
+
+
+async def test_copy_is_recognized_if_the_stop_interrupts_an_advance_of_the_counter(cluster, tmp_path, monkeypatch):
+    exchange_counter, is_interrupting = start_counters.StartCounters.exchange_counter, False
+    member_ids = await read_member_ids(cluster)
+
+    async def exchange_or_block(counters, counter):
+        nonlocal is_interrupting
+        if not is_interrupting and counters._node.name == "node-2":
+            is_interrupting = True
+            await asyncio.Future()
+        return await exchange_counter(counters, counter)
+
+    monkeypatch.setattr(start_counters.StartCounters, "exchange_counter", exchange_or_block)
+    wait_until(lambda: is_interrupting)
+    cluster.signal_member(2, signal.SIGSTOP)
+    shutil.copytree(cluster.get_directory(2), tmp_path / "copy")
+    cluster.signal_member(2, signal.SIGCONT)
+    await write_value(cluster, b"2")
+    cluster.stop(2)
+    cluster.stop()
+    replace_directory(cluster.get_directory(2), tmp_path / "copy")
+    cluster.start()
+    await assert_only_member_2_was_replaced(cluster, member_ids, b"2")
+
+
+def test_members_inherit_no_proxy_variable(tmp_path, monkeypatch):
+    names = {"HTTPS_PROXY", "https_proxy", "HTTP_PROXY", "ALL_PROXY"}
+    for name in names:
+        monkeypatch.setenv(name, "http://127.0.0.1:0")
+    with EtcdCluster(tmp_path / "data") as cluster:
+        member = psutil.Process(wait_until(lambda: cluster.get_pid(0)))
+        variable_names = set(wait_until(member.environ))
+        assert not names & variable_names

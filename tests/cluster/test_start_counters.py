@@ -1,11 +1,12 @@
-"""The counter file of a node that joins the quorum."""
+"""The counter file while the members of the quorum change."""
 
 from types import SimpleNamespace
 
 import pytest
 
-from expunge.cluster.start_counters import ExchangeCounter, StartCounters
-from expunge.config import FIRST_QUORUM_GENERATION, Quorum
+from expunge.cluster.start_counters import ExchangeCounter, StartCounters, compute_next_counter
+from expunge.config import FIRST_QUORUM_GENERATION, NodeConfig, Quorum
+from expunge.control.quorum import MAX_MEMBER_COUNT
 from tests.support.control import NODES
 
 
@@ -19,3 +20,18 @@ async def test_rejoining_node_forgets_the_counters_of_an_etcd_that_a_restore_rep
     await counters.write_counter(150, has_rejoined=True)
     assert await counters.handle_exchange(ExchangeCounter(peer.name, 0)) == 0
     assert counters.read_counter() == 150
+
+
+async def test_counters_survive_the_removal_of_a_member_from_the_largest_file(tmp_path):
+    nodes, counter = (
+        [NodeConfig(str(index).rjust(63, "n")) for index in range(MAX_MEMBER_COUNT)],
+        compute_next_counter(0),
+    )
+    keeper = SimpleNamespace(quorum=Quorum(FIRST_QUORUM_GENERATION, tuple(nodes)))
+    counters = StartCounters(SimpleNamespace(node=nodes[0]), tmp_path, keeper)
+    await counters.write_counter(counter)
+    for peer in nodes[1:]:
+        await counters.handle_exchange(ExchangeCounter(peer.name, counter))
+    keeper.quorum = Quorum(FIRST_QUORUM_GENERATION + 1, tuple(nodes[:-1]))
+    await counters.handle_exchange(ExchangeCounter(nodes[1].name, counter + 1))
+    assert counters.read_counter() == counter

@@ -43,8 +43,12 @@ def read_etcd_version() -> EtcdVersion:
 
 
 def create_etcd_environment() -> dict[str, str]:
-    """Settings of the caller's own etcd must not leak in."""
-    return {name: value for name, value in os.environ.items() if not name.startswith("ETCD_")}
+    """Settings of the caller's own etcd must not leak in, and members must not call each other through a proxy."""
+    return {
+        name: value
+        for name, value in os.environ.items()
+        if not name.startswith("ETCD_") and not name.upper().endswith("_PROXY")
+    }
 
 
 def check_joining_version(version: EtcdVersion, peer_versions: Collection[EtcdVersion]) -> None:

@@ -61,8 +61,6 @@ class ManagedEtcd(SupervisedProcess):
         self._keeper = keeper
         self.counters = StartCounters(settings, self._directory, keeper)
         self._peers = EtcdConnection(lambda: list(map(get_managed_url, self._list_voting_peers())), self._credentials)
-        # The counter that the running process has stored last.
-        self._counter = 0
         self._must_rejoin = False
         # None while the member runs.
         self.wait_reason: str | None = "it is starting"
@@ -74,7 +72,7 @@ class ManagedEtcd(SupervisedProcess):
             self.send_signal(signal.SIGKILL)
         await super().stop()
         if was_running:
-            await self.counters.advance_counter(self._counter)
+            await self.counters.advance_counter()
         await self._peers.close()
 
     async def read_member_state(self) -> MemberState:
@@ -92,8 +90,8 @@ class ManagedEtcd(SupervisedProcess):
         self.wait_reason = None
         counter = compute_next_counter(self.counters.read_counter())
         await self.counters.write_counter(counter)
-        self._counter = counter
-        await self.counters.exchange_counter(self._counter)
+        self.counters.running_counter = counter
+        await self.counters.exchange_counter(counter)
         log_offset = self.log_path.stat().st_size if self.log_path.exists() else 0
         process = await self._spawn(command, create_etcd_environment())
         while process.returncode is None:
@@ -101,7 +99,7 @@ class ManagedEtcd(SupervisedProcess):
                 async with asyncio.timeout(COUNTER_INTERVAL_SECONDS):
                     await process.wait()
                 self._on_pid_change()
-            self._counter = await self.counters.advance_counter(self._counter)
+            await self.counters.advance_counter()
         is_refused = process.returncode >= 0 and _REFUSAL_PATTERN.search(self.read_log_tail(log_offset, 16384))
         if is_refused and self._has_majority(self._list_voting_peers()):
             await self.counters.write_counter(0)
@@ -119,7 +117,7 @@ class ManagedEtcd(SupervisedProcess):
                 self.wait_reason = str(error)
             except InvalidInputError as error:
                 # A wrong etcd version refuses the start of a node, but must not stop one that already serves.
-                if self._counter == 0 and self.settings.node in self._keeper.quorum.members:
+                if self.counters.running_counter == 0 and self.settings.node in self._keeper.quorum.members:
                     raise
                 self.wait_reason = str(error)
             if time.monotonic() - warning_time > WARNING_INTERVAL_SECONDS:
@@ -161,7 +159,8 @@ class ManagedEtcd(SupervisedProcess):
 
     def _is_disk_trusted(self, counter: int) -> bool:
         is_declared_current = self.settings.trusts_disk or self._keeper.is_disk_declared_current
-        return counter > 0 and (counter == self._counter if self._counter else is_declared_current)
+        running_counter = self.counters.running_counter
+        return counter > 0 and (counter == running_counter if running_counter else is_declared_current)
 
     def _list_voting_peers(self) -> list[NodeConfig]:
         return [node for node in self._keeper.quorum.members if node != self.settings.node]

@@ -57,6 +57,8 @@ class StartCounters:
         self._path = etcd_directory / "start-counters.json"
         self._keeper = keeper
         self._file_lock = asyncio.Lock()
+        # The counter that was last stored for this member's running process, or 0 before its first start.
+        self.running_counter = 0
 
     def list_peers(self) -> list[NodeConfig]:
         return [node for node in self._keeper.quorum.list_nodes() if node != self._node]
@@ -85,14 +87,17 @@ class StartCounters:
                 write_private_file, self._path, self._encode_file(content, self._node.name, counter)
             )
 
-    async def advance_counter(self, counter: int) -> int:
-        """Store, report and return the next counter, unless the file was replaced since it held `counter`."""
-        next_counter = compute_next_counter(counter)
+    async def advance_counter(self) -> None:
+        """Store and report the next counter, unless the file was replaced since it held `running_counter`."""
         async with self._file_lock:
-            if self.read_counter() != counter or not await self._overwrite_counter(self._node.name, next_counter):
-                return counter
-        await self.exchange_counter(next_counter)
-        return next_counter
+            if (counter := self.read_counter()) != self.running_counter:
+                return
+            # This precedes the write: a stop may cancel this call after it, and then advances once more.
+            self.running_counter = compute_next_counter(counter)
+            if not await self._overwrite_counter(self._node.name, self.running_counter):
+                self.running_counter = counter
+                return
+        await self.exchange_counter(self.running_counter)
 
     async def handle_exchange(self, request: ExchangeCounter) -> int:
         async with self._file_lock:
@@ -105,7 +110,8 @@ class StartCounters:
         """Write in place, which works on a full disk and creates nothing in a directory that is being replaced."""
         try:
             with self._path.open("r+b", buffering=0) as file:
-                file.write(self._encode_file(self.read_file(), node_name, counter))
+                # Six members with the longest names exceed _FILE_BYTES. Shorter content must overwrite all of that.
+                file.write(self._encode_file(self.read_file(), node_name, counter).ljust(self._path.stat().st_size))
                 await asyncio.to_thread(sync_descriptor, file.fileno())
         except OSError:
             return False
