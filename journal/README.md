@@ -184,6 +184,9 @@ iteration, individual erasure and ingest job.
 - [A promotion succeeds although no predictor serves it](bug-ensembles-promotion-returns-unserved-version.md)
 - [Steady erasures block a rollback and a build](bug-ensembles-steady-erasures-block-rollback.md)
 - [An erasure started although part of its request was invalid](bug-erasure-starts-before-request-is-checked.md)
+- [Long node names corrupt the start counters](bug-etcd-counter-file-padding.md)
+- [A recent copy of an etcd member's disk keeps its identity](bug-etcd-interrupted-counter.md)
+- [Managed etcd follows `HTTPS_PROXY`](bug-etcd-proxy-variable.md)
 - [A failed backup counts as recent, a corrected clock stops audits, and a failed audit raises no alert](bug-health-backups-audits-and-clock-errors.md)
 - [A start or a restore ignored the absence of its ledger archive](bug-identity-absent-archive-ignored.md)
 - [`adopt-prefix` transferred the records, and not their erasures](bug-identity-adoption-leaves-archive.md)
@@ -218,6 +221,7 @@ iteration, individual erasure and ingest job.
 - [A job that holds the GIL or kills its trainer repeats for ever, without an error](bug-jobs-lost-trainer-repeats-job.md)
 - [A slow build stops the training of the promoted ensemble](bug-jobs-slow-build-blocks-training.md)
 - [Small Arrow requests keep all new records out of the vote](bug-jobs-small-arrow-bodies-pause-training.md)
+- [Four large ensembles crash every leader](bug-leader-transaction-limit.md)
 - [A leader that nobody can call is never replaced](bug-leader-unreachable.md)
 - [An idle leader that is cut off from the ledger keeps leading](bug-leader-without-ledger.md)
 - [An argument with two ids erased neither](bug-lists-argument-with-two-ids.md)

@@ -18,6 +18,7 @@ from expunge.formats import (
     VersionHistory,
     VoterPage,
     VoterRecord,
+    compress_large_page,
     get_voter_page_key,
 )
 
@@ -92,7 +93,7 @@ class VersionTracker:
     def start_version(self, version: int, changed_pages: set[int]) -> None:
         for page_index in changed_pages:
             self._pages[page_index] = self._create_page(page_index)
-            self._write_batch.publish(get_voter_page_key(page_index), self._pages[page_index])
+            self._write_batch.publish(get_voter_page_key(page_index), compress_large_page(self._pages[page_index]))
         page_versions = [
             version if index in changed_pages else self.header.page_versions[index] for index in self._pages
         ]

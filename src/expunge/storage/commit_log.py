@@ -29,7 +29,7 @@ from expunge.control.state import OLD_REGISTRATION_PREFIX
 from expunge.control.write_batch import Changes
 from expunge.data.checksums import CHECKSUM_BYTES, compute_checksum
 from expunge.errors import ExpungeError, RolledBackError, UnavailableError
-from expunge.storage.metadata import MetadataStore
+from expunge.storage.metadata import MAX_TRANSACTION_BYTES, MetadataStore
 
 logger = logging.getLogger(__name__)
 
@@ -45,6 +45,8 @@ SERVING_KEY_RANGE = ("serving/", "serving0")
 # A predictor of a release before 0.3.0 renews its lease while it finds its key here.
 OLD_REGISTRATION_KEY_RANGE = ("serving/predictors/", "serving/predictors0")
 MAX_PART_BYTES = 512 * 1024
+# A bound on a transaction's keys, position and checksum.
+TRANSACTION_OVERHEAD_BYTES = 8 * 1024
 # A compaction starts when the log exceeds this size plus MAX_LOG_STATE_RATIO times the state.
 MIN_LOG_BYTES = 1024**2
 MAX_LOG_STATE_RATIO = 3
@@ -146,7 +148,9 @@ class CommitLog:
         number = self.position.commit_number + 1
         # The previous leader may have left the first parts of an entry that it never committed.
         deleted_ranges = [(_get_entry_key(number, 1), LOG_END_KEY)]
-        await self._write(await self._write_parts(number, _EMPTY_ENTRY), deleted_ranges, Position(leader_id, number))
+        await self._write(
+            await self._write_parts(number, _EMPTY_ENTRY, {}), deleted_ranges, Position(leader_id, number)
+        )
 
     async def _retire_old_predictors(self) -> None:
         """A predictor of an earlier release that still runs would apply versions that no grantor knows (P3)."""
@@ -235,9 +239,9 @@ class CommitLog:
         """Make `changes` the whole state, as commit `commit_number`. Call `stop_serving` first."""
         self._discard_state()
         self._apply_changes(changes.state)
-        entry = await self._write_parts(commit_number, msgspec.msgpack.encode(changes.state))
+        writes = await self._write_parts(commit_number, msgspec.msgpack.encode(changes.state), changes.serving)
         deleted_ranges = [(LOG_START_KEY, _get_entry_key(commit_number))]
-        await self._write(changes.serving | entry, deleted_ranges, Position(None, commit_number))
+        await self._write(writes, deleted_ranges, Position(None, commit_number))
 
     def _apply_entries(self, items: list[tuple[str, bytes]]) -> Iterator[dict[str, bytes | None]]:
         for _, group in itertools.groupby(items, key=lambda item: item[0].rpartition("/")[0]):
@@ -276,7 +280,7 @@ class CommitLog:
                     deleted_ranges.append((LOG_START_KEY, _get_entry_key(self._compaction_start)))
                     self._compaction_start = None
             self._log_bytes += len(data) + ENTRY_OVERHEAD_BYTES
-            writes |= await self._write_parts(number, data, has_timeout=False)
+            writes = await self._write_parts(number, data, changes.serving, has_timeout=False)
         await self._write(writes, deleted_ranges, Position(self.position.leader_id, number), has_timeout=False)
 
     def _take_uncompacted_values(self, max_bytes: int) -> dict[str, bytes]:
@@ -292,14 +296,19 @@ class CommitLog:
         """Let a standby take over without waiting for its timeout."""
         await self.store.compare_and_write({LEADER_KEY: self.position.leader_id}, {LEADER_KEY: None})
 
-    async def _write_parts(self, commit_number: int, data: bytes, has_timeout: bool = True) -> dict[str, bytes]:
-        """Write all parts of an entry but the last, and return the remaining writes. `state` includes the entry."""
+    async def _write_parts(
+        self, commit_number: int, data: bytes, serving: Mapping[str, bytes | None], has_timeout: bool = True
+    ) -> dict[str, bytes | None]:
+        """Write all parts of an entry but the last, and return the rest with `serving`. `state` has the entry."""
         data = _add_checksum(_get_entry_key(commit_number), data)
-        *parts, last_part = (data[start : start + MAX_PART_BYTES] for start in range(0, len(data), MAX_PART_BYTES))
+        serving_bytes = sum(len(value or b"") for value in serving.values())
+        part_bytes = min(MAX_PART_BYTES, MAX_TRANSACTION_BYTES - TRANSACTION_OVERHEAD_BYTES - serving_bytes)
+        *parts, last_part = (data[start : start + part_bytes] for start in range(0, len(data), part_bytes))
         for part_index, part in enumerate(parts):
             key = _get_entry_key(commit_number, part_index)
             await self._write({key: part, LAST_PART_KEY: key.encode()}, [], self.position, has_timeout)
         return {
+            **serving,
             _get_entry_key(commit_number, len(parts)): last_part,
             LAST_ENTRY_KEY: self._encode_last_entry(commit_number),
         }

@@ -7,7 +7,7 @@ import msgspec
 
 from expunge.control.lease import Lease
 from expunge.errors import UnavailableError
-from expunge.formats import VERSION_KEY, VersionHeader, VoterPage, get_voter_page_key
+from expunge.formats import VERSION_KEY, VersionHeader, decode_voter_page, get_voter_page_key
 from expunge.services.predictor.committed_versions import EMPTY_PAGE
 from expunge.services.predictor.rounds import RoundRunner
 from expunge.services.predictor.versions import VersionLoader
@@ -74,7 +74,7 @@ class PageReader:
         """Start to load the committed version, or return its header if it needs other pages than `page_indexes`."""
         header_value, *page_values = await self._store.read([VERSION_KEY, *map(get_voter_page_key, page_indexes)])
         pages = {
-            index: EMPTY_PAGE if value is None else msgspec.msgpack.decode(value, type=VoterPage)
+            index: EMPTY_PAGE if value is None else decode_voter_page(value)
             for index, value in zip(page_indexes, page_values, strict=True)
         }
         header = decode_header(header_value)
