@@ -32,4 +32,4 @@ a controller that keeps running is outside assumption A2, and was not tried.
 
 - `tests/control/test_skipped_attempts.py::test_change_is_confirmed_only_once_the_ledger_knows_its_commit`
 - `tests/system/test_partial_rollbacks.py::test_rollback_of_the_metadata_to_just_before_an_acknowledged_ingest_is_refused` needs a race to fail
-  without the fix, and passed once without it.
+  without the fix. It lost the record in one run on 0.3.0, and passed in one that had only the exact attempt ids.

@@ -105,7 +105,7 @@ The regression tests are `tests/control/test_job_failures.py` and `tests/service
   froze, and that leader staying frozen until the copy is restored. Stop the controllers before replacing etcd's data.
   The simulation now leaves out those copies.
 - **A rollback to the ledger's mark or later is not detected either.** That is half a second of commits at most. It
-  loses no acknowledged erasure (I4), but it can lose a batch.
+  loses no acknowledged erasure (I4), but it can lose a batch. ([Since fixed](bug-ingest-lost-by-rollback-to-watermark.md).)
 - **A job has no timeout.** If its thread hangs while its trainer still polls, the shard waits until that trainer is
   restarted. The deadline still fences the shard, so only P7 is affected. (Since fixed: `ShardTransitions.fail_hung_jobs`.)
 - **`RemoveNode` is not idempotent.** If its reply is lost in a failover, the retry reports that there is no such node.
