@@ -72,6 +72,7 @@ def run_restore(
         Restore only the records of the backup, and delete all others.
     discard_unread
         Delete damaged objects, and those of nodes that do not answer. Otherwise they are kept, and block purges.
+        Also continue without the backup of an interrupted restore.
     replace_metadata
         For `expunge up`: replace a metadata store that does not start. The old one is renamed.
     json
