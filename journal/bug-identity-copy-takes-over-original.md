@@ -20,7 +20,7 @@ the original's addresses until the copy's stores had polled. The original accept
 ## Fix
 
 A leader takes the addresses of the stores of `up` from its configuration when it loads the state. A supervisor of `up` also refuses a
-quorum whose members are not its own nodes. That second check alone was not enough: the copy's processes would still have been told to
+quorum whose members are not its own nodes. By reading, that second check alone is not enough: the copy's processes would still be told to
 write objects to the original's stores until their own had polled.
 
 ## Cost

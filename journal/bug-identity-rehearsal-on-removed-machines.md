@@ -39,6 +39,9 @@ of `up` at the same path on another machine that shares the archive. The second 
 With S3, a restore onto empty disks at most, but not all, of the old addresses needs `adopt-prefix`. The leader reads the owner records
 once a minute. The records have four new optional fields.
 
+Empty disks of `up` at the same path under another host name now write an archive of their own. Like any copy's, the original's backups do
+not find it when they are restored at another path.
+
 ## Tests
 
 - tests/system/test_cluster_identity.py::test_rehearsal_on_two_replaced_machines_gets_its_own_prefix_and_archive

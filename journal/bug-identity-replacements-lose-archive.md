@@ -32,6 +32,9 @@ A first design let any holder of the marker write the archive. A snapshot that i
 write into production's, so such a cluster only reads it, and creates its own. My first version also let a rehearsal on all the replaced
 machines write the abandoned part of a split archive, from which production would have applied its trial erasures. I found that by rereading.
 
+The fix also raced with the archive's scrub, which took a new owner record for damage, wrote the old one back and reported
+`archive_repaired`. A rerun of the original case showed that notice. Both now use the archive's current owner, under one lock.
+
 ## Cost
 
 A search reads every owner record of the tombstone key, and lists markers until one matches. With several archives of earlier releases,
@@ -41,8 +44,10 @@ it may also read their first blocks. I did not measure it.
 
 - tests/system/test_cluster_identity.py::test_empty_disks_find_the_archive_after_two_replacements
 - tests/services/store/test_archive_ownership.py::test_leader_keeps_the_archive_after_every_machine_was_replaced
+- tests/services/store/test_archive_ownership.py::test_scrub_does_not_undo_a_change_of_the_owner
 - tests/services/store/test_archive_ownership.py::test_both_parts_of_a_split_archive_are_read
 - tests/services/store/test_archive_ownership.py::test_released_archive_of_a_rehearsal_is_not_read
 - tests/services/store/test_archive_ownership.py::test_rehearsal_at_the_addresses_of_an_abandoned_part_does_not_write_it
 
-The last three write the split archives in the format of 0.3.0 themselves. They do not run that release.
+The last three write the split archives in the format of 0.3.0 themselves. I also once let real processes of 0.3.0 split an archive,
+upgraded them, and rolled back to before the replacements. The erasures from before and after the upgrade both held.

@@ -128,6 +128,7 @@ class LedgerArchive:
         self._files = files
         self.id = archive_id
         self.owner = owner
+        self._owner_lock = asyncio.Lock()
         # False for the archive of the cluster from which this one was copied.
         self.is_own = True
         self._watermark_lock = asyncio.Lock()
@@ -176,8 +177,9 @@ class LedgerArchive:
     # Identity
 
     async def write_owner(self, owner: Owner) -> None:
-        await self._files.write_file(f"{_OWNERS_DIRECTORY}/{self.id}", msgspec.json.encode(owner))
-        self.owner = owner
+        async with self._owner_lock:
+            await self._files.write_file(f"{_OWNERS_DIRECTORY}/{self.id}", msgspec.json.encode(owner))
+            self.owner = owner
 
     async def write_marker(self, marker: str) -> None:
         await self._files.write_file(f"{self.id}/markers/{marker}", b"")
@@ -265,7 +267,8 @@ class LedgerArchive:
     async def repair_identity(self, record: ArchiveRecord, id_rules: IdRules) -> int:
         """Write the files that belong to no block again if they are missing or damaged, and return their number."""
         await self.check_marker(record.marker)  # Another directory may be mounted now.
-        repaired_count = await self._repair_file(f"{_OWNERS_DIRECTORY}/{self.id}", msgspec.json.encode(record.owner))
+        async with self._owner_lock:
+            repaired_count = await self._repair_file(f"{_OWNERS_DIRECTORY}/{self.id}", msgspec.json.encode(self.owner))
         repaired_count += await self._repair_file(self._get_setting_key(_ID_RULES_NAME), msgspec.json.encode(id_rules))
         if not await self._files.list_names(f"{self.id}/watermarks"):
             await self.write_watermark(self.version)

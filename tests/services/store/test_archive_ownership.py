@@ -1,5 +1,6 @@
 """Which archives a cluster reads and writes after its machines have changed, with a real ledger."""
 
+import asyncio
 import shutil
 import socket
 
@@ -9,7 +10,7 @@ from msgspec.structs import replace
 from expunge.config import NodeConfig, Quorum
 from expunge.formats import EPOCH_SHIFT
 from expunge.recovery.history import SKIPPED_EPOCH_COUNT
-from expunge.storage.archive_search import find_archives, open_location
+from expunge.storage.archive_search import find_archives, get_id_rules, open_location
 from expunge.storage.ledger_archive import ArchiveRecord
 from expunge.storage.owner import Owner
 from tests.services.store.test_archive_moves import adopt_archive, create_client
@@ -95,6 +96,15 @@ async def test_rehearsal_at_the_addresses_of_an_abandoned_part_does_not_write_it
     archive, _ = await adopt_archive(copy)
     await archive.append_entries(items[archive.head.sequence :], RESTORED_VERSION)
     assert await list_head_sequences(create_hosts_client("def", generation=19), [record]) == [1, 2]
+
+
+async def test_scrub_does_not_undo_a_change_of_the_owner(create_hosts_client):
+    client = create_hosts_client("abc")
+    archive, record = await adopt_archive(client)
+    owner, id_rules = Owner(("d:8700",), generation=2), get_id_rules(client.settings.config)
+    _, repaired_count = await asyncio.gather(archive.write_owner(owner), archive.repair_identity(record, id_rules))
+    assert (repaired_count, await archive.repair_identity(record, id_rules)) == (0, 0)
+    assert await open_location(client.settings, record).read_owners() == {archive.id: owner}
 
 
 async def test_cluster_that_grows_onto_the_hosts_of_a_rehearsal_ignores_its_archive(create_hosts_client):
