@@ -24,6 +24,8 @@ The gateway waits until a predictor has applied the version. After 30 s it answe
 served. The SDK therefore adopts only a served version. Refusing a promotion during such a stall was rejected, because a rollback may be the
 way out of it.
 
+The original script never resumes the reducers and expects exit 0, so it now stops at the command's new error.
+
 ## Cost
 
 The command blocks during the stall, for about a minute with the SDK's retry, and then fails although the promotion takes effect later.

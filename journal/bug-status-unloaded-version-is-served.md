@@ -27,6 +27,8 @@ the token.
 An erasure still becomes `retrained` while no predictor polls, so that purges go on without predictors. Its acknowledgment has already ruled
 out the stale models.
 
+The original script resumes the predictors only after `wait_until_trained` has returned, so it now times out in that call.
+
 ## Cost
 
 `wait_until_trained` and `wait_until_settled` wait while every predictor is down.

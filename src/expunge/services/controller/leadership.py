@@ -23,7 +23,7 @@ from expunge.control.machine import ControlMachine
 from expunge.control.quorum import create_quorum_status
 from expunge.control.reachability import CHECK_INTERVAL_SECONDS, Reachability
 from expunge.control.status import create_status
-from expunge.errors import ExpungeError, NotLeaderError, StateChangedError, UnavailableError
+from expunge.errors import ExpungeError, NotLeaderError, UnavailableError
 from expunge.services.controller.activity import ActivityMonitor
 from expunge.services.controller.archive_client import ArchiveSession
 from expunge.services.controller.archive_monitor import ArchiveMonitor
@@ -112,9 +112,6 @@ class Leadership:
         if self._term_end.done():
             raise NotLeaderError("this controller has stopped leading")
         if isinstance(request, protocol.ChangeQuorum):
-            generation = self._quorum_driver.get_progress().quorum.generation
-            if request.generation not in (None, generation):
-                raise StateChangedError(f"the quorum has {generation=}, and the request expects {request.generation}")
             return self._quorum_driver.handle_request(request, self.leader.machine)
         if isinstance(request, protocol.GetClusterStatus):
             return self._encode_status(request)

@@ -16,7 +16,7 @@ import msgspec
 from expunge.config import FIRST_QUORUM_GENERATION, NodeConfig, ProcessSettings, Quorum, QuorumChange, Service
 from expunge.control.machine import ControlMachine
 from expunge.control.quorum import advance_change, find_ledger_blocker, is_change_applied, plan_request
-from expunge.errors import ExpungeError, InvalidInputError, UnavailableError
+from expunge.errors import ExpungeError, InvalidInputError, StateChangedError, UnavailableError
 from expunge.protocol import ChangeQuorum, QuorumProgress, Reply, Request
 from expunge.services.controller.prefix_owner import maintain_prefix_owner
 from expunge.storage.ledger_protocol import GetLedgerReport
@@ -57,6 +57,8 @@ class QuorumDriver:
 
     async def handle_request(self, request: ChangeQuorum, machine: ControlMachine) -> QuorumProgress:
         stored_data, quorum = await self._read_quorum()
+        if request.generation not in (None, quorum.generation):
+            raise StateChangedError(f"the quorum has generation {quorum.generation}, and not {request.generation}")
         nodes = {node.name: node for node in (*self._cluster.nodes, *quorum.members)}
         nodes |= {node.name: node for node in machine.membership.list_storage_nodes()}
         # During a change, a request only waits for it or reverts it, whichever nodes answer.
