@@ -18,6 +18,7 @@ from expunge.config import BucketPrefix, S3Config
 from expunge.errors import ExpungeError, UnavailableError
 from expunge.protocol import GetLedgerHead
 from expunge.services.leader_client import LeaderClient
+from expunge.storage.restore_files import RESTORE_MARKER_FILE_NAME
 from expunge.transport.rpc import RpcPool
 from tests.support.commands import get_json_output, run_expunge
 from tests.support.disks import create_canary, replace_directory
@@ -234,6 +235,7 @@ def test_archive_without_id_rules_stops_a_cluster_that_has_stored_the_defaults(n
     # This start stores the defaults of a new cluster, so the next one finds no empty directory.
     nodes.start_nodes("c", "c", "--restore")
     nodes.stop_nodes("c")
+    (tmp_path / "c" / RESTORE_MARKER_FILE_NAME).unlink()  # The operator founds an empty cluster instead of restoring.
     nodes.start_nodes("c", "c")
     log_path = tmp_path / "c" / "c" / "logs" / "controller.log"
     wait_until(lambda: "set [ensemble] user_id_type" in log_path.read_text() or id_rules_path.exists())
