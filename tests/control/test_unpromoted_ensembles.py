@@ -219,3 +219,14 @@ def test_ensemble_whose_jobs_fail_is_deleted_without_its_counts():
         driver.advance_time(0.5)
     driver.run_iteration(protocol.DeleteEnsemble(0))
     assert driver.machine.erasures.get_details(erasure_id).status.has_partial_counts
+
+
+@pytest.mark.parametrize("slot_count", [6, 16])
+def test_purge_finishes_under_a_steady_stream_of_erasures(slot_count):
+    driver = create_driver(trainer_count=slot_count, training_seconds=4)
+    erasure_id = erase_user(driver, 5, 2)
+    for _ in range(60):
+        if driver.get_state(erasure_id) != "purged":
+            run_erasure_stream(driver, 2)
+            driver.sweep_nodes()
+    assert driver.get_state(erasure_id) == "purged"
