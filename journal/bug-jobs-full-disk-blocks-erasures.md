@@ -28,6 +28,9 @@ Committing a rewrite segment by segment would need less space, but would change 
 Ingest gets `disk_full` earlier: one uninterrupted import can use half of the free space. A disk that an earlier release has
 filled still needs more space. The reserve covers one rewrite, so concurrent ones can fail and be retried.
 
+In a rerun, both erasures were purged. The first case's import was refused after 100,000 of its 600,000 records, although their
+segments would fit: one of its requests is half of that small disk.
+
 ## Tests
 
 - `tests/services/store/test_disk_reserve.py::test_accepted_batches_can_be_compacted`

@@ -29,6 +29,7 @@ For up to 30 s, a slot can use two cores and the memory of two jobs. A restart c
 
 ## Tests
 
+- `tests/system/test_blocked_trainers.py::test_promoted_plug_in_trains_after_a_blocked_build_is_deleted`
 - `tests/services/test_trainer_watchdog.py::test_built_in_model_trains_beside_the_cancelled_job_of_another_ensemble`
 - `tests/services/test_trainer_watchdog.py::test_trainer_ends_only_if_a_stuck_job_is_cancelled`
 - `tests/services/test_trainer_watchdog.py::test_trainer_ends_instead_of_training_two_plug_ins_at_once`
