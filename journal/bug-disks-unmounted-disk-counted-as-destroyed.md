@@ -31,6 +31,10 @@ only if the node runs from the same disk id, or if the running store has seen it
 The fault harness and the simulation take the new step. The harness declares only the disks that it has destroyed itself, so any other
 `unswept_directory` fails its run.
 
+The original script now times out, because it waits for `healthy` and `purged` while the disk is away. A copy that tolerates `unswept_directory` left
+the erasure `retrained`, both with the disk away and after a mount under the running node, which was then swept. The return with a restart has only a
+unit test.
+
 Rejected: refusing a start on an empty directory, which would also delay the repair of a really lost disk.
 
 Not covered: a copy with the same disk id and path on a new host still counts as a moved disk.
