@@ -193,6 +193,25 @@ async def test_timeouts_replace_a_connection_only_after_a_long_silence(service: 
     assert connection.is_closed()
 
 
+@pytest.mark.parametrize("max_silence_seconds", [0, 600])
+async def test_cancelled_call_replaces_a_connection_only_after_a_long_silence(
+    service, monkeypatch, max_silence_seconds
+):
+    monkeypatch.setattr(rpc, "_MAX_SILENCE_SECONDS", max_silence_seconds)
+    await service.call(PollJobs("trainer", "a", []))
+    connection = service.pool._connections[HOST, service.port, False]
+    with pytest.raises(TimeoutError):
+        await asyncio.wait_for(service.call(RequestAudit(0)), 0.01)
+    assert connection.is_closed() == (max_silence_seconds == 0)
+
+
+async def test_idle_connection_sends_keepalive_probes(service):
+    await service.call(Echo(0, memoryview(b"")))
+    connection = service.pool._connections[HOST, service.port, True].transport.get_extra_info("socket")
+    assert connection.getsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE)
+    assert connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE) < 15
+
+
 async def test_pool_reconnects_after_a_restart(service: Service) -> None:
     pending_call = asyncio.create_task(service.call(RequestAudit(0)))
     await service.call(PollJobs("trainer", "a", []))

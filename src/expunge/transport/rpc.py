@@ -8,6 +8,7 @@ import asyncio
 import functools
 import hmac
 import logging
+import socket
 import ssl
 import sys
 import time
@@ -58,6 +59,9 @@ _CONNECT_TIMEOUT_SECONDS = 3
 # A connection is replaced once it has had no answer for this long. With a shorter time, the pings of 130 processes kept
 # an overloaded store busy with TLS handshakes for ever (journal/production-wave.md).
 _MAX_SILENCE_SECONDS = 3
+# TCP probes an idle connection at this interval, so a firewall or a NAT keeps its state, and a dropped one is closed.
+_KEEPALIVE_SECONDS = 10
+_KEEPALIVE_PROBE_COUNT = 3
 # A server stops reading from a connection whose unanswered requests and unsent replies exceed this size.
 _MAX_PENDING_BYTES = 128 * 1024**2
 _CALL_OVERHEAD_BYTES = 4096
@@ -264,6 +268,14 @@ class _ServerConnection(FrameProtocol):
                 self.transport.pause_reading()
 
 
+def _enable_keepalive(connection: socket.socket) -> None:
+    connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    if sys.platform == "linux":
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, _KEEPALIVE_SECONDS)
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, _KEEPALIVE_SECONDS)
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPCNT, _KEEPALIVE_PROBE_COUNT)
+
+
 class _ClientConnection(FrameProtocol):
     """Connects in the background. Calls wait until the transport accepts writes."""
 
@@ -290,6 +302,7 @@ class _ClientConnection(FrameProtocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         super().connection_made(transport)
+        _enable_keepalive(transport.get_extra_info("socket"))
         self.send_frame(_HANDSHAKE_CALL_ID, _HANDSHAKE_LABEL, [self._token])
         self._may_send.set()
 
@@ -325,6 +338,9 @@ class _ClientConnection(FrameProtocol):
         except TimeoutError:
             self.retire_if_silent()
             raise UnavailableError(f"{self._address} did not answer {label}: {timeout_seconds=:.3g}") from None
+        except asyncio.CancelledError:
+            self.retire_if_silent()  # A hedged call is cancelled long before its timeout.
+            raise
         finally:
             # Only a call that has been sent awaits its reply, which a timeout then cancels too.
             if self._replies.pop(call_id).cancelled() and is_read:
