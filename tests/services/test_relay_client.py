@@ -8,6 +8,7 @@ from expunge.config import NodeConfig
 from expunge.errors import AttemptClosedError, UnauthorizedError, UnavailableError
 from expunge.protocol import GetLedgerHead
 from expunge.services.worker.clients import RelayClient
+from expunge.transport.peer_table import PeerState, get_address
 from expunge.transport.rpc import RpcPool
 
 NODES = [NodeConfig(name, name) for name in "abc"]
@@ -48,3 +49,20 @@ async def test_failed_relay_is_replaced_and_then_avoided(failure):
 async def test_only_a_final_error_is_not_reported_as_unavailability(errors, expected_type):
     with pytest.raises(expected_type):
         await RelayClient(ScriptedPool(*errors), NODES).call(GetLedgerHead())
+
+
+@pytest.mark.parametrize("live_host", "abcdef")
+async def test_only_live_relay_is_found_and_kept_although_it_counts_as_failed(live_host):
+    class OneRelayPool(RpcPool):
+        async def _send_request(self, host, port, request, timeout_seconds):
+            if host != live_host:
+                raise UnavailableError("down")
+            return 7
+
+    nodes, pool = [NodeConfig(name, name) for name in "abcdef"], OneRelayPool("token", None)
+    for node in nodes:
+        pool.peers.report_state(get_address(node, "store"), PeerState.FAILED)
+    client, replies = RelayClient(pool, nodes), []
+    for _ in range(12):
+        replies += await asyncio.gather(client.call(GetLedgerHead(), group="shard-0"), return_exceptions=True)
+    assert replies[3:] == [7] * 9

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import secrets
 import time
+from collections import deque
 from collections.abc import Callable, Collection, Sequence
 
 from expunge.config import NodeConfig
@@ -19,6 +20,7 @@ from expunge.services.node_ledger import ReadCachedAncestors
 from expunge.services.worker.protocol import GetObjectRange, PutObject, ReadServingKeys, RelayRound
 from expunge.storage.ledger_protocol import LedgerItem
 from expunge.storage.objects import Buffer, compute_digest
+from expunge.transport.peer_table import PeerState
 from expunge.transport.quorum import QuorumError, gather_quorum
 from expunge.transport.rpc import RpcPool
 
@@ -38,6 +40,8 @@ class RelayClient:
         self._nodes = {node.name: node for node in nodes}
         # Spreads the processes over the nodes.
         self._default_group = secrets.token_hex(8)
+        self._last_answering_node: NodeConfig | None = None
+        self._call_count = 0
 
     def set_nodes(self, nodes: Sequence[NodeConfig]) -> None:
         self._nodes = {node.name: node for node in nodes} or self._nodes
@@ -50,8 +54,7 @@ class RelayClient:
         group: str = "",
     ) -> Reply:
         """Return the first relay's answer. The owners of the objects of `group` are asked first."""
-        names = get_layout(self._nodes.values()).rank_nodes(group or self._default_group)
-        nodes = self.pool.peers.sort_nodes([self._nodes[name] for name in names], "store")[:MAX_RELAY_COUNT]
+        nodes = self._select_relays(group or self._default_group)
 
         async def call_relay(node: NodeConfig) -> Reply | ExpungeError:
             try:
@@ -62,6 +65,7 @@ class RelayClient:
                 raise
             except ExpungeError as error:
                 return error
+            self._last_answering_node = node
             for earlier_node in nodes[: nodes.index(node)]:  # It was called first, and has not answered.
                 self.pool.peers.report_degraded(earlier_node, "store")
             return reply
@@ -77,6 +81,19 @@ class RelayClient:
         if isinstance(result, ExpungeError):
             raise result
         return result
+
+    def _select_relays(self, group: str) -> list[NodeConfig]:
+        """A relay that forwards an error, such as the lack of a leader, counts as failed although it works.
+
+        So the failed relays are rotated, and the one that last answered is the first of them.
+        """
+        peers, names = self.pool.peers, get_layout(self._nodes.values()).rank_nodes(group)
+        nodes = peers.sort_nodes([self._nodes[name] for name in names], "store")
+        failed_nodes = deque(node for node in nodes if peers.get_state(node, "store") is PeerState.FAILED)
+        self._call_count += 1
+        failed_nodes.rotate(self._call_count)
+        nodes = [node for node in nodes if node not in failed_nodes]
+        return [*nodes, *sorted(failed_nodes, key=lambda node: node != self._last_answering_node)][:MAX_RELAY_COUNT]
 
 
 class RelayedLeader:
