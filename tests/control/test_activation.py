@@ -8,7 +8,7 @@ from expunge.catalog import MAX_SHARD_COUNT
 from expunge.control import activation
 from expunge.control.activation import PredictorRegistry, VersionActivator, VersionSnapshot
 from expunge.control.lease import NO_VERSION, Lease
-from expunge.formats import VersionHeader, create_object_key, get_shard_group
+from expunge.formats import VersionHeader, VoterPage, create_object_key, get_shard_group
 from tests.support.control import create_version_poll
 
 STEP_SECONDS = 0.01
@@ -89,3 +89,16 @@ def test_predictor_that_starts_gets_the_offer_only_if_it_cannot_read_the_active_
         activator.advance_versions(NO_VERSION, 0)
     poll = create_version_poll(NO_VERSION, known_version=1, has_lease=False, unreadable_keys=unreadable_keys)
     assert activator.answer_poll(poll, [], True, 0).header.version == expected_version
+
+
+def test_predictor_that_skipped_an_offer_gets_all_its_pages_when_it_becomes_active():
+    registry, pages = PredictorRegistry(), {0: VoterPage({})}
+    activator = VersionActivator(registry, 1, 0)
+    registry.record_poll(create_version_poll(1, "serving"), 0)
+    for version in (1, 2, 3):
+        activator.record_commit(VersionSnapshot(VersionHeader(version, [version]), pages), version)
+        activator.advance_versions(NO_VERSION, version)
+    registry.record_poll(create_version_poll(1, "serving", loaded_versions=(2,)), 3)
+    activator.advance_versions(NO_VERSION, 3)
+    update = activator.answer_poll(create_version_poll(1, known_version=3, loaded_versions=(3,)), [], False, 3)
+    assert (update.active_version, update.header.version, update.pages) == (2, 2, pages)

@@ -105,6 +105,8 @@ class FakeControlPlane:
         self._prefetch_number = 0
         self._prefetch: list[ObjectReference] = []
         self._changed = asyncio.Event()
+        # The header and all pages of each committed version.
+        self._snapshots: dict[int, tuple[VersionHeader, dict[int, VoterPage]]] = {}
         self.activate_version(0)
 
     def create_model(self, seed: int) -> ObjectReference:
@@ -132,6 +134,7 @@ class FakeControlPlane:
                 del self.values[key]
         self.header = VersionHeader(version, page_versions, catalog=self.catalog)
         self.values[formats.VERSION_KEY] = msgspec.msgpack.encode(self.header)
+        self._snapshots[version] = self.header, {index: self._get_page(index) for index in range(len(page_versions))}
         self.activate_version(version if is_active else self.active_version)
         return version
 
@@ -169,6 +172,9 @@ class FakeControlPlane:
             # There is no timeout, so a test hangs if the predictor delays a report until its next poll.
             await self._changed.wait()
         self._check_leader()
+        if max(request.known_active_version, 0) < self.active_version < request.known_version:
+            header, pages = self._snapshots[self.active_version]
+            return protocol.VersionUpdate(header, pages, request.known_prefetch_number, [], {}, {}, self.active_version)
         changed_indexes = [i for i, version in enumerate(self.header.page_versions) if version > request.known_version]
         pages = {index: self._get_page(index) for index in changed_indexes}
         voters = dict(enumerate(map(formats.Voter, self._prefetch)))
@@ -178,7 +184,10 @@ class FakeControlPlane:
         async def call_grantor(name: str) -> None:
             if name not in self.stopped_grantor_names:
                 self.confirmed_version = max(self.confirmed_version, request.confirmed_version)
-                reply = self.grantors[name].renew_lease(request, read_clock())
+                try:
+                    reply = self.grantors[name].renew_lease(request, read_clock())
+                except UnavailableError:
+                    return
                 if gate is not None:
                     await gate.wait()
                 handle_reply(reply)

@@ -215,11 +215,14 @@ class VersionActivator:
     ) -> VersionUpdate | None:
         """A predictor that lacks the active version gets that first, because the offer may never be loadable.
 
-        One that starts gets no offer before it has applied a version, because a loader retries only the latest.
+        One that starts gets no offer before it has applied a version. One that knows a later version may have skipped
+        or abandoned a replaced offer, so it gets all pages of that when it becomes active.
         """
         is_starting = request.applied_version == NO_VERSION and not request.unreadable_keys
         needs_active = request.known_version < self.active_version or (is_starting and self._active is not _NO_SNAPSHOT)
-        snapshot = self._active if needs_active else self._offer
+        is_skipped = request.known_active_version < self.active_version < request.known_version
+        is_skipped = is_skipped and not Predictor(request, now).holds_version(self.active_version)
+        snapshot = self._active if needs_active or is_skipped else self._offer
         announcement = self.announcement
         if snapshot is not self._committed or announcement.prefetch_number == request.known_prefetch_number:
             announcement = Announcement(request.known_prefetch_number, {})
@@ -233,7 +236,9 @@ class VersionActivator:
         self._predictors.record_reply(request, now)
         deltas = self._page_log.find_delta(request.known_version) if snapshot is self._offer else None
         page_versions = snapshot.header.page_versions
-        changed_indexes = [index for index in snapshot.pages if page_versions[index] > request.known_version]
+        changed_indexes = [
+            index for index in snapshot.pages if page_versions[index] > request.known_version or is_skipped
+        ]
         pages = {index: snapshot.pages[index] for index in changed_indexes} if deltas is None else {}
         prefetch_number, voters = announcement
         return VersionUpdate(snapshot.header, pages, prefetch_number, nodes, voters, deltas or {}, self.active_version)

@@ -73,8 +73,12 @@ class Lease:
     def record_activation(self, version: int) -> None:
         self.active_version = max(self.active_version, version)
 
+    def get_target_version(self) -> int:
+        """Return the version that the other predictors serve, or are switching to."""
+        return max(self.active_version, self.required_version)
+
     def select_proposal(self) -> int:
-        return self._find_loaded_version(max(self.active_version, self.required_version))
+        return self._find_loaded_version(self.get_target_version())
 
     def select_applicable_version(self) -> int:
         """Return the highest version that `apply_version` may get now. It is the applied one if there is no other."""

@@ -127,14 +127,20 @@ class ObjectClient(ABC):
         self._pool.peers.report_degraded(self._node, "store")
         return memoryview(data).toreadonly()
 
+    async def _map_local_file(self, reference: ObjectReference) -> memoryview | None:
+        try:
+            return await self._run_in_thread(map_file, self._directory, reference)
+        except OSError as error:
+            raise ObjectUnavailableError(f"{reference.key}: cannot map the local copy: {error.strerror}") from error
+
     async def _cache_and_map(self, reference: ObjectReference) -> memoryview:
-        if (data := await self._run_in_thread(map_file, self._directory, reference)) is not None:
+        if (data := await self._map_local_file(reference)) is not None:
             return data
         try:
             await self._call(self._node, CacheObject(reference), reference.size)
         except AttemptClosedError as error:
             raise ObjectUnavailableError(str(error)) from error
-        data = await self._run_in_thread(map_file, self._directory, reference)
+        data = await self._map_local_file(reference)
         if data is None:
             raise ObjectUnavailableError(f"{reference.key}: the cached copy was removed before it was mapped")
         return data

@@ -16,7 +16,8 @@ _HASH_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
 def aggregate_logits(logits: Array, rule: int) -> Array:
     """Reduce float64[voter_count, row_count] to scores by `RULES[rule]`, summing in voter order.
 
-    The score of a majority vote is the share of the voters whose logit is at least 0.
+    The score of a majority vote is the share of the voters whose logit is at least 0. Under every rule, a NaN logit
+    gives a NaN score.
     """
     voter_count, row_count = logits.shape
     scores = np.empty(row_count)
@@ -29,6 +30,8 @@ def aggregate_logits(logits: Array, rule: int) -> Array:
                 total += compute_sigmoid(logits[voter, row])
             elif logits[voter, row] >= 0:
                 total += 1
+            elif np.isnan(logits[voter, row]):
+                total = np.nan
         scores[row] = compute_sigmoid(total / voter_count) if rule == _MEAN_LOGIT else total / voter_count
     return scores
 

@@ -45,7 +45,8 @@ class PredictionBatcher:
         self._loader = loader
         self._rounds = rounds
         self._limits = limits
-        self._create_queue = functools.partial(ScoringQueue, config, lease, loader, metrics, RefusalPacer(tasks), tasks)
+        refusals = RefusalPacer(tasks)
+        self._create_queue = functools.partial(ScoringQueue, config, lease, loader, rounds, metrics, refusals, tasks)
         self._queue = self._create_queue(ensemble_name=None)
         # Shadow traffic has its own queues, so that a slow model does not fill that of the promoted ensemble.
         self._named_queues: dict[str, ScoringQueue] = {}
@@ -143,9 +144,9 @@ class PredictionBatcher:
         """Make `group` wait and return True, or refuse it."""
         limits = self._limits
         error: ExpungeError
-        if not self._lease.is_held(now):
+        if not self._lease.is_held(now) and not self._rounds.renew_after_clock_step():
             error = NO_LEASE_ERROR
-        elif now - group.arrived_at >= limits.timeout_seconds:
+        elif now - group.arrived_at >= limits.timeout_seconds and not self._rounds.renew_after_clock_step():
             target = "the latest served version" if group.min_version is None else f"version {group.min_version}"
             error = UnavailableError(f"this predictor did not reach {target} in {limits.timeout_seconds} s")
         elif self.waiting_request_count >= limits.max_request_count or self._waiting_body_bytes > limits.max_body_bytes:

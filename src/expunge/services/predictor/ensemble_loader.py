@@ -1,13 +1,17 @@
 """Loads the committed versions of one ensemble.
 
 The leader announces models before it commits them, so a new version is usually loaded already.
+
+Two versions are retried until they are loaded: the latest, and the one that the other predictors serve. The latest may
+never become active, so it does not replace the other.
 """
 
 import asyncio
 import contextlib
-import itertools
 import logging
+import threading
 from collections.abc import Callable, Mapping
+from dataclasses import dataclass
 from typing import NamedTuple
 
 from expunge.catalog import FOUNDING_ENSEMBLE_ID, EnsembleDefinition, get_local_index
@@ -52,6 +56,17 @@ class LoaderResources(NamedTuple):
     reducers: ReducerClient
     tasks: asyncio.TaskGroup
     identity: ClusterIdentity
+    # One slot for each model that the limit on open files lets this process share.
+    sharing_slots: threading.Semaphore
+
+
+@dataclass(slots=True)
+class _PendingVersion:
+    version: CommittedVersion
+    voters: ShardVoters
+    attempt_count: int = 0
+    # True from the start of an attempt until the next is due.
+    is_attempted: bool = False
 
 
 def compile_scoring_kernels(specification: TrainingSpecification) -> None:
@@ -68,6 +83,7 @@ class EnsembleLoader:
         self,
         definition: EnsembleDefinition,
         resources: LoaderResources,
+        get_target_version: Callable[[], int],
         report_version: Callable[[int, CommittedVersion, ServedEnsemble], None],
         report_prefetch: Callable[[int], None],
         report_failure: Callable[[], None],
@@ -78,12 +94,13 @@ class EnsembleLoader:
         """
         # The last announcement that is loaded or has failed.
         self.loaded_prefetch_number = 0
-        # The models that no reachable node had for the last load of a version.
+        # The models that no reachable node had for the highest version whose load has ended.
         self.unreadable_keys: list[str] = []
         # Why this machine cannot load the ensemble's model.
         self.model_error: str | None = None
         self._definition = definition
         self._resources = resources
+        self._get_target_version = get_target_version
         self._report_version = report_version
         self._report_prefetch = report_prefetch
         self._report_failure = report_failure
@@ -92,8 +109,10 @@ class EnsembleLoader:
         )
         self._latest = CommittedVersion(NO_VERSION)
         self._latest_voters: ShardVoters = frozenset()
-        self._loaded_version = NO_VERSION
-        self._loading_versions: set[int] = set()
+        # The highest version that was loaded, and the highest whose load has succeeded or failed.
+        self._loaded_version = self._ended_version = NO_VERSION
+        self._pending_versions: dict[int, _PendingVersion] = {}
+        self._running_load_count = 0
         # The number and the voters of the newest announcement whose load has not started.
         self._announcement: tuple[int, ShardVoters] | None = None
         self._announced_changes: Mapping[int, Voter | None] = {}
@@ -116,9 +135,12 @@ class EnsembleLoader:
         self._ensembles.close()
 
     def add_version(self, version: CommittedVersion) -> None:
-        self._latest_voters = self._apply_changes(self._select_shards(version.find_changes(self._latest)))
-        self._latest = version
-        self._load_latest_version()
+        changes = self._select_shards(version.find_changes(self._latest))
+        pending = _PendingVersion(version, self._apply_changes(changes))
+        self._pending_versions.setdefault(version.version, pending)
+        if version.version > self._latest.version:
+            self._latest, self._latest_voters = version, pending.voters
+        self._start_loads()
 
     def prefetch_models(self, update: VersionUpdate) -> None:
         tasks, changes = self._resources.tasks, self._select_shards(update.announced_voters)
@@ -166,48 +188,58 @@ class EnsembleLoader:
                 self._report_failure()
                 await asyncio.sleep(MODEL_RETRY_SECONDS)
         self.model_error = None
-        self._load_latest_version()
+        self._start_loads()
 
     def _create_loader(self) -> ModelLoader | SumLoader:
         specification, resources = self._definition.specification, self._resources
         model = load_model(specification)
         if fusion := create_fusion(specification, model):
             return SumLoader(fusion, resources.node_name, resources.reducers)
-        return ModelLoader(VoterEnsemble.create_empty(model, specification.ensemble), resources.object_store)
+        empty_ensemble = VoterEnsemble.create_empty(model, specification.ensemble)
+        return ModelLoader(empty_ensemble, resources.object_store, resources.sharing_slots)
 
-    def _load_latest_version(self) -> None:
-        version, voters = self._latest, self._latest_voters
-        if self._loader is None or version.version in (self._loaded_version, *self._loading_versions):
-            return
-        # Without a task, because each iteration of the event loop takes tens of milliseconds under overload.
-        if ensemble := self._ensembles.find_result(voters):
-            self._finish_version(version, ensemble)
-        elif len(self._loading_versions) < MAX_CONCURRENT_VERSION_COUNT:
-            self._loading_versions.add(version.version)
-            self._resources.tasks.create_task(self._load_version(version, voters))
+    def _start_loads(self) -> None:
+        """Abandon the versions that are no longer needed, and start the attempts that are due, the oldest first."""
+        target_version = self._get_target_version()
+        known_versions = (*self._pending_versions, self._loaded_version)
+        served_version = max((item for item in known_versions if item <= target_version), default=NO_VERSION)
+        for number, pending in sorted(self._pending_versions.items()):
+            if number not in (served_version, self._latest.version):
+                del self._pending_versions[number]
+            elif self._loader is None or pending.is_attempted:
+                continue
+            # Without a task, because each iteration of the event loop takes tens of milliseconds under overload.
+            elif ensemble := self._ensembles.find_result(pending.voters):
+                self._finish_version(pending.version, ensemble)
+            elif self._running_load_count < MAX_CONCURRENT_VERSION_COUNT:
+                pending.is_attempted = True
+                self._running_load_count += 1
+                self._resources.tasks.create_task(self._attempt_load(pending))
 
-    async def _load_version(self, version: CommittedVersion, voters: ShardVoters) -> None:
-        """Retry until `version` is loaded, or has failed and is no longer the latest."""
-        for attempt_count in itertools.count(1):
-            try:
-                self._finish_version(version, await self._load_ensemble(voters))
-                break
-            except ExpungeError as error:
-                if attempt_count == 10:
-                    logger.warning("cannot load version %d: %.500r", version.version, error)
-                if version.version > self._loaded_version:
-                    self.unreadable_keys = error.list_keys() if isinstance(error, UnreadableModelsError) else []
-                    self._report_failure()
-            if version is self._latest:
-                await asyncio.sleep(LOAD_RETRY_SECONDS * min(attempt_count, 10))
-            if version is not self._latest or self._loader is None:
-                break
-        self._loading_versions.remove(version.version)
-        self._load_latest_version()
+    async def _attempt_load(self, pending: _PendingVersion) -> None:
+        number = pending.version.version
+        pending.attempt_count += 1
+        try:
+            self._finish_version(pending.version, await self._load_ensemble(pending.voters))
+        except ExpungeError as error:
+            if pending.attempt_count == 10:
+                logger.warning("cannot load version %d: %.500r", number, error)
+            if number >= self._ended_version:
+                self._ended_version = number
+                self.unreadable_keys = error.list_keys() if isinstance(error, UnreadableModelsError) else []
+                self._report_failure()
+        self._running_load_count -= 1
+        self._start_loads()
+        if self._pending_versions.get(number) is pending:
+            await asyncio.sleep(LOAD_RETRY_SECONDS * min(pending.attempt_count, 10))
+            pending.is_attempted = False
+            self._start_loads()
 
     def _finish_version(self, version: CommittedVersion, ensemble: ServedEnsemble) -> None:
-        if version.version > self._loaded_version:
-            self._loaded_version, self.unreadable_keys = version.version, []
+        if version.version >= self._ended_version:
+            self._ended_version, self.unreadable_keys = version.version, []
+        if self._pending_versions.pop(version.version, None) or version.version > self._loaded_version:
+            self._loaded_version = max(self._loaded_version, version.version)
             self._report_version(self._definition.id, version, ensemble)
 
     async def _load_announcements(self) -> None:
@@ -226,4 +258,11 @@ class EnsembleLoader:
     async def _load_ensemble(self, voters: ShardVoters) -> ServedEnsemble:
         if (loader := self._loader) is None:
             raise UnavailableError(f"the model of ensemble {self._definition.name} is not loaded")
-        return await self._ensembles.get_result(voters, lambda: loader.load_ensemble(dict(voters)))
+        try:
+            return await self._ensembles.get_result(voters, lambda: loader.load_ensemble(dict(voters)))
+        except ExpungeError:
+            raise
+        except Exception as error:
+            # It would end the process, whose applied version is still valid. A plug-in's message may quote a record.
+            reason = error if isinstance(error, OSError) else type(error).__name__
+            raise UnavailableError(f"the load of ensemble {self._definition.name} raised {reason}") from error

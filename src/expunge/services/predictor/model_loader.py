@@ -1,10 +1,12 @@
 """Loads an ensemble that is not fused from the model of every voter.
 
 A mapping shows whatever its file holds now. So each model is copied to sealed memory, once for each machine. It is
-released with the last ensemble that contains it (P8).
+released with the last ensemble that contains it (P8). Sharing takes descriptors, so a process that has none to spare
+keeps a private copy, which takes none.
 """
 
 import asyncio
+import threading
 import weakref
 from collections.abc import Mapping
 from contextlib import ExitStack
@@ -21,7 +23,10 @@ from expunge.storage.objects import ObjectStore, compute_digest
 
 
 class ModelLoader:
-    def __init__(self, empty_ensemble: VoterEnsemble, object_store: ObjectStore) -> None:
+    def __init__(
+        self, empty_ensemble: VoterEnsemble, object_store: ObjectStore, sharing_slots: threading.Semaphore
+    ) -> None:
+        self._sharing_slots = sharing_slots
         self._empty_ensemble = empty_ensemble
         self._object_store = object_store
         self._models: weakref.WeakValueDictionary[ObjectReference, MappedWeights] = weakref.WeakValueDictionary()
@@ -50,7 +55,12 @@ class ModelLoader:
 
         if (model := self._models.get(reference)) is not None:  # A concurrent load has read it meanwhile.
             return model
+        if not self._sharing_slots.acquire(blocking=False):
+            with await create_file() as file:
+                model = self._models[reference] = self._empty_ensemble.map_voter(file)
+            return model
         with ExitStack() as resources:
+            resources.callback(self._sharing_slots.release)
             file = await open_shared_file(reference.digest, create_file, resources)
             model = self._models[reference] = self._empty_ensemble.map_voter(file)
             # A scoring thread may hold the last reference.

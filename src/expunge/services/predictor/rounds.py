@@ -8,7 +8,7 @@ from collections.abc import Callable
 
 from expunge.control.grantor import LeaseReply
 from expunge.control.lease import Lease, Round
-from expunge.services.clock import read_lease_clock
+from expunge.services.clock import LEASE_CLOCK, read_clock, read_lease_clock
 from expunge.services.grantor.client import GrantorCaller
 from expunge.services.predictor.versions import VersionLoader
 
@@ -20,8 +20,11 @@ MAX_CLUSTER_ROUNDS_PER_SECOND = 5000
 MIN_HEDGE_DELAY_SECONDS = 0.01
 MAX_HEDGE_DELAY_SECONDS = 0.2
 RELEASE_TIMEOUT_SECONDS = 0.5
-# A predictor that is behind the others for this long counts as stopped, because requests then time out.
+# A predictor counts as stopped if it is behind the others, or no majority answers its rounds, for this long. Requests
+# without a token then time out.
 MAX_LAG_SECONDS = 2
+# How long requests wait for the renewal that follows a forward step of the lease clock.
+CLOCK_STEP_TIMEOUT_SECONDS = 1
 
 
 class RoundRunner:
@@ -55,6 +58,10 @@ class RoundRunner:
         self._is_running = self._has_served = False
         self._start_time = self._current_time = read_lease_clock()
         self._logged_reason: str | None = None
+        # On `read_clock`: the start of the first round since a majority last answered one.
+        self._unanswered_since = math.inf
+        self._skipped_seconds = LEASE_CLOCK.read_skipped_seconds()
+        self._clock_step_deadline = -math.inf
         loader.progress_listeners.append(self.report_progress)
 
     def set_predictor_count(self, predictor_count: int) -> None:
@@ -82,6 +89,14 @@ class RoundRunner:
         if self._requested_number <= self._lease.started_round_number:
             self._requested_number = self._lease.started_round_number + 1
             self._schedule_round()
+
+    def renew_after_clock_step(self) -> bool:
+        """Start a round if the lease clock has stepped. Return whether a request should wait instead of failing."""
+        if (skipped_seconds := LEASE_CLOCK.read_skipped_seconds()) > self._skipped_seconds:
+            self._skipped_seconds = skipped_seconds
+            self._clock_step_deadline = read_clock() + CLOCK_STEP_TIMEOUT_SECONDS
+            self._schedule_round()
+        return read_clock() < self._clock_step_deadline
 
     def report_progress(self) -> None:
         """Propose or confirm a version at once. The rate of versions bounds that of these rounds."""
@@ -128,6 +143,7 @@ class RoundRunner:
         self._sent_versions = (round_.request.confirmed_version, round_.request.proposed_version)
         node_names = None if calls_all else self._majority_names
         self._last_start_time = now
+        self._unanswered_since = min(self._unanswered_since, read_clock())
         if node_names is None:
             self._last_renewal_time = now
         handle_reply = functools.partial(self._handle_reply, round_, node_names is None)
@@ -140,7 +156,9 @@ class RoundRunner:
         had_admitted = lease.has_checked_since(round_.number - 1)
         if not self._is_running or not lease.record_reply(round_, reply, read_lease_clock()):
             return
+        self._unanswered_since = math.inf
         self._loader.apply_permitted_version()
+        self._loader.revoke_blocking_pins(read_lease_clock())
         has_admitted = lease.has_checked_since(round_.number - 1)
         if has_called_all and has_admitted and not had_admitted:
             replies = round_.replies.values()
@@ -148,7 +166,7 @@ class RoundRunner:
         # The grantors that were not called may require a lower version.
         if (has_called_all or has_admitted) and round_.number > self._finished_number:
             self._finished_number, self._hedge_seconds = round_.number, MIN_HEDGE_DELAY_SECONDS
-        if not self.has_lease:
+        if not self.has_lease or self.stop_reason:
             self.update_stop_reason()
         self.report_progress()
         self._schedule_round()
@@ -161,7 +179,10 @@ class RoundRunner:
         if lease.required_version <= lease.applied_version:
             self._current_time = now
         has_lease, reason = lease.is_held(now), None
-        if not has_lease:
+        is_cut_off = read_clock() >= self._unanswered_since + MAX_LAG_SECONDS
+        if is_cut_off:
+            reason = "no majority of the grantors answers"
+        elif not has_lease:
             reason = lease.describe_lapse(self._loader.get_confirmed_version())
         elif now >= self._current_time + MAX_LAG_SECONDS:
             reason = "the version that the other predictors serve is not loaded"
@@ -173,7 +194,8 @@ class RoundRunner:
                 logger.info("answering predictions", extra=versions)
             else:
                 logger.error("refusing predictions, because %s", reason, extra=versions)
-        state = (has_lease, reason if self._has_served else None)
+        # A predictor that only loads its first version has not stopped.
+        state = (has_lease, reason if self._has_served or is_cut_off else None)
         if state != (self.has_lease, self.stop_reason):
             self.has_lease, self.stop_reason = state
             for listener in self.state_listeners:

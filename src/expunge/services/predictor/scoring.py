@@ -100,6 +100,8 @@ class Scorer:
             # A plug-in model may raise anything, and its message may quote an input.
             logger.error("the model raised %s", type(error).__name__)
             return ExpungeError(f"the model raised {type(error).__name__}")
+        if len(scores) != len(inputs):
+            return ExpungeError(f"the model returned {len(scores)} scores for {len(inputs)} inputs")
         self._correct_rates(len(inputs), body_bytes, time.perf_counter() - start_time)
         return scores
 

@@ -22,6 +22,7 @@ from expunge.services.clock import read_lease_clock
 from expunge.services.predictor.metrics import PredictorMetrics
 from expunge.services.predictor.refusals import TYPICAL_REQUEST_SECONDS, RefusalPacer
 from expunge.services.predictor.request_groups import RequestGroup, ServedVersion
+from expunge.services.predictor.rounds import RoundRunner
 from expunge.services.predictor.scoring import MAX_INLINE_SECONDS, Scorer
 from expunge.services.predictor.versions import LoadedEnsemble, VersionLoader
 
@@ -55,6 +56,12 @@ STANDING_BATCH_COUNT = 4
 MAX_STARTED_LONG_COUNT = 2
 MAX_LONG_BODY_BYTES = 256 * 1024**2
 NO_LEASE_ERROR = UnavailableError("this predictor holds no lease")
+# A request whose pin is revoked starts again on the applied version, at most this many times.
+MAX_RESTART_COUNT = 2
+RESTART_LIMIT_ERROR = UnavailableError(
+    f"erasures replaced the version {MAX_RESTART_COUNT + 1} times while this request was scored; send fewer inputs"
+)
+LEASE_POLL_SECONDS = 0.005
 
 
 @dataclass(slots=True)
@@ -67,6 +74,7 @@ class LongRequest:
     bytes_per_input: float
     estimated_seconds: float
     scores: list[float] = field(default_factory=list)
+    restart_count: int = 0
 
 
 class ScoringQueue:
@@ -75,6 +83,7 @@ class ScoringQueue:
         config: Config,
         lease: Lease,
         loader: VersionLoader,
+        rounds: RoundRunner,
         metrics: PredictorMetrics,
         refusals: RefusalPacer,
         tasks: asyncio.TaskGroup,
@@ -85,6 +94,7 @@ class ScoringQueue:
         self._calibrated_ensemble_id: int | None = None
         self._lease = lease
         self._loader = loader
+        self._rounds = rounds
         self._metrics = metrics
         self._refusals = refusals
         self._tasks = tasks
@@ -122,8 +132,10 @@ class ScoringQueue:
         inputs, body_bytes = _concatenate_inputs(groups)
         if not self._short_requests and self._can_answer_at_once(groups, len(inputs), body_bytes):
             self._last_short_time = now
-            self._send_scores(groups, served, scorer.compute_scores(ensemble, inputs, body_bytes))
-            return
+            scores = scorer.compute_scores(ensemble, inputs, body_bytes)
+            if not _is_shared_failure(groups, scores):
+                self._send_scores(groups, served, scores)
+                return
         for part in (part for group in groups for part in group.split_requests(MAX_BATCH_REQUEST_COUNT)):
             self._queue_requests(part, now)
 
@@ -188,6 +200,11 @@ class ScoringQueue:
         self._refusals.model_seconds += time.thread_time() - start_cpu_seconds
         return scores
 
+    async def _wait_for_renewal(self) -> None:
+        """Return at once unless a step of the clock has just ended the lease."""
+        while not self._lease.is_held(read_lease_clock()) and self._rounds.renew_after_clock_step():
+            await asyncio.sleep(LEASE_POLL_SECONDS)
+
     # Short requests
 
     def _queue_short_requests(self, group: RequestGroup, seconds: float, now: float) -> None:
@@ -204,16 +221,36 @@ class ScoringQueue:
 
     async def _serve_short_requests(self) -> None:
         while self._short_requests:
-            groups = self._take_short_batch()
-            if loaded := self._select_version(groups, read_lease_clock()):
-                inputs, body_bytes = _concatenate_inputs(groups)
-                pinned_version = self._loader.pin_version()
-                scores = await self._run_batch(loaded.ensemble, inputs, body_bytes)
-                self._send_scores(groups, loaded.served, scores)
-                self._loader.unpin_version(pinned_version)
-            for _ in range(ITERATIONS_BETWEEN_BATCHES):
-                await asyncio.sleep(0)
+            await self._answer_short_batch(self._take_short_batch())
         self._short_busy_since = None
+
+    async def _answer_short_batch(self, groups: list[RequestGroup]) -> None:
+        """Bisect a batch on which the model fails, so that only the requests that cause the error get it."""
+        is_answered = await self._score_short_batch(groups)
+        for _ in range(ITERATIONS_BETWEEN_BATCHES):
+            await asyncio.sleep(0)
+        if not is_answered:
+            parts = [part for group in groups for part in group.split_requests(1)]
+            await self._answer_short_batch(parts[: len(parts) // 2])
+            await self._answer_short_batch(parts[len(parts) // 2 :])
+
+    async def _score_short_batch(self, groups: list[RequestGroup]) -> bool:
+        """Answer `groups`. Return False, and answer nothing, if the model fails on the inputs of several requests."""
+        inputs, body_bytes = _concatenate_inputs(groups)
+        for _ in range(MAX_RESTART_COUNT + 1):
+            await self._wait_for_renewal()
+            if (loaded := self._select_version(groups, read_lease_clock())) is None:
+                return True
+            pinned_version = self._loader.pin_version()
+            scores = await self._run_batch(loaded.ensemble, inputs, body_bytes)
+            if not self._loader.is_pin_revoked(pinned_version):
+                if is_answered := not _is_shared_failure(groups, scores):
+                    self._send_scores(groups, loaded.served, scores)
+                self._loader.unpin_version(pinned_version)
+                return is_answered
+        for group in groups:
+            group.refuse_requests(RESTART_LIMIT_ERROR)
+        return True
 
     def _take_short_batch(self) -> list[RequestGroup]:
         groups: list[RequestGroup] = []
@@ -254,42 +291,51 @@ class ScoringQueue:
             if self._last_short_time > start_time or self._short_requests:
                 await asyncio.sleep(min(CHUNK_PAUSE_RATIO * (end_time - start_time), MAX_CHUNK_PAUSE_SECONDS))
             request = self._started_requests[0]
+            await self._wait_for_renewal()
             start_time = read_lease_clock()
-            error = await self._score_chunk(request)
+            error = None if self._loader.is_pin_revoked(request.pinned_version) else await self._score_chunk(request)
             end_time = read_lease_clock()
-            if error is None and request.group.inputs:
+            await self._wait_for_renewal()
+            is_revoked = self._loader.is_pin_revoked(request.pinned_version)
+            if error is None and not is_revoked and len(request.scores) < len(request.group.inputs):
                 self._started_requests.rotate(-1)
                 continue
             self._started_requests.popleft()
-            self._count_long_request(request.group, request.estimated_seconds, -1)
-            self._send_scores([request.group], request.loaded.served, error or request.scores)
-            self._loader.unpin_version(request.pinned_version)
+            if is_revoked and request.restart_count < MAX_RESTART_COUNT:
+                self._start_long_request(request.group, request.estimated_seconds, request.restart_count + 1)
+            else:
+                self._count_long_request(request.group, request.estimated_seconds, -1)
+                result = RESTART_LIMIT_ERROR if is_revoked else error or request.scores
+                self._send_scores([request.group], request.loaded.served, result)
+                self._loader.unpin_version(request.pinned_version)
             self._start_long_requests()
 
     def _start_long_requests(self) -> None:
         while self._long_requests and len(self._started_requests) < MAX_STARTED_LONG_COUNT:
-            group, seconds = self._long_requests.popleft()
-            if loaded := self._select_version([group], read_lease_clock()):
-                pinned_version, bytes_per_input = self._loader.pin_version(), group.body_bytes / len(group.inputs)
-                self._started_requests.append(LongRequest(group, loaded, pinned_version, bytes_per_input, seconds))
-            else:
-                self._count_long_request(group, seconds, -1)
+            self._start_long_request(*self._long_requests.popleft(), restart_count=0)
+
+    def _start_long_request(self, group: RequestGroup, seconds: float, restart_count: int) -> None:
+        if loaded := self._select_version([group], read_lease_clock()):
+            pinned_version, bytes_per_input = self._loader.pin_version(), group.body_bytes / len(group.inputs)
+            request = LongRequest(group, loaded, pinned_version, bytes_per_input, seconds, restart_count=restart_count)
+            self._started_requests.append(request)
+        else:
+            self._count_long_request(group, seconds, -1)
 
     async def _score_chunk(self, request: LongRequest) -> ExpungeError | None:
-        """Remove the last inputs of `request`, and prepend their scores."""
-        now, remaining_inputs = read_lease_clock(), request.group.inputs
+        """Append the scores of the next inputs of `request`."""
+        now, start_index = read_lease_clock(), len(request.scores)
         if not self._lease.is_held(now):
             return NO_LEASE_ERROR
         has_short_traffic = now < self._last_short_time + SHORT_TRAFFIC_SECONDS
         seconds = self._get_chunk_seconds() if has_short_traffic else self._get_batch_seconds()
-        # Inputs that are freed in reverse order shrink the heap a little at a time, not in one long system call.
-        inputs = remaining_inputs[-math.ceil(seconds / self._scorer.estimate_seconds(1, request.bytes_per_input)) :]
-        del remaining_inputs[-len(inputs) :]
+        input_count = math.ceil(seconds / self._scorer.estimate_seconds(1, request.bytes_per_input))
+        inputs = request.group.inputs[start_index : start_index + input_count]
         body_bytes = len(inputs) * request.bytes_per_input
         scores = await self._run_batch(request.loaded.ensemble, inputs, body_bytes)
         if isinstance(scores, ExpungeError):
             return scores
-        request.scores[:0] = scores
+        request.scores += scores
         return None
 
     def _send_scores(
@@ -323,6 +369,10 @@ def _concatenate_inputs(groups: list[RequestGroup]) -> tuple[list[Any], int]:
     if len(groups) == 1:
         return groups[0].inputs, groups[0].body_bytes
     return [value for group in groups for value in group.inputs], sum(group.body_bytes for group in groups)
+
+
+def _is_shared_failure(groups: list[RequestGroup], scores: list[float] | ExpungeError) -> bool:
+    return isinstance(scores, ExpungeError) and _count_requests(groups) > 1
 
 
 def _count_requests(groups: list[RequestGroup]) -> int:

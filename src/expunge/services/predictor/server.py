@@ -5,6 +5,7 @@ import contextlib
 import gc
 import resource
 import secrets
+import threading
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -77,6 +78,12 @@ def reserve_file_descriptors(specification: TrainingSpecification) -> int:
     return file_limit - reserved_count
 
 
+def count_sharing_slots(max_connection_count: int) -> int:
+    """Return how many models can be shared with the descriptors that the connections leave."""
+    soft_limit, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
+    return max(0, soft_limit - max_connection_count - RESERVED_FILE_COUNT) // DESCRIPTORS_PER_SHARED_MODEL
+
+
 class Predictor:
     """The parts of one predictor process. Its background work runs in `tasks`, so that any failure stops it."""
 
@@ -98,7 +105,9 @@ class Predictor:
         self._reducers = ReducerClient(pool, config.cluster.nodes)
         self._tasks = asyncio.TaskGroup()
         self._lease = lease = Lease(secrets.token_hex(16), config.serving.lease_seconds)
-        resources = LoaderResources(node.name, object_store, self._reducers, self._tasks, create_identity(settings))
+        sharing_slots = threading.Semaphore(count_sharing_slots(http_limits.max_connection_count))
+        identity = create_identity(settings)
+        resources = LoaderResources(node.name, object_store, self._reducers, self._tasks, identity, sharing_slots)
         self._loader = loader = VersionLoader(config, lease, resources)
         self._rounds = rounds = RoundRunner(lease, loader, grantors)
         self._page_reader = PageReader(lease, loader, rounds, metadata_store)

@@ -1,8 +1,8 @@
 """Turns committed versions into the ensembles that answer predictions.
 
 A version is held once its promoted ensemble is loaded, and applied when the lease permits it (I7). `promoted` and
-`lease.applied_version` change in one step of the event loop. A version is confirmed only when no thread still computes
-on an older one (I6).
+`lease.applied_version` change in one step of the event loop. A version is confirmed only when no result of an older
+one can still be sent (I6).
 
 The other ensembles load each version at their own pace, so a slow one delays no acknowledgment and no lease. A request
 that names one waits until that ensemble has reached the version that was applied at the request's admission (P2).
@@ -20,6 +20,9 @@ from expunge.protocol import VersionUpdate
 from expunge.services.predictor.committed_versions import CommittedVersion
 from expunge.services.predictor.ensemble_loader import EnsembleLoader, LoaderResources
 from expunge.services.predictor.request_groups import ServedVersion
+
+# A pin that makes the grantors refuse renewals is revoked when this fraction of the lease remains.
+PIN_REVOCATION_LEASE_FRACTION = 1 / 3
 
 
 class LoadedEnsemble(NamedTuple):
@@ -45,10 +48,12 @@ class VersionLoader:
         self._resources = resources
         self._latest = CommittedVersion(NO_VERSION)
         self._pinned_versions: list[int] = []
+        # The pins of lower versions are revoked.
+        self._min_pinned_version = NO_VERSION
         # By ensemble id. An ensemble is in `_loaded` from the first version in which it is ready.
         self._loaders: dict[int, EnsembleLoader] = {}
         self._loaded: dict[int, LoadedEnsemble] = {}
-        # By ensemble id and version, in ascending order: what is loaded, and is above the applied version.
+        # By ensemble id and version: what is loaded, and is above the applied version.
         self._unapplied: dict[int, dict[int, tuple[LoadedEnsemble, Catalog]]] = {}
 
     def close(self) -> None:
@@ -90,8 +95,23 @@ class VersionLoader:
         return self._lease.applied_version
 
     def unpin_version(self, version: int) -> None:
+        if self.is_pin_revoked(version):
+            return
         self._pinned_versions.remove(version)
         if self.get_confirmed_version() > version:
+            _call_listeners(self.progress_listeners)
+
+    def is_pin_revoked(self, version: int) -> bool:
+        """If so, an erasure that `version` lacks may be acknowledged, and the caller must discard its scores (I6)."""
+        return version < self._min_pinned_version
+
+    def revoke_blocking_pins(self, now: float) -> None:
+        """Keep a slow request from ending the lease. Call this when a majority has answered a round."""
+        lease = self._lease
+        is_ending = lease.expires_at - now < PIN_REVOCATION_LEASE_FRACTION * lease.lease_seconds
+        if is_ending and self.get_confirmed_version() < lease.min_version <= lease.applied_version:
+            self._min_pinned_version = lease.min_version
+            self._pinned_versions = [item for item in self._pinned_versions if not self.is_pin_revoked(item)]
             _call_listeners(self.progress_listeners)
 
     def list_changed_pages(self, header: VersionHeader) -> list[int]:
@@ -100,24 +120,35 @@ class VersionLoader:
         return [index for index, version in enumerate(header.page_versions) if version != known_versions.get(index, 0)]
 
     def add_version(self, header: VersionHeader, pages: Mapping[int, VoterPage]) -> bool:
-        """Start to load a committed version. Return False, and do nothing, if `pages` lacks a changed page."""
-        if header.version <= self._latest.version:
+        """Start to load a committed version. Return False, and do nothing, if `pages` lacks a changed page.
+
+        A version below the latest is loaded only if it is the active one, which the predictor may have skipped.
+        """
+        is_skipped = self._lease.select_proposal() < header.version == self._lease.active_version < self._latest.version
+        if header.version <= self._latest.version and not is_skipped:
             return True
         changed_indexes = self.list_changed_pages(header)
         if any(index not in pages for index in changed_indexes):
             return False
         all_pages = self._latest.pages | {index: pages[index] for index in changed_indexes}
-        self._latest = CommittedVersion(
+        version = CommittedVersion(
             header.version, dict(enumerate(header.page_versions)), all_pages, header.threshold, header.catalog
         )
+        if not is_skipped:
+            self._latest = version
         catalog = header.catalog or self._founding_catalog
         # The promoted ensemble starts first, because acknowledgments wait for it.
         for definition in sorted(catalog.ensembles, key=lambda item: item.id != catalog.promoted_id):
             if definition.id not in self._loaders:
                 self._loaders[definition.id] = EnsembleLoader(
-                    definition, self._resources, self._record_load, self._record_prefetch, self._report_failure
+                    definition,
+                    self._resources,
+                    self._lease.get_target_version,
+                    self._record_load,
+                    self._record_prefetch,
+                    self._report_failure,
                 )
-            self._loaders[definition.id].add_version(self._latest)
+            self._loaders[definition.id].add_version(version)
         return True
 
     def prefetch_models(self, update: VersionUpdate) -> None:
@@ -146,7 +177,7 @@ class VersionLoader:
         loads[version.version] = LoadedEnsemble(ensemble_id, served, ensemble), catalog
         if ensemble_id == catalog.promoted_id:
             self._lease.record_load(version.version)
-        for old_version in list(loads)[:-MAX_INACTIVE_VERSION_COUNT]:
+        for old_version in sorted(loads)[:-MAX_INACTIVE_VERSION_COUNT]:
             if old_version not in self._lease.loaded_versions:
                 del loads[old_version]
         self._apply_loads(self._lease.select_applicable_version())
@@ -159,7 +190,7 @@ class VersionLoader:
     def _apply_loads(self, applied_version: int) -> None:
         """No ensemble answers from a version above `applied_version`, which the grantors may not know (I7)."""
         for ensemble_id, loads in self._unapplied.items():
-            for version in [item for item in loads if item <= applied_version]:
+            for version in sorted(item for item in loads if item <= applied_version):
                 loaded, catalog = loads.pop(version)
                 self._loaded[ensemble_id] = loaded
                 if ensemble_id == catalog.promoted_id and version == applied_version:
