@@ -156,6 +156,8 @@ iteration, individual erasure and ingest job.
 - [A slow build that holds the GIL delays the promoted ensemble](bug-jobs-gil-blocks-other-ensembles.md)
 - [`erase --file` can misread a number with an unknown label](bug-lists-labeled-number-is-misread.md)
 - [An old record that was corrected before retention was enabled never expires](bug-retention-earlier-undated-correction.md)
+- [Predictions stop if grantors restart while no leader can commit](bug-serving-restarted-grantors.md)
+- [Without a leader, a restarted predictor may not start serving](bug-serving-start-without-leader.md)
 - [An automatic recovery deletes the batch of an ingest that was in progress at the snapshot](bug-sweep-ingest-in-progress-at-snapshot.md)
 
 ## Fixed bugs
@@ -189,6 +191,7 @@ iteration, individual erasure and ingest job.
 - [A recent copy of an etcd member's disk keeps its identity](bug-etcd-interrupted-counter.md)
 - [Managed etcd follows `HTTPS_PROXY`](bug-etcd-proxy-variable.md)
 - [A failed backup counts as recent, a corrected clock stops audits, and a failed audit raises no alert](bug-health-backups-audits-and-clock-errors.md)
+- [A predictor that reached no grantors was not reported](bug-health-refusing-predictor.md)
 - [A start or a restore ignored the absence of its ledger archive](bug-identity-absent-archive-ignored.md)
 - [`adopt-prefix` transferred the records, and not their erasures](bug-identity-adoption-leaves-archive.md)
 - [A cluster that was founded again with the same secrets served a purged user](bug-identity-cluster-founded-again.md)
@@ -256,6 +259,16 @@ iteration, individual erasure and ingest job.
 - [A client returns a prediction below a version that it has already returned](bug-sdk-prediction-older-than-erasure.md)
 - [The SDK retries a refused change for 30 s](bug-sdk-retries-conflict.md)
 - [`rotate-secrets retire` reports success without a rotation](bug-secrets-retire-without-rotation.md)
+- [A predictor abandoned the active version for a later one](bug-serving-active-version-abandoned.md)
+- [A forward clock step gave 503 for up to a second](bug-serving-clock-step.md)
+- [A connection that a firewall had dropped was never replaced](bug-serving-dropped-idle-connection.md)
+- [An error in the load of a later version ended the predictor](bug-serving-load-error-ends-predictor.md)
+- [One long request and one erasure ended a predictor's lease](bug-serving-long-request-ends-lease.md)
+- [A lost in-memory model was not retrained while a node was down](bug-serving-lost-model-not-retrained.md)
+- [A NaN logit counted as a vote for the label 0](bug-serving-nan-vote.md)
+- [A model that omitted a score shifted the scores of other requests](bug-serving-omitted-score.md)
+- [A plug-in's exception on one input failed other clients' requests](bug-serving-shared-model-error.md)
+- [Without a leader, a worker skipped the only working relay](bug-serving-worker-skips-relay.md)
 - [`wait_until_trained` returns before any predictor has the version](bug-status-unloaded-version-is-served.md)
 - [One flipped bit in one etcd member's file made every store delete a shard](bug-sweep-flipped-bit-in-control-log.md)
 - [A recovery deleted the later records of a node that was not rolled back](bug-sweep-later-records-of-one-node.md)

@@ -2,6 +2,7 @@
 
 import pytest
 
+from expunge.control.activation import MAX_UNREADABLE_SECONDS
 from tests.support.control import TICK_SECONDS, ControlDriver
 
 DEADLINE_SECONDS = 900
@@ -56,6 +57,32 @@ def test_minority_of_the_predictors_changes_nothing(driver):
     driver.erase(0)
     report_models(driver, [3], reporter_count=1)
     assert driver.list_dropped_shards() == list_trained_shards(driver) == [0]
+
+
+@pytest.mark.parametrize(("checksum", "has_lease", "expected"), [(1, False, [3]), (1, True, []), (None, False, [])])
+def test_fused_model_that_stops_one_predictor_is_retrained_once(checksum, has_lease, expected):
+    driver = ControlDriver(shard_count=16, trainer_count=16)
+    driver.checksum = checksum
+    driver.erase(3)
+    for _ in range(5):  # The retrain, and then the rewrite of the segments.
+        driver.finish_jobs()
+        driver.advance_time(10)
+    assert driver.machine.shards[3].record.model.checksum == checksum
+
+    def report_model(duration_seconds):
+        for _ in range(duration_seconds):
+            prefetch_number = driver.machine.publisher.prefetch_number
+            keys = (driver.machine.shards[3].record.model.reference.key,)
+            for index, fields in enumerate([{}, {}, {"unreadable_keys": keys, "has_lease": has_lease}]):
+                driver.poll_version(predictor_id=f"p{index}", loaded_prefetch_number=prefetch_number, **fields)
+            driver.advance_time(1)
+        assert driver.list_dropped_shards() == []
+        return list_trained_shards(driver)
+
+    assert report_model(MAX_UNREADABLE_SECONDS - 1) == []
+    assert report_model(5) == expected
+    driver.finish_jobs()
+    assert report_model(3 * MAX_UNREADABLE_SECONDS) == []
 
 
 def test_vote_floor_holds_until_the_deadline_is_near(driver):

@@ -11,7 +11,7 @@ progress, so a slow metadata store delays no activation.
 
 import math
 from collections import Counter
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from expunge.catalog import FOUNDING_ENSEMBLE_ID, get_ensemble_id
@@ -31,6 +31,8 @@ MIN_OFFER_SECONDS = 0.25
 MAX_OFFER_SECONDS = 16
 # A replaced offer can still be activated while it is one of this many.
 MAX_OFFER_COUNT = 3
+# A model counts as lost once a predictor has refused requests for this long because it cannot read models.
+MAX_UNREADABLE_SECONDS = 10
 
 
 @dataclass(slots=True)
@@ -39,6 +41,10 @@ class Predictor:
     poll: PollVersion
     contact_time: float
     is_poll_held: bool = True
+    # Since when it has refused requests and reported unreadable models.
+    unreadable_since: float = math.inf
+    # The object groups of the keys that `take_blocking_keys` has returned for it since it last served.
+    reported_groups: set[str] = field(default_factory=set)
 
     @property
     def is_serving(self) -> bool:
@@ -57,7 +63,11 @@ class PredictorRegistry:
     def record_poll(self, request: PollVersion, now: float) -> None:
         known = self._predictors.get(request.predictor_id)
         if known is None or request.number >= known.poll.number:
-            self._predictors[request.predictor_id] = Predictor(request, now)
+            predictor = self._predictors[request.predictor_id] = Predictor(request, now)
+            if known is not None and (request.stop_reason or not request.has_lease):
+                predictor.reported_groups = known.reported_groups
+                if request.unreadable_keys:
+                    predictor.unreadable_since = min(known.unreadable_since, now)
 
     def record_reply(self, request: PollVersion, now: float) -> None:
         if (predictor := self._predictors.get(request.predictor_id)) and predictor.poll is request:
@@ -92,6 +102,20 @@ class PredictorRegistry:
         predictors = self.list_responsive(now)
         counts = Counter(key for predictor in predictors for key in predictor.poll.unreadable_keys)
         return [key for key, count in counts.items() if 2 * count > len(predictors)]
+
+    def take_blocking_keys(self, now: float) -> set[str]:
+        """Return the unreadable models that have stopped any predictor for MAX_UNREADABLE_SECONDS.
+
+        Each shard is returned once for each outage of a predictor, because the fault may be the predictor's own.
+        """
+        keys = set()
+        for predictor in self._predictors.values():
+            if now >= predictor.unreadable_since + MAX_UNREADABLE_SECONDS:
+                for key in predictor.poll.unreadable_keys:
+                    if (group := key.partition("/")[0]) not in predictor.reported_groups:
+                        predictor.reported_groups.add(group)
+                        keys.add(key)
+        return keys
 
     def get_prediction_rate(self) -> float:
         return round(math.fsum(item.poll.predictions_per_second for item in self._predictors.values()), 1)

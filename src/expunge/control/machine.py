@@ -332,6 +332,10 @@ class ControlMachine:
 
     def _handle_unreadable_models(self) -> None:
         """The active version keeps every voter, so shards are dropped only if it is outdated or nobody has it."""
+        if keys := self.predictors.take_blocking_keys(self.now):
+            # Only a fused model, which has a checksum, can have been in memory alone.
+            models = (model for shard in self.shards if (model := shard.record.model) and model.checksum is not None)
+            self._record_lost_models(keys & {model.reference.key for model in models})
         if shards := self._record_lost_models(self.predictors.list_unreadable_keys(self.now)):
             active_version = self.activation.active_version
             # Near a deadline the grantors require a version whoever holds it, so it must be loadable by then.
