@@ -276,6 +276,7 @@ iteration, individual erasure and ingest job.
 - [A start after a rollback of the nodes deleted every record of a replaced ensemble](bug-sweep-replaced-ensemble-on-old-disks.md)
 - [A test reads the gateway's log before it is written](bug-tests-audit-line-race.md)
 - [Two tests of `erase` depended on a fallback for old gateways](bug-tests-fake-gateway-lacks-routes.md)
+- [A test expects every shard in the first prediction after all models are lost](bug-tests-first-prediction-lacks-a-voter.md)
 - [A restore test fails when its erasure finishes early](bug-tests-restore-race.md)
 - [A wave after corrections deadlocks the trainers](bug-trainers-deadlock-after-corrections.md)
 - [Erasing many records of one user freezes every trainer](bug-trainers-quadratic-record-lookup.md)

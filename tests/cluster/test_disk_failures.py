@@ -117,8 +117,16 @@ def test_models_and_checkpoints_without_any_valid_copy_are_recomputed(start_clus
         damage_files(sorted(cluster.data_directory.glob(f"node-*/objects/*/*-{kind}*")), damage)
     cluster.start()
     with cluster.create_client() as client:
-        assert client.predict(TEXTS, timeout_seconds=WAIT_SECONDS).scores == compute_expected_scores(RECORDS, TEXTS)
+        first_scores = client.predict(TEXTS, timeout_seconds=WAIT_SECONDS).scores
+        # The leader may drop unreadable models down to the vote floor, which is one of the four.
+        record_sets = [
+            [record for record in RECORDS if get_shard_index(record["user_id"]) != dropped_index]
+            for dropped_index in (None, *range(client.get_status().total_shards))
+        ]
+        assert any(first_scores == compute_expected_scores(records, TEXTS) for records in record_sets)
         check_models(cluster, client, RECORDS)
+        expected_scores = compute_expected_scores(RECORDS, TEXTS)
+        wait_until(lambda: client.predict(TEXTS).scores == expected_scores)
 
 
 def test_removed_node_stops_blocking_purges_and_rejoins_only_empty(start_cluster):
