@@ -9,7 +9,7 @@ from datetime import UTC, datetime
 from types import SimpleNamespace
 
 import pytest
-from hypothesis import HealthCheck, given, note, settings
+from hypothesis import HealthCheck, assume, given, note, settings
 from hypothesis import strategies as st
 
 from expunge.api import MAX_ERASURE_IDS, ErasureInfo
@@ -48,7 +48,8 @@ class InMemoryClient:
         if not self.is_readable:
             raise UnavailableError("no store answers")
         counts = [int(user_id in self.stored_ids and user_id not in self.erased_ids) for user_id in user_ids]
-        return UserMatches(counts, [user_id in self.erased_ids for user_id in user_ids], sum(counts))
+        total_count = sum(dict(zip(user_ids, counts, strict=True)).values())
+        return UserMatches(counts, [user_id in self.erased_ids for user_id in user_ids], total_count)
 
     def erase(self, user_ids, verbatim_ids, **options):
         self.erased_ids.update(normalize_json_ids(user_ids, self.id_type, "user_ids[{}]", verbatim_ids))
@@ -168,6 +169,82 @@ def test_ordinary_list_needs_no_flag(erase_list, random):
     assert erase_list(text, stored_ids) == {request["user_id"] for request in requests}
 
 
+USER_NAME_FORMATS = ["{lower}", "{lower}{number}", "{name}{number}", "{name}", "{lower}_ng"]
+NOTES = ["gdpr", "account closed", "urgent", "web form", "app"]
+
+
+def generate_user_names(random, count):
+    names = random.sample([first + last for first in NAMES for last in NAMES], count)
+    return [
+        random.choice(USER_NAME_FORMATS).format(name=name, lower=name.lower(), number=random.randrange(100))
+        for name in names
+    ]
+
+
+@seeded
+@given(random=st.randoms(use_true_random=True))
+def test_ordinary_list_with_varied_id_forms_needs_no_flag(erase_list, random):
+    row_count = random.randint(2, 8)
+    numbers = random.sample(range(10**7, 10**8), row_count)
+    user_ids = random.choice(
+        [
+            generate_user_names(random, row_count),
+            [f"{number // 100}{random.choice(['af', '3c', '71'])}" for number in numbers],
+            [random.choice(["+44 77 {}", "+1 2 5 {}"]).format(number) for number in numbers],
+            list(map(str, numbers)),
+        ]
+    )
+    titles = random.choice([[], [["Erasures"]], [["CONFIDENTIAL"]], [["Year", "2026"]], [["1. Requests"]]])
+    requests = [["Open", random.choice(["", *NOTES]), user_id] for user_id in user_ids]
+    note(repr(text := format_rows(random, [*titles, ["status", "note", "user_id"], *requests], ",")))
+    assert erase_list(text, ["1", "2026", *random.sample(user_ids, random.randint(0, row_count))]) == set(user_ids)
+
+
+@seeded
+@given(random=st.randoms(use_true_random=True))
+def test_joined_tables_of_stored_user_names_are_refused(client, erase_list, random):
+    user_ids = generate_user_names(random, random.randint(2, 8))
+    split_index = random.randrange(1, len(user_ids))
+    rows = [["user_id", "channel"], *([user_id, random.choice(NOTES)] for user_id in user_ids[:split_index])]
+    rows += [["Kanal", "Kunde"], *([random.choice(NOTES), user_id] for user_id in user_ids[split_index:])]
+    stored_ids = [*user_ids, *random.sample(["app", "urgent"], random.randint(0, 2))]
+    note(f"{rows=}, {stored_ids=}")
+    with pytest.raises(InvalidInputError, match="may start a table"):
+        erase_list(format_rows(random, rows, ","), stored_ids)
+    assert client.erased_ids == set()
+
+
+@seeded
+@given(random=st.randoms(use_true_random=True))
+def test_stored_id_with_punctuation_above_the_header_is_refused(erase_list, random):
+    generate_id = random.choice(ID_GENERATORS[:5])
+    skipped_id, listed_id = generate_id(random), generate_id(random)
+    assume(skipped_id != listed_id)
+    line_formats = ["#{}", "[{}]", "#{} gdpr", "{}.0" if skipped_id.isdecimal() else "Please also erase {}."]
+    note(repr(text := f"{random.choice(line_formats).format(skipped_id)}\nuser_id\n{listed_id}\n"))
+    with pytest.raises(InvalidInputError, match="line 1 is above the header"):
+        erase_list(text, [skipped_id])
+
+
+def test_note_that_names_a_user_needs_no_flag(erase_list):
+    text = "user_id,note\ndoraroy,\neva77,urgent\nfinnito,\n"
+    assert erase_list(text, ["doraroy", "finnito", "urgent"]) == {"doraroy", "eva77", "finnito"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-lists-ambiguous-ordinary-list-is-refused.md")
+@pytest.mark.parametrize(
+    ("text", "stored_ids", "expected_ids"),
+    [
+        ("2026 erasure requests\nuser_id\n2811\n", ["2026", "2811"], {"2811"}),
+        ("user_id,agent\nann,kim\nGus,Ivo\ncem,lea\n", ["ann", "cem", "kim", "lea"], {"ann", "Gus", "cem"}),
+    ],
+)
+def test_ordinary_list_with_the_form_of_a_faulty_one_is_erased(client, erase_list, text, stored_ids, expected_ids):
+    with contextlib.suppress(InvalidInputError):
+        erase_list(text, stored_ids)
+    assert client.erased_ids == expected_ids
+
+
 NAMED_REQUESTS = "Ann,31\nBob,7\nCem,105\nDan,58\n"
 POSITION = {"user_id_column": "1"}
 NO_HEADER = POSITION | {"no_header": True}
@@ -185,6 +262,10 @@ NO_HEADER = POSITION | {"no_header": True}
         (f"name,user_id\n{NAMED_REQUESTS}Requests in May,4\nEva,9\n", [], {}, "line 6 looks like a total"),
         (f"name,user_id\n{NAMED_REQUESTS}Rows,5\n", [], {}, "line 6 looks like a total"),
         (f"name,user_id\n{NAMED_REQUESTS}Open requests,2\n", [], {}, "line 6 looks like a total"),
+        ("name,user_id\nAnn,311\nBob,207\nCem,105\nSamtals,623\n", [], {}, "line 5 looks like a total"),
+        (f"name,user_id\n{NAMED_REQUESTS}Samtals,4\nVecka,12\n", [], {}, "line 6 looks like a total"),
+        ("28.0\nuser_id\n311\n", [], {}, "line 1 is above the header"),
+        ("user_id\n+44 7700 900123 +1 202 555 0143\n", [], {}, "line 2 has several fields"),
         ("name,user_id\nAnn,u31\nBob,u7\nAll requests,500\n", [], {}, "line 4 looks like a total"),
         ("user_id,name\n3,in all\n31,Ann\n7,Bob\n44,Cem\n", [], {}, "line 2 looks like a total"),
         ("user_id,ticket\n28,501\nSecond list,\nNr,Konto\n502,29\n", [], {}, "line 4 may start a table"),
@@ -267,6 +348,17 @@ def test_unreadable_records_decide_no_separator(client, erase_list):
     assert client.erased_ids == {"47"}
 
 
+def test_two_spellings_of_one_user_have_one_result(client, tmp_path):
+    client.stored_ids, path = {"ann@x.com", "bob"}, tmp_path / "results.csv"
+    assert erase.run_erase("ann@x.com", "Ann@X.com", "bob", "Bob", dry_run=True, results=path) == 0
+    rows = csv.DictReader(path.read_text("utf-8-sig").splitlines())
+    assert [(row["user_id"], row["matched_records"]) for row in rows] == [
+        ("ann@x.com", "1"),
+        ("bob", "1"),
+        ("Bob", "0"),
+    ]
+
+
 def test_receipts_of_a_list_skip_no_known_user(client, tmp_path):
     client.erased_ids = {"ann", "2907"}
     (tmp_path / "list.csv").write_text("ann,\nuser_id,reason\n2907,gdpr\n")
@@ -302,3 +394,9 @@ def test_invalid_id_in_a_later_chunk_erases_nobody(client, erase_list, id_type, 
 def test_labeled_number_is_read_correctly_or_refused(erase_list, text):
     with contextlib.suppress(InvalidInputError):
         assert erase_list(text, ["28", "311", "500"]) == {"28", "311"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-lists-swapped-words-are-misread.md")
+def test_one_row_with_swapped_words_is_read_correctly_or_refused(erase_list):
+    with contextlib.suppress(InvalidInputError):
+        assert erase_list("user_id,note\nann,\nart17,bob\ncem,\n", ["ann", "bob", "cem"]) == {"ann", "bob", "cem"}

@@ -15,6 +15,8 @@ from expunge.errors import InvalidInputError
 # Any run of characters that an address lacks; only spaces; and any but those of `auth0|7` or `@ann:example.org`.
 _SEPARATORS = [re.compile(pattern) for pattern in (r"[^\w.@+-]+", r"\s+", r"\s*[^\w\s.@:|+-]+\s*")]
 _LIST_SEPARATOR = re.compile(r"[\s,;]+")
+# The international notation of E.123.
+_PHONE_NUMBER = re.compile(r"\+\d{1,3} \d(?: ?\d){5,13}")
 
 
 def list_fields(line: str) -> set[str]:
@@ -24,7 +26,7 @@ def list_fields(line: str) -> set[str]:
 
 def _has_id_field(line: str, id_forms: set[str]) -> bool:
     """Return whether a field of `line` with a digit or an @ has one of `id_forms`, or the form of all other fields."""
-    fields = _LIST_SEPARATOR.split(line)
+    fields = [line] if _PHONE_NUMBER.fullmatch(line) else _LIST_SEPARATOR.split(line)
     is_uniform = len(set(map(compute_form, fields))) == 1
     return len(fields) > 1 and any(
         STRUCTURED_TEXT.search(field) and (is_uniform or compute_form(field) in id_forms) for field in fields

@@ -8,6 +8,7 @@ from expunge.client.sync_client import Client
 from expunge.config import IdType
 from expunge.data.ids import normalize_id
 from expunge.errors import InvalidInputError, RequestTooLargeError, UnavailableError
+from expunge.privacy.bodies import UserMatches
 
 # Every id of type `auto` is also one of type `string`.
 _ID_TYPES: tuple[IdType, ...] = ("auto", "integer", "uuid")
@@ -40,6 +41,18 @@ def find_known_users(client: Client, texts: Collection[str]) -> dict[str, int]:
         if user_ids:
             return record_counts
     return {}
+
+
+def find_repeated_spellings(user_ids: Sequence[str], matches: UserMatches) -> set[str]:
+    """Return those of `user_ids` that match the records of an earlier one, such as `Ann@X.com` after `ann@x.com`."""
+    counts = {user_id: count for user_id, count in zip(user_ids, matches.matched_records, strict=True) if count}
+    # The total counts each user once, which shows the cluster's id type.
+    for id_type in _ID_TYPES if sum(counts.values()) != matches.total_matched_records else ():
+        if all(_is_valid_id(user_id, id_type) for user_id in counts):
+            first_ids = {normalize_id(user_id, id_type, is_verbatim=True): user_id for user_id in reversed(counts)}
+            if sum(counts[user_id] for user_id in first_ids.values()) == matches.total_matched_records:
+                return counts.keys() - first_ids.values()
+    return set()
 
 
 def check_ambiguities(client: Client, chunks: Sequence[UserChunk]) -> None:

@@ -9,6 +9,7 @@ from typing import Literal
 from msgspec import Struct, structs
 
 from expunge.api import ErasureInfo
+from expunge.cli.list_checks import find_repeated_spellings
 from expunge.cli.output import format_table
 from expunge.cli.user_lists import UserChunk
 from expunge.data.spreadsheet_cells import escape_cell
@@ -30,6 +31,7 @@ class UserResult(Struct, frozen=True):
 def list_results(chunk: UserChunk, matches: UserMatches, erasure: ErasureInfo | None) -> list[UserResult]:
     """`erasure` is None for a preview."""
     match_result: Literal["erased", "would_erase"] = "erased" if erasure else "would_erase"
+    repeated_ids = find_repeated_spellings(chunk.user_ids, matches)
     return [
         UserResult(
             user_id,
@@ -41,6 +43,7 @@ def list_results(chunk: UserChunk, matches: UserMatches, erasure: ErasureInfo | 
         for user_id, source, count, is_erased in zip(
             chunk.user_ids, chunk.sources, matches.matched_records, matches.is_already_erased, strict=True
         )
+        if user_id not in repeated_ids
     ]
 
 

@@ -16,6 +16,11 @@ DELIMITERS = ",\t;|"
 REQUEST_ADVICE = "If it is a request, delete it and pass its id as an argument"
 _DELIMITER = re.compile(f"[{DELIMITERS}]")
 _WORD = re.compile(r"""[^\s,;:"'()]+""")
+# The punctuation around an id, and the fraction of an integer that was written as a float.
+_ID_AFFIX = re.compile(r"^\W{1,3}|(?:\.0{1,9})?\W{0,3}$")
+# Of sequential ids, at most 1% have this many digits fewer than another one.
+_MIN_LENGTH_DIFFERENCE = 3
+_MAX_COMPARED_ROWS = 5
 
 
 class Row(NamedTuple):
@@ -40,68 +45,115 @@ def check_skipped_rows(rows: Sequence[Row], requests: Sequence[Row], id_index: i
     columns = list(zip(*(row.cells for row in requests), strict=True))
     id_forms, id_lengths = set(map(compute_form, columns[id_index])), set(map(len, columns[id_index]))
     other_forms = {compute_form(cell) for index, cell in enumerate(requests[0].cells) if index != id_index}
+    max_short_length = min(id_lengths) - _MIN_LENGTH_DIFFERENCE
+    id_cases = {_get_capitalization(user_id) for user_id in columns[id_index] if user_id.isalpha()}
+
+    def has_id_form(text: str) -> bool:
+        # `compute_form` does not distinguish `Erasures` from `GusBerg`.
+        if text.isalpha() and any(capitalization := _get_capitalization(text)):
+            return capitalization in id_cases
+        return compute_form(text) in id_forms
+
     ambiguities = []
     for cells, line_number in rows:
         message = f"line {line_number} is above the header and may be an id; move it or delete it"
         filled_cells = [cell for cell in cells if cell.strip()]
         id_cell = "".join(filled_cells if len(filled_cells) == 1 else cells[id_index : id_index + 1])
         candidates = [trim_id(id_cell)]
+        short_numbers = {cell for cell in filled_cells[1:] if cell.isdecimal() and len(cell) <= max_short_length}
         # The value of a label, or the continuation of a sentence after a comma, is no field of a request.
         for cell in filled_cells[: 1 if filled_cells[0].endswith(":") else None]:
             if cell is filled_cells[0] or not cell.startswith(" "):
-                candidates += _list_embedded_ids(cell, id_forms, id_lengths) - {str(len(requests))}
-        is_reordered_request = len(filled_cells) > 1 and set(filled_cells).intersection(candidates[1:])
-        id_form = compute_form(candidates[0])
-        if id_form in id_forms or (is_reordered_request and id_form in other_forms):
+                candidates += _list_embedded_ids(cell, id_forms, id_lengths) - {str(len(requests))} - short_numbers
+        is_reordered_request = len(filled_cells) > 1 and any(map(has_id_form, set(filled_cells) & set(candidates[1:])))
+        is_request = has_id_form(candidates[0]) or has_id_form(_strip_affixes(candidates[0]))
+        if is_request or (is_reordered_request and compute_form(candidates[0]) in other_forms):
             raise InvalidInputError(message)
         ambiguities.append(Ambiguity(message, candidates))
     return ambiguities
+
+
+def _get_capitalization(word: str) -> tuple[bool, bool]:
+    return word.istitle(), word.isupper()
+
+
+def _strip_affixes(word: str) -> str:
+    """Return `28` for `#28` or `28.0`. An ordinal such as `1.`, and a text of several words, are unchanged."""
+    return word if " " in word or word.removesuffix(".").isdecimal() else _ID_AFFIX.sub("", word) or word
 
 
 def _list_embedded_ids(cell: str, id_forms: set[str], id_lengths: set[int]) -> set[str]:
     """Return those of `cell`, its fields and its words that have one of `id_forms`."""
     parts = {cell.strip(), *(field for field in _DELIMITER.split(cell) if not field.startswith(" "))}
     words = _WORD.findall(cell)
-    is_number = [compute_form(word) == NUMBER_FORM for word in words]
+    is_number = [compute_form(_strip_affixes(word)) == NUMBER_FORM for word in words]
     for index, word in enumerate(words):
         # Titles are made of words and numbers, so those count only at the start of a cell.
         if is_number[index]:
             is_day = len(word) <= 2 and is_number[:3] == [True, False, True]
             is_candidate = all(is_number) or (
-                index == 0 and not is_day and (len(word) in id_lengths or len(words) == 2)
+                index == 0
+                and not is_day
+                and (len(_strip_affixes(word)) in id_lengths or len(word) in id_lengths or len(words) == 2)
             )
         else:
             is_candidate = index == 0 or bool(STRUCTURED_TEXT.search(word))
         if is_candidate:
-            parts.add(word)
+            parts |= {word, _strip_affixes(word)}
     return {part for part in parts if compute_form(part) in id_forms}
 
 
 def find_column_changes(requests: Sequence[Row], id_index: int) -> Iterator[Ambiguity]:
-    """Yield an item for each row at which the form of the ids moves to another column, as in two joined tables."""
-    ids = [row.cells[id_index].strip() for row in requests]
+    """Yield an item for each row at which the ids may move to another column, as in two joined tables."""
+    columns = [[cell.strip() for cell in column] for column in zip(*(row.cells for row in requests), strict=True)]
+    ids = columns.pop(id_index)
     id_forms = list(map(compute_coarse_form, ids))
-    # The second table's title may separate its header from the previous id.
-    changes = (
-        (index, form)
-        for index in range(1, len(requests))
-        for form in {id_forms[0], id_forms[index - 1]} - {id_forms[index]}
-    )
-    for index, previous_form in changes:
-        message = (
-            f"line {requests[index].line_number} may start a table with another column order; give each table as a"
-            f" file of its own. {REQUEST_ADVICE}"
+    for cells in columns:
+        for index, other_ids, confirming_ids in _compare_columns(requests, ids, id_forms, cells):
+            message = (
+                f"line {requests[index].line_number} may start a table with another column order; give each table as a"
+                f" file of its own. {REQUEST_ADVICE}"
+            )
+            yield Ambiguity(message, other_ids, [ids[index], *confirming_ids])
+
+
+def _compare_columns(
+    requests: Sequence[Row], ids: list[str], id_forms: list[str], cells: list[str]
+) -> Iterator[tuple[int, list[str] | None, list[str]]]:
+    """Yield each row index at which `cells` may become the id column, with `other_ids` and more `confirming_ids`."""
+    earlier_cells, has_user_names = {""}, False
+    for index in range(1, len(ids)):
+        earlier_cells.add(cells[index - 1])
+        # User names vary in form, and share their forms with notes, so the values must decide.
+        has_user_names = has_user_names or not STRUCTURED_TEXT.search(ids[index - 1])
+        user_id, cell = ids[index], cells[index]
+        if not cell or (has_user_names and cell in earlier_cells and user_id not in earlier_cells):
+            continue
+        next_rows = slice(index + 1, index + 1 + _MAX_COMPARED_ROWS)
+        next_cells = cells[next_rows]
+        has_moved_value = not earlier_cells.isdisjoint(ids[next_rows])
+        keeps_order = bool(next_cells) and next_cells[0] in earlier_cells and not has_moved_value
+        may_be_header = bool(next_cells) and all(
+            "@" not in item and any(map(str.isalpha, item)) for item in requests[index].cells if item.strip()
         )
-        previous_cells, cells, *next_rows = (row.cells for row in requests[index - 1 : index + 2])
-        may_be_header = all("@" not in cell and any(map(str.isalpha, cell)) for cell in cells if cell.strip())
-        for column_index, cell in enumerate(cells):
-            if column_index == id_index or not cell.strip():
-                continue
-            form, column_form = compute_coarse_form(cell), compute_coarse_form(previous_cells[column_index])
-            if form == previous_form != column_form:
-                other_ids = None if id_forms[index] == column_form else [cell.strip()]
-                yield Ambiguity(message, other_ids, [ids[index]])
-            elif (
-                may_be_header and next_rows and form != previous_form == compute_coarse_form(next_rows[0][column_index])
-            ):
-                yield Ambiguity(message, None, [ids[index]])
+        are_similar_words = not STRUCTURED_TEXT.search(user_id + cell) and user_id[0].isupper() == cell[0].isupper()
+        # The second table's title may separate its header from the previous id.
+        previous_forms = {id_forms[0], id_forms[index - 1]} - {id_forms[index]}
+        if not (previous_forms or may_be_header):
+            continue
+        form, column_form = compute_coarse_form(cell), compute_coarse_form(cells[index - 1])
+        is_user_name = has_user_names and " " not in user_id and user_id[0].isalpha() and user_id not in earlier_cells
+        if form in previous_forms and form != column_form and not (is_user_name and keeps_order):
+            yield index, None if id_forms[index] == column_form else [cell], []
+        if not may_be_header or (has_user_names and keeps_order):
+            continue
+        has_new_form = bool(previous_forms) or form != column_form
+        has_moved_form = compute_coarse_form(next_cells[0]) in previous_forms - {form}
+        if (has_moved_form and (are_similar_words or not has_user_names)) or (
+            has_moved_value and are_similar_words and has_new_form
+        ):
+            yield index, None, []
+        elif has_new_form and (has_moved_form or earlier_cells.isdisjoint(next_cells)):
+            # Users below the row are no evidence in a column that has users elsewhere too, such as one of agents.
+            first_index = index if are_similar_words else max(index - _MAX_COMPARED_ROWS, 0)
+            yield index, next_cells, cells[first_index : index + 1]

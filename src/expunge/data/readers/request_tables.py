@@ -20,6 +20,7 @@ TOTAL_LABEL = re.compile(
     re.IGNORECASE,
 )
 _NUMBER = re.compile(r"[0-9]{1,30}")
+_HEX_NUMBER = re.compile(r"[0-9a-fA-F]+")
 _BINARY_LABELS = ({"0", "1"}, {"false", "true"}, {"f", "t"}, {"ham", "spam"})
 # A property is usual for a column if this share of the other rows has it. Below 1, so that subtotals cannot hide it.
 _USUAL_SHARE = 0.75
@@ -27,6 +28,8 @@ _USUAL_SHARE = 0.75
 _MIN_SIGN_COUNT = 2
 # Among fewer ids, such as 1, 2 and 3, one is the sum of the others by chance.
 _MIN_SUMMED_ID_COUNT = 4
+# From this value on, the sum of three ids is no coincidence either.
+_MIN_SUM_OF_THREE_IDS = 100
 _MAX_SUBTOTAL_CANDIDATES = 8
 _MIN_REPEAT_COUNT = 20
 
@@ -95,7 +98,8 @@ def _is_total(rows: Sequence[Row], row_index: int, id_index: int) -> bool:
     )
     other_ids = [row[id_index].strip() for row in other_rows]
     number, numbers = int(user_id), [int(other_id) for other_id in other_ids if _NUMBER.fullmatch(other_id)]
-    if (has_total_label and is_last) or (len(numbers) >= _MIN_SUMMED_ID_COUNT and number == sum(numbers)):
+    min_summed_count = 3 if is_last and number >= _MIN_SUM_OF_THREE_IDS else _MIN_SUMMED_ID_COUNT
+    if (has_total_label and is_last) or (len(numbers) >= min_summed_count and number == sum(numbers)):
         return True
     has_empty_cell = any(not cell and is_usual(index, bool) for index, cell in other_cells.items())
     structured_cells = [cell for index, cell in other_cells.items() if is_usual(index, STRUCTURED_TEXT.search)]
@@ -103,7 +107,9 @@ def _is_total(rows: Sequence[Row], row_index: int, id_index: int) -> bool:
     adjacent_ids = other_ids[max(row_index - 1, 0) : row_index + 1]
     continues_sequence = str(number - 1) in adjacent_ids or str(number + 1) in adjacent_ids
     is_count = number in (len(other_ids), len(set(other_ids)), row_index) and number > 1 and not continues_sequence
-    if _is_labeled_count(rows, row_index, id_index, numbers, is_count=is_count):
+    # Some hexadecimal ids have only digits.
+    is_hex_id = not numbers and len(user_id) in map(len, other_ids) and all(map(_HEX_NUMBER.fullmatch, other_ids))
+    if (is_count or not is_hex_id) and _is_labeled_count(rows, row_index, id_index, numbers, is_count=is_count):
         return True
     if structured_cells and not (has_empty_cell or has_label):
         return False  # The row has a ticket number or a date wherever the others do.
@@ -125,7 +131,8 @@ def _is_labeled_count(
     ends_sequence = [abs(item - number) for item in other_numbers[-2:]] in ([1], [2, 1])
     # A count may include the header.
     is_exact = is_count or number == row_index or (number == len(rows) and is_only_small_number)
-    is_final_count = is_last and is_exact and not ends_sequence
+    precedes_footer = is_count and number == row_index == len(rows) - 2
+    is_final_count = precedes_footer or (is_last and is_exact and not ends_sequence)
     is_outlier = not other_numbers or is_only_small_number or (len(other_numbers) > 2 and number == sum(other_numbers))
     if not (is_count or (is_last and (is_exact or is_outlier))):
         return False
