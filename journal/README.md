@@ -152,9 +152,16 @@ iteration, individual erasure and ingest job.
 ## Open bugs
 
 - [Two failed S3 listings in a row hide files of the archive or owner records](bug-disks-repeated-listing-errors.md)
+- [UUID bytes in the order of .NET can be stored as another id](bug-ids-dotnet-uuid-bytes-are-misread.md)
 - [An erasure over HTTP does not report records under a damaged spelling of its id](bug-ids-http-erasure-misses-damaged-spelling.md)
+- [A data file that was copied out of a Delta table imports with its deleted rows](bug-import-copied-delta-file.md)
+- [A text export with an undated correction needs `--keep-undated`](bug-import-some-exports-need-a-flag.md)
+- [A compact date of ten digits is read as a Unix time](bug-import-ten-digit-date-is-misread.md)
+- [One or two rounded id strings in a request are accepted](bug-ingest-accepts-few-rounded-ids.md)
 - [A slow build that holds the GIL delays the promoted ensemble](bug-jobs-gil-blocks-other-ensembles.md)
+- [`erase --file` refuses an ordinary list that has the form of a faulty one](bug-lists-ambiguous-ordinary-list-is-refused.md)
 - [`erase --file` can misread a number with an unknown label](bug-lists-labeled-number-is-misread.md)
+- [`erase --file` does not notice one row whose user name and note are swapped](bug-lists-swapped-words-are-misread.md)
 - [An old record that was corrected before retention was enabled never expires](bug-retention-earlier-undated-correction.md)
 - [Predictions stop if grantors restart while no leader can commit](bug-serving-restarted-grantors.md)
 - [Without a leader, a restarted predictor may not start serving](bug-serving-start-without-leader.md)
@@ -168,6 +175,7 @@ iteration, individual erasure and ingest job.
 - [A backup soon after a restore lacks acknowledged records](bug-backup-during-copy-jobs.md)
 - [A backup identifies purged users without the secrets](bug-backup-identifies-purged-users.md)
 - [A restore needs the plug-in of a deleted ensemble](bug-backup-restore-needs-deleted-plug-in.md)
+- [The SDK refuses the rows of SQLAlchemy as a table](bug-client-refuses-sqlalchemy-results.md)
 - [The cluster was `healthy` although its storage failed](bug-disks-failing-storage-reported-healthy.md)
 - [A cluster that had lost its metadata forgot its other disks](bug-disks-forgotten-with-the-metadata.md)
 - [One failed S3 listing counted as an empty bucket](bug-disks-listing-error-with-status-200.md)
@@ -204,7 +212,10 @@ iteration, individual erasure and ingest job.
 - [After two machine replacements, the ledger archive was not found or had split](bug-identity-replacements-lose-archive.md)
 - [A byte order mark in a cell merges several users' rows](bug-import-byte-order-mark-merges-rows.md)
 - [`import` ignores a partition above a plain subdirectory](bug-import-ignores-partition-above-subdirectory.md)
+- [`import --keep-undated` ignores an original in another file](bug-import-keep-undated-ignores-originals.md)
 - [A word for a missing record id lets one correction remove other records](bug-import-null-record-ids-supersede.md)
+- [`import DIRECTORY` loads `_trash/`, and stops at `_manifest.json`](bug-import-reads-underscore-directories.md)
+- [`import` refuses the export of records that ingest accepted](bug-import-refuses-exports.md)
 - [A repeated column name in a Parquet file ends in a traceback](bug-import-repeated-parquet-column.md)
 - [Under retention, an import that passed its validation stops partway](bug-import-retention-refuses-after-validation.md)
 - [`import` skips a dangling symbolic link without a word](bug-import-skips-dangling-link.md)
@@ -229,9 +240,12 @@ iteration, individual erasure and ingest job.
 - [A leader that nobody can call is never replaced](bug-leader-unreachable.md)
 - [An idle leader that is cut off from the ledger keeps leading](bug-leader-without-ledger.md)
 - [An argument with two ids erased neither](bug-lists-argument-with-two-ids.md)
+- [`erase --file` misreads joined tables of user names, punctuated ids and some footers](bug-lists-joined-names-and-footers-are-misread.md)
 - [`erase --file` skipped listed users](bug-lists-listed-users-are-skipped.md)
+- [`erase --file` refuses ordinary lists](bug-lists-ordinary-lists-are-refused.md)
 - [`erase --file` erased users who were not listed](bug-lists-other-users-are-erased.md)
 - [A valid list with an address in a comment was refused](bug-lists-quoted-address-is-refused.md)
+- [`erase --results` counts two spellings of one user twice](bug-lists-results-count-a-user-twice.md)
 - [Nodes and workers check the plug-in of the wrong ensemble](bug-models-plug-in-of-wrong-ensemble.md)
 - [A restarted process uses another version of the founding plug-in](bug-models-restarted-process-other-version.md)
 - [Behind nginx, erasures hang on a frozen node, and one client's 503s fail the others](bug-nginx-frozen-node-and-503.md)

@@ -29,7 +29,7 @@ no usual column name. The check cannot see a record whose label comes from a dir
 
 ## Cost
 
-A file such as `_manifest.json` in a directory now stops the import, as it did when it was an argument. A moderator's flag `removed` needs
+This also read `_trash/` and `_manifest.json`, until [another fix](bug-import-reads-underscore-directories.md). A moderator's flag `removed` needs
 `--keep-deleted-rows`, unless it is the label.
 
 ## Tests

@@ -379,5 +379,5 @@ def load_config(path: Path) -> Config:
     """Parse the TOML file at `path`, or raise InvalidInputError that names the key."""
     try:
         return msgspec.toml.decode(path.read_text(encoding="utf-8-sig"), type=Config)
-    except (OSError, UnicodeDecodeError, msgspec.DecodeError) as error:
+    except (OSError, ValueError, RecursionError, msgspec.DecodeError) as error:
         raise InvalidInputError(f"{path}: {error}") from error

@@ -4,7 +4,9 @@ import csv
 import json
 import os
 from contextlib import nullcontext
+from datetime import UTC, datetime
 from pathlib import Path
+from types import SimpleNamespace
 
 import pyarrow as pa
 import pytest
@@ -12,8 +14,10 @@ import pytest
 from expunge.api import IngestResult
 from expunge.cli.bulk_ingest import send_tables
 from expunge.cli.commands import import_records
+from expunge.cli.commands.export import write_user_records
 from expunge.cli.main import run_command
-from expunge.config import TrainingSpecification
+from expunge.config import EnsembleConfig, TrainingSpecification
+from expunge.data.records import validate_records
 from expunge.data.synthetic import SyntheticData
 from expunge.errors import UnavailableError
 
@@ -68,7 +72,7 @@ def test_invalid_row_in_the_last_file_sends_nothing(client: RecordingClient, cap
 
 
 def test_each_file_of_a_directory_is_imported_or_reported(client, capsys):
-    record_names = ["_ann_.csv", "_kim/2024.csv", "bob.csv"]
+    record_names = ["_ann_.csv", "_source=app/kim.csv", "bob.csv"]
     skipped_names = ["._bob.csv", ".staging/part-0.csv", "_spark_metadata/0"]
     for name in [*record_names, *skipped_names, "_SUCCESS", ".bob.csv.crc"]:
         Path(".users", name).parent.mkdir(exist_ok=True)
@@ -78,6 +82,64 @@ def test_each_file_of_a_directory_is_imported_or_reported(client, capsys):
     assert json.loads(capsys.readouterr().out)["skipped_files"] == [f".users/{name}" for name in skipped_names]
     assert run_command(["import", ".users", "--dry-run"]) == 0
     assert "Skipped 3 hidden or marker files: '.users/._bob.csv'" in capsys.readouterr().out
+
+
+def write_record_files(*names):
+    for name in names:
+        Path("dataset", name).parent.mkdir(parents=True, exist_ok=True)
+        Path("dataset", name).write_text(f"{HEADER}{name},hello,0\n")
+
+
+@pytest.mark.parametrize(
+    ("record_name", "skipped_names"),
+    [
+        ("part-0.csv", ["_trash/part-0.csv"]),
+        ("part-0.csv", ["_manifest.json", "_schema.csv"]),
+        ("bob.csv", ["_checkpoints/state/0.json", "_metadata.json"]),
+    ],
+)
+def test_metadata_of_a_dataset_is_skipped_and_reported(client, capsys, record_name, skipped_names):
+    write_record_files(record_name, *skipped_names)
+    assert run_command(["import", "dataset", "--json"]) == 0
+    assert pa.concat_tables(client.tables)["user_id"].to_pylist() == [record_name]
+    assert json.loads(capsys.readouterr().out)["skipped_files"] == [f"dataset/{name}" for name in skipped_names]
+
+
+def test_ambiguous_underscore_directory_is_refused(client, capsys):
+    write_record_files("bob/2024.csv", "_kim/2024.csv")
+    assert run_command(["import", "dataset"]) == 1
+    assert "the directory _kim has record files" in capsys.readouterr().err
+    assert client.tables == []
+    Path("dataset/_kim").rename("dataset/kim")
+    assert run_command(["import", "dataset"]) == 0
+    assert len(pa.concat_tables(client.tables)) == 2
+
+
+def enable_retention(client, monkeypatch):
+    monkeypatch.setattr(import_records, "count_conflicts", lambda client, tables: 0)
+    client.check_corrections = lambda keys: SimpleNamespace(has_retention=True, missing_indexes=range(len(keys)))
+
+
+def test_keep_undated_takes_the_date_of_an_original_in_another_file(client, monkeypatch):
+    enable_retention(client, monkeypatch)
+    header = "user_id,record_id,text,label,revision,created_at\n"
+    Path("corrections.csv").write_text(f"{header}u1,orphan,edited,1,1,\nu1,old,edited,1,1,\n")
+    Path("messages.csv").write_text(f"{header}u1,old,hi,0,0,2020-01-01\n")
+    assert run_command(["import", "corrections.csv", "messages.csv", "--keep-undated"]) == 0
+    rows, date = (
+        pa.concat_tables(client.tables, promote_options="default").to_pylist(),
+        datetime(2020, 1, 1, tzinfo=UTC),
+    )
+    expected_rows = [("old", "edited", date), ("old", "hi", date), ("orphan", "edited", None)]
+    assert sorted((row["record_id"], row["text"], row["created_at"]) for row in rows) == expected_rows
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-import-some-exports-need-a-flag.md")
+def test_text_export_with_an_undated_correction_needs_no_flag(client, monkeypatch):
+    enable_retention(client, monkeypatch)
+    record = {"user_id": "u1", "record_id": "m1", "text": "edited", "label": 0, "revision": 1}
+    write_user_records(validate_records(pa.Table.from_pylist([record]), EnsembleConfig()), Path("u1.jsonl"), ".jsonl")
+    assert run_command(["import", "u1.jsonl"]) == 0
 
 
 def test_first_record_is_not_taken_for_the_header_of_column_positions(client, capsys):

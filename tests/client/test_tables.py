@@ -27,6 +27,19 @@ async def test_table_is_refused_before_any_request(client, cluster, method_name,
     assert cluster.gateways[0].requests == cluster.predictors[0].requests == []
 
 
+async def test_iterable_with_a_columns_method_is_accepted(client):
+    class MappingResult(list):
+        def columns(self):
+            """SQLAlchemy's results have this method."""
+
+    assert (await client.ingest(MappingResult([{"user_id": "u1", "text": "hi", "label": 0}]))).accepted == 1
+
+
+async def test_arrow_buffer_is_sent_as_its_bytes(client, cluster):
+    await client.ingest_arrow(pa.py_buffer(b"arrow"))
+    assert [request.body for request in cluster.list_requests("/v1/records")] == [b"arrow"]
+
+
 async def test_column_of_ids_and_matrix_of_features_are_accepted(client, cluster):
     matrix = np.array([[3, 4], [5, 6]])
     await client.erase(matrix[:, 0])

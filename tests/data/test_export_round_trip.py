@@ -80,6 +80,18 @@ def test_export_of_vectors_and_revisions_imports_as_its_records(tmp_path, suffix
     assert read_file(path, ensemble) == table.to_pylist()
 
 
+@pytest.mark.parametrize("suffix", [".csv", ".json", ".jsonl", ".parquet"])
+@pytest.mark.parametrize(
+    ("user_id", "record_ids"),
+    [("Suma", [None]), ("u1", ["m1", "None"]), ("u1", [f"202601050930{second}000" for second in range(10, 30)])],
+)
+def test_export_of_separately_ingested_records_imports(tmp_path, user_id, record_ids, suffix):
+    records = [{"user_id": user_id, "record_id": record_id, "text": "", "label": 1} for record_id in record_ids]
+    table = pa.concat_tables(validate_records(pa.Table.from_pylist([record]), ENSEMBLE) for record in records)
+    write_user_records(table, tmp_path / f"user{suffix}", suffix)
+    assert read_file(tmp_path / f"user{suffix}") == table.to_pylist()
+
+
 def test_export_has_a_revision_to_raise_and_no_cell_that_a_spreadsheet_evaluates(tmp_path):
     table = create_user_records("@ann:chat.example")
     write_user_records(table, tmp_path / "user.json", ".json")

@@ -10,7 +10,7 @@ from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
-import pyarrow.parquet as pq
+import pyarrow.compute as pc
 
 from expunge.api import MAX_INGEST_RECORDS, RecordKey
 from expunge.client.sync_client import Client
@@ -19,6 +19,7 @@ from expunge.data.arrow_records import VERBATIM_METADATA
 from expunge.data.placement import match_unset_dates
 from expunge.data.readers import RecordBlock, RecordMapping, read_blocks
 from expunge.data.readers.blocks import RowErrors
+from expunge.data.readers.exports import is_parquet_export
 from expunge.data.records import ID_FIELDS, TIMESTAMP_TYPE, add_revision_column
 from expunge.data.retention_dates import (
     KEEP_UNDATED_METADATA,
@@ -49,9 +50,11 @@ class ImportSource:
         self._mapping = mapping
         self._has_retention: bool | None = None
         # The files whose corrections may stay undated.
-        self._export_paths = {path for path in paths if keeps_undated or _is_parquet_export(path)}
+        self._export_paths = {path for path in paths if keeps_undated or is_parquet_export(path)}
         # Undated corrections whose original has not been found.
         self._unknown_keys: set[RecordKey] = set()
+        # Those of them that are in a file outside `_export_paths`.
+        self._required_keys: set[RecordKey] = set()
         self._refuses_unknown_keys = False
         # Undated correction -> the date of its original, in microseconds, if only the files have that original.
         self._original_dates: dict[RecordKey, int | None] = {}
@@ -64,16 +67,19 @@ class ImportSource:
 
     def check_corrections(self, path: Path, records: pa.Table) -> None:
         """Ask the cluster for the originals of the undated corrections among `records`, which are from `path`."""
-        if path in self._export_paths or self._refuses_unknown_keys:
+        if self._refuses_unknown_keys:
             return
         is_correction = match_undated_corrections(records)
         if is_correction.any() and self._fetch_has_retention():
             keys = _list_keys(records.filter(is_correction))
             for start in range(0, len(keys), MAX_INGEST_RECORDS):
-                self._unknown_keys.update(self._fetch_unknown_keys(keys[start : start + MAX_INGEST_RECORDS]))
+                unknown_keys = self._fetch_unknown_keys(keys[start : start + MAX_INGEST_RECORDS])
+                self._unknown_keys.update(unknown_keys)
+                if path not in self._export_paths:
+                    self._required_keys.update(unknown_keys)
 
     def search_originals(self) -> bool:
-        """Search the files for the originals that the cluster lacks. Return whether all were found.
+        """Search the files for the originals that the cluster lacks. Return whether all required ones were found.
 
         From now on, `read_blocks` rejects the corrections of the others.
         """
@@ -87,8 +93,8 @@ class ImportSource:
             dates = find_originals(originals, [originals])["created_at_first"].cast(pa.int64())
             self._original_dates = dict(zip(_list_keys(originals), dates.to_pylist(), strict=True))
         self._unknown_keys.difference_update(self._original_dates)
-        self._refuses_unknown_keys = bool(self._unknown_keys)
-        return not self._unknown_keys
+        self._refuses_unknown_keys = not self._unknown_keys.isdisjoint(self._required_keys)
+        return not self._refuses_unknown_keys
 
     def read_records(self) -> Iterator[pa.Table]:
         return (block.records for path in self.paths for block in self.read_blocks(path))
@@ -104,19 +110,20 @@ class ImportSource:
             is_export = path in self._export_paths
             has_both_kinds = bool(self._original_dates) and not is_export
             for block in self.read_blocks(path) if has_both_kinds or is_export == keeps_undated else ():
-                records = self._select_records(block.records, keeps_undated) if has_both_kinds else block.records
+                records, has_original = self._fill_original_dates(block.records)
+                records = records.filter(has_original == keeps_undated) if has_both_kinds else records
                 yield records.replace_schema_metadata(metadata)
 
-    def _select_records(self, records: pa.Table, keeps_undated: bool) -> pa.Table:
+    def _fill_original_dates(self, records: pa.Table) -> tuple[pa.Table, np.ndarray]:
+        """Return `records` with the dates of the originals in the files, and the mask of the rows that have one."""
+        if not self._original_dates:
+            return records, np.zeros(len(records), bool)
         has_original = match_undated_corrections(records)
-        has_original[has_original.copy()] = [
-            key in self._original_dates for key in _list_keys(records.filter(has_original))
-        ]
-        if not keeps_undated:
-            return records.filter(~has_original)
-        corrections = records.filter(has_original)
-        dates = pa.array([self._original_dates[key] for key in _list_keys(corrections)], TIMESTAMP_TYPE)
-        return corrections.set_column(records.schema.get_field_index("created_at"), "created_at", dates)
+        keys = _list_keys(records.filter(has_original))
+        has_original[has_original.copy()] = [key in self._original_dates for key in keys]
+        dates = pa.array([self._original_dates[key] for key in keys if key in self._original_dates], TIMESTAMP_TYPE)
+        column = pc.replace_with_mask(records["created_at"].combine_chunks(), pa.array(has_original), dates)
+        return records.set_column(records.schema.get_field_index("created_at"), "created_at", column), has_original
 
     def _check_rows(self, path: Path, records: pa.Table) -> RowErrors:
         errors: RowErrors = {}
@@ -145,10 +152,3 @@ class ImportSource:
 
 def _list_keys(records: pa.Table) -> list[RecordKey]:
     return list(map(RecordKey, *(records[field].to_pylist() for field in ID_FIELDS)))
-
-
-def _is_parquet_export(path: Path) -> bool:
-    try:
-        return KEEP_UNDATED_METADATA.items() <= (pq.read_schema(path).metadata or {}).items()
-    except (pa.ArrowException, OSError, UnicodeError):
-        return False

@@ -61,7 +61,9 @@ def encode_id_body(fields: dict[str, object], location: str, verbatim_ids: bool)
 
 def check_collection(values: object, parameter_name: str, max_dimension_count: int = 1) -> None:
     """Refuse a single value or a table, whose iteration would yield characters, keys or column labels."""
-    if hasattr(values, "columns") or len(getattr(values, "shape", ())) > max_dimension_count:
+    # The `columns` of a SQLAlchemy result is a method, and the result iterates over rows.
+    has_columns = hasattr(values, "columns") and not callable(values.columns)
+    if has_columns or len(getattr(values, "shape", ())) > max_dimension_count:
         raise InvalidInputError(
             f"{parameter_name} must be a list, not a table ({type(values).__name__}); select one column for ids or"
             " texts, and convert the rows to a list for records or features"

@@ -330,7 +330,10 @@ def load_cluster_config(path: Path) -> Config:
     cluster = config.cluster
 
     def resolve_path(file_name: str) -> str:
-        return str(path.absolute().parent / Path(file_name).expanduser())
+        try:
+            return str(path.absolute().parent / Path(file_name).expanduser())
+        except (RuntimeError, ValueError):
+            raise InvalidInputError(f"{path}: {file_name!r} names the home directory of an unknown user") from None
 
     def resolve_tls(tls: TlsConfig | None) -> TlsConfig | None:
         return TlsConfig(*map(resolve_path, msgspec.structs.astuple(tls))) if tls else None

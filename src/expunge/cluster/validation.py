@@ -8,7 +8,7 @@ import ssl
 import time
 from collections.abc import Sequence
 from typing import get_args
-from urllib.parse import urlsplit
+from urllib.parse import SplitResult, urlsplit
 
 from expunge.cluster.etcd_version import read_etcd_version
 from expunge.cluster.files import RELEASE_TIMEOUT_SECONDS
@@ -23,6 +23,13 @@ from expunge.config import (
     TlsConfig,
 )
 from expunge.errors import InvalidInputError
+
+
+def _parse_url(url: str, setting_name: str) -> SplitResult:
+    try:
+        return urlsplit(url)
+    except ValueError as error:
+        raise InvalidInputError(f"{setting_name}: {url!r}: {error}") from None
 
 
 def check_cluster_config(cluster: ClusterConfig) -> None:
@@ -40,13 +47,13 @@ def check_cluster_config(cluster: ClusterConfig) -> None:
         if not isinstance(s3, S3Config):
             continue
         check_s3_config(section, s3)
-        parts = urlsplit(s3.endpoint)
+        parts = _parse_url(s3.endpoint, f"[cluster.{section}] endpoint")
         if parts.scheme not in ("http", "https") or not parts.hostname:
             raise InvalidInputError(f"[cluster.{section}] endpoint: {s3.endpoint!r} is not of the form https://HOST")
         if parts.scheme == "http":
             plaintext_hosts.append(parts.hostname)
     for endpoint in cluster.etcd_endpoints:
-        parts = urlsplit(endpoint)
+        parts = _parse_url(endpoint, "[cluster] etcd_endpoints")
         if parts.scheme not in ("http", "https") or not parts.hostname or not endpoint.rstrip("/")[-1].isdigit():
             raise InvalidInputError(f"[cluster] etcd_endpoints: {endpoint!r} is not of the form https://HOST:PORT")
         if parts.scheme == "http":

@@ -45,6 +45,8 @@ class RecordChecks(NamedTuple):
 
     verbatim_ids: bool = False
     refuses_future_dates: bool = False
+    # A cluster has accepted these records, so no row is a total, and no record id is a null word or rounded.
+    is_export: bool = False
 
 
 DEFAULT_CHECKS = RecordChecks()
@@ -221,7 +223,8 @@ class _Converter:
             texts = pc.if_else(is_empty, None, texts)
         ids, refused_rows = normalize_id_column(texts, id_type, is_verbatim=self._checks.verbatim_ids)
         self.violations += [(rows, field, reason) for reason, rows in refused_rows.items()]
-        if not self._checks.verbatim_ids and (rounded_rows := find_rounded_ids(texts)):
+        is_exported_record_id = self._checks.is_export and field == "record_id"
+        if not (self._checks.verbatim_ids or is_exported_record_id) and (rounded_rows := find_rounded_ids(texts)):
             self.violations.append((np.array(rounded_rows), field, ROUNDED_COLUMN_REASON))
         return ids
 

@@ -1,12 +1,20 @@
 """`expunge confirm-retention`."""
 
+from typing import Annotated
+
 from expunge.cli.confirmation import confirm_on_terminal
 from expunge.cli.connection import DEFAULT_CONNECTION, ConnectionOptions, open_client
+from expunge.cli.integers import EXACT_INTEGER
 from expunge.cli.output import print_result
 
 
 def run_confirm_retention(
-    max_age_days: int, /, *, yes: bool = False, connection: ConnectionOptions = DEFAULT_CONNECTION, json: bool = False
+    max_age_days: Annotated[int, EXACT_INTEGER],
+    /,
+    *,
+    yes: bool = False,
+    connection: ConnectionOptions = DEFAULT_CONNECTION,
+    json: bool = False,
 ) -> None:
     """Let a new or shorter retention limit take effect, or accept the leader's clock. Expiry is permanent.
 

@@ -25,7 +25,12 @@ def list_record_files(path: Path) -> list[Path]:
         _check_not_in_table({path.resolve()}, path)
         if any((path / "_temporary").rglob("part-*")):
             raise InvalidInputError(f"{path}: {_UNFINISHED_REASON}")
-        files = [file for file in _list_directory(path) if not _is_skipped(file, path)]
+        files, _ = _split_directory(path)
+        if name := next(filter(None, (_find_marker_directory(file, path) for file in files)), None):
+            raise InvalidInputError(
+                f"{path}: the directory {name} has record files, but Spark and Hive ignore a name with a leading _."
+                " Move it away or, to read it, rename it"
+            )
         if link := next((file for file in files if not file.exists()), None):
             raise InvalidInputError(f"{link}: the target of the symbolic link does not exist")
     else:
@@ -43,7 +48,7 @@ def list_record_files(path: Path) -> list[Path]:
 def list_skipped_files(path: Path) -> list[Path]:
     """Return the files that `list_record_files` omits, except empty files, checksums and _SUCCESS."""
     if path.is_dir():
-        files = [file for file in _list_directory(path) if _is_skipped(file, path)]
+        _, files = _split_directory(path)
     else:
         files = [path] if _is_marker(path) and path.stat().st_size else []
     return [file for file in files if file.name != "_SUCCESS" and file.suffix != ".crc"]
@@ -62,10 +67,33 @@ def _is_marker(file: Path) -> bool:
     return file.name.startswith(_MARKER_PREFIXES) and not has_known_format(file)
 
 
-def _is_skipped(file: Path, directory: Path) -> bool:
-    """A leading dot hides editors' copies and unfinished output. An underscore may also start a user's name."""
-    prefixes = {part[0] for part in file.absolute().parts[len(directory.absolute().parts) :]}
-    return "." in prefixes or (("_" in prefixes or directory.name == "_spark_metadata") and not has_known_format(file))
+def _find_marker_directory(file: Path, directory: Path) -> str | None:
+    """Return the first name between `directory` and `file` that starts with an underscore and is no partition."""
+    return next((name for name in file.relative_to(directory).parts[:-1] if name[0] == "_" and "=" not in name), None)
+
+
+def _split_directory(directory: Path) -> tuple[list[Path], list[Path]]:
+    """Return the record files and the skipped files under `directory`.
+
+    A leading dot hides editors' copies and unfinished output. An underscore may also start a user's name, but not in
+    the output of a job, and only in a file that has the format of the others.
+    """
+    files = list(_list_directory(directory))
+    skipped_files = {file for file in files if any(name[0] == "." for name in file.relative_to(directory).parts)}
+    marked_files = {
+        file
+        for file in files
+        if file.name[0] == "_" or directory.name == "_spark_metadata" or _find_marker_directory(file, directory)
+    }
+    plain_files = set(files) - skipped_files - marked_files
+    formats = {get_file_format(file) for file in plain_files if has_known_format(file)}
+    is_job_output = any(file.name.startswith(("part-", "part.", "000000_")) for file in plain_files)
+    skipped_files.update(
+        file
+        for file in marked_files
+        if is_job_output or not has_known_format(file) or (formats and get_file_format(file) not in formats)
+    )
+    return [file for file in files if file not in skipped_files], [file for file in files if file in skipped_files]
 
 
 def _check_not_in_table(directories: set[Path], argument: Path) -> None:

@@ -29,6 +29,7 @@ from expunge.data.readers.datasets import list_record_files, read_partition_valu
 from expunge.data.readers.dates import convert_dates
 from expunge.data.readers.deletions import find_deleted_row
 from expunge.data.readers.escapes import remove_escapes
+from expunge.data.readers.exports import is_parquet_export, is_user_export
 from expunge.data.readers.formats import get_file_format
 from expunge.data.readers.json_lines import split_json_lines_file
 from expunge.data.readers.parquet import split_parquet_file
@@ -70,10 +71,11 @@ def read_blocks(
     check_rows: RowCheck = lambda records: {},
 ) -> Iterator[RecordBlock]:
     """Yield the valid and the invalid rows of `path`. Only a fault of the whole file raises InvalidInputError."""
-    checks = RecordChecks(mapping.verbatim_ids, refuses_future_dates)
     labels = LabelConverter(mapping)
     try:
         file_format = mapping.format or get_file_format(path)
+        is_export = file_format == "parquet" and is_parquet_export(path)
+        checks = RecordChecks(mapping.verbatim_ids, refuses_future_dates, is_export)
         partition_values = read_partition_values(path, root or path)
         finder = ColumnFinder(
             ensemble, mapping, has_positions=file_format != "jsonl", partition_names=list(partition_values)
@@ -145,10 +147,11 @@ def _validate_block(
 ) -> RecordBlock:
     errors, position_unit = _apply_markers(block), block.position_unit
     table = _convert_columns(block, get_record_schema(ensemble), mapping, labels, errors)
-    if not (mapping.verbatim_ids or ensemble.feature_count) and _ends_with_total(table):
+    checks = checks._replace(is_export=checks.is_export or is_user_export(block, table))
+    if not (mapping.verbatim_ids or checks.is_export or ensemble.feature_count) and _ends_with_total(table):
         errors[len(table) - 1] = ("user_id", _TOTAL_REASON)
     for field in () if mapping.verbatim_ids else ID_FIELDS:
-        if is_string_column(table[field]):
+        if is_string_column(table[field]) and not (checks.is_export and field == "record_id"):
             errors |= dict.fromkeys(find_null_words(table[field]), (field, NULL_WORD_REASON))
     records, valid_indexes = None, np.arange(len(table))
     if not errors:
