@@ -165,6 +165,7 @@ iteration, individual erasure and ingest job.
 - [An old record that was corrected before retention was enabled never expires](bug-retention-earlier-undated-correction.md)
 - [Predictions stop if grantors restart while no leader can commit](bug-serving-restarted-grantors.md)
 - [Without a leader, a restarted predictor may not start serving](bug-serving-start-without-leader.md)
+- [Bulk writes almost stop on a disk whose syncs vary](bug-stores-rate-decay.md)
 - [An automatic recovery deletes the batch of an ingest that was in progress at the snapshot](bug-sweep-ingest-in-progress-at-snapshot.md)
 
 ## Fixed bugs

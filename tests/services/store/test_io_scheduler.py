@@ -101,3 +101,12 @@ def test_rate_recovers_from_a_slow_period_although_congestion_recurs():
     for index in range(400):
         controller.record_window(min(controller.bytes_per_second, 125e6), WINDOW_SECONDS, is_congested=index % 10 == 0)
     assert controller.bytes_per_second > 40e6
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-stores-rate-decay.md")
+def test_probes_that_are_late_at_any_rate_do_not_stop_bulk_writes():
+    controller = RateController()
+    simulate_disk(controller, 125e6, 100)
+    for _ in range(1000):
+        controller.record_window(min(controller.bytes_per_second, 125e6), WINDOW_SECONDS, is_congested=True)
+    assert controller.bytes_per_second > 35e6
