@@ -27,8 +27,10 @@ class Format:
 # The requests between processes. A process talks only to those of the same version.
 PROTOCOL_VERSION = 4
 
-# The leader's state in the metadata store. A leader that finds an older version migrates every shard's objects.
-CONTROL_STATE_FORMAT = Format(3)
+# The leader's state in the metadata store. Version 4 has checksums of the log, and compresses large voter pages.
+CONTROL_STATE_FORMAT = Format(4)
+# A leader that finds an older control state migrates every shard's objects.
+FIRST_FORMAT_WITH_CURRENT_OBJECTS = 3
 
 # Objects, which any node may read.
 BATCH_FORMAT = Format(2)

@@ -44,6 +44,12 @@ def test_each_shard_is_rewritten_once_after_the_upgrade(format_version, has_fail
     assert finish_all_jobs(driver) == []
 
 
+def test_state_of_format_3_is_upgraded_without_a_rewrite():
+    driver = create_driver(3)
+    assert finish_all_jobs(driver) == []
+    assert driver.machine.header.format_version == CONTROL_STATE_FORMAT.version
+
+
 def test_train_job_does_not_cancel_the_migration():
     driver = create_driver(1)
     shard = driver.machine.shards[7]

@@ -38,7 +38,7 @@ from expunge.control.trainers import TrainerPool
 from expunge.control.versions import VersionTracker
 from expunge.control.write_batch import Changes, load_values
 from expunge.errors import ConflictError, EnsembleBusyError, InvariantError, NotFoundError
-from expunge.format_versions import CONTROL_STATE_FORMAT
+from expunge.format_versions import CONTROL_STATE_FORMAT, FIRST_FORMAT_WITH_CURRENT_OBJECTS
 from expunge.formats import LedgerEntry, LedgerHead
 from expunge.protocol import JobKind, ShardReferences, SweepView
 
@@ -347,10 +347,11 @@ class ControlMachine:
 
     def _start_migration(self) -> None:
         """The new format version and the shards' flags are committed together, so a failover loses no migration."""
+        if self.header.format_version < FIRST_FORMAT_WITH_CURRENT_OBJECTS:
+            for shard in self.shards:
+                self.transitions.request_migration(shard, self.now)
         self.header.format_version = CONTROL_STATE_FORMAT.version
         self._save_header()
-        for shard in self.shards:
-            self.transitions.request_migration(shard, self.now)
 
     # The end of an iteration
 
