@@ -60,7 +60,7 @@ def test_generated_file_imports_unchanged(client: RecordingClient, name: str) ->
     assert Path(name).stat().st_mode & 0o777 == 0o600
     assert run_command(["import", name, "--wait"]) == 0
     assert pa.concat_tables(client.tables).equals(pa.concat_tables(SyntheticData(0.0004, 5).iterate_chunks()))
-    assert client.awaited_batch_numbers == [1]
+    assert client.awaited_batch_numbers == [len(client.tables)]
 
 
 def test_invalid_row_in_the_last_file_sends_nothing(client: RecordingClient, capsys: pytest.CaptureFixture) -> None:

@@ -1,6 +1,7 @@
 """Sends a stream of record tables to the gateways as large Arrow requests, several at once."""
 
 import itertools
+import time
 from collections.abc import Iterable, Iterator
 
 import pyarrow as pa
@@ -10,11 +11,16 @@ from expunge.client.sync_client import Client
 from expunge.data.arrow_records import encode_arrow_records
 from expunge.data.parallel import DEFAULT_THREAD_COUNT, map_in_threads
 from expunge.data.records import concatenate_records
-from expunge.errors import RequestTooLargeError
+from expunge.errors import DiskFullError, RequestTooLargeError, UnavailableError
 
 # Each request becomes one batch object with a range for every shard, so larger requests mean fewer small reads.
 REQUEST_BYTES = 64 * 1024**2
 CONCURRENT_REQUESTS = max(2, min(DEFAULT_THREAD_COUNT, 6))
+# Concurrent requests share the disks, and all time out if they are too large. So the size adapts to the reply times.
+INITIAL_REQUEST_BYTES = 4 * 1024**2
+MIN_REQUEST_BYTES = 512 * 1024
+TARGET_REQUEST_SECONDS = 8
+MAX_GROWTH_FACTOR = 3
 
 
 def send_tables(
@@ -27,16 +33,29 @@ def send_tables(
 
     # A proxy does not announce its body limit, so each 413 lowers this for all later requests.
     max_bytes = request_bytes
+    target_bytes: float = INITIAL_REQUEST_BYTES
 
     def send_table(table: pa.Table) -> list[IngestResult]:
-        nonlocal max_bytes
-        if table.nbytes <= max_bytes or len(table) == 1:
+        nonlocal max_bytes, target_bytes
+        if table.nbytes <= min(max_bytes, target_bytes) or len(table) == 1:
+            start_time = time.monotonic()
             try:
-                return [client.ingest_arrow(bytes(encode_arrow_records(table)))]
+                result = client.ingest_arrow(bytes(encode_arrow_records(table)))
             except RequestTooLargeError:
                 if len(table) == 1:
                     raise
                 max_bytes = min(max_bytes, table.nbytes * 3 // 4)
+            except UnavailableError as error:
+                if table.nbytes <= MIN_REQUEST_BYTES or len(table) == 1 or isinstance(error, DiskFullError):
+                    raise
+                target_bytes = MIN_REQUEST_BYTES
+            else:
+                time_ratio = (time.monotonic() - start_time) / TARGET_REQUEST_SECONDS
+                if time_ratio > 1:
+                    target_bytes = min(target_bytes, max(MIN_REQUEST_BYTES, table.nbytes / time_ratio))
+                elif time_ratio * MAX_GROWTH_FACTOR < 1:
+                    target_bytes = max(target_bytes, MAX_GROWTH_FACTOR * table.nbytes)
+                return [result]
         return send_table(table[: len(table) // 2]) + send_table(table[len(table) // 2 :])
 
     return itertools.chain.from_iterable(map_in_threads(send_table, _group_tables(tables, request_bytes), concurrency))
