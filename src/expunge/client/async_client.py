@@ -71,6 +71,9 @@ from expunge.privacy.bodies import (
 
 DEFAULT_TIMEOUT_SECONDS = 30.0
 LONG_POLL_SECONDS = 10
+# While all long polls are in use, an erasure is polled at intervals that double between these.
+MIN_POLL_INTERVAL_SECONDS = 0.05
+MAX_POLL_INTERVAL_SECONDS = 2
 MAX_PREVIEW_PARTS = 16
 MIN_STATUS_INTERVAL_SECONDS = 0.01
 MAX_STATUS_INTERVAL_SECONDS = 0.25
@@ -130,11 +133,15 @@ class AsyncErasure(ErasureView):
 
     async def wait_until(self, state: ErasureState, timeout_seconds: float | None = None) -> Self:
         """Update this object until it has reached `state`, and return it. A TimeoutError cancels nothing."""
-        state_index = get_state_index(state)
+        state_index, interval_seconds = get_state_index(state), MIN_POLL_INTERVAL_SECONDS
         try:
             async with asyncio.timeout(timeout_seconds):
                 while get_state_index(self.state) < state_index:
-                    self._set_info((await self._client.get_erasure(self.id, wait=state)).info)
+                    wait = state if self._client._gateways.can_start_long_poll else None
+                    if wait is None:
+                        await asyncio.sleep(interval_seconds)
+                        interval_seconds = min(2 * interval_seconds, MAX_POLL_INTERVAL_SECONDS)
+                    self._set_info((await self._client.get_erasure(self.id, wait=wait)).info)
         except TimeoutError:
             raise TimeoutError(f"erasure {self.id} is not {state} after {timeout_seconds} s") from None
         return self
@@ -243,7 +250,7 @@ class AsyncClient:
         return await self._erase_encoded(encode_erasure_body(user_ids, records, verbatim_ids, requested_at), wait)
 
     async def _erase_encoded(self, body: bytes, wait: ErasureState) -> AsyncErasure:
-        wait_seconds = LONG_POLL_SECONDS if get_state_index(wait) > 0 else 0
+        wait_seconds = LONG_POLL_SECONDS if get_state_index(wait) > 0 and self._gateways.can_start_long_poll else 0
         headers = {**JSON_HEADERS, "Prefer": f"respond-async, wait={wait_seconds}"}
         request = HttpRequest("POST", "/v1/erasures", body, headers)
         reply = await self._gateways.call(request, wait_seconds=wait_seconds, waits_for_capacity=True)
@@ -385,12 +392,15 @@ class AsyncClient:
             raise TimeoutError(f"training has not finished after {timeout_seconds} s") from None
         return status
 
-    async def get_specification(self, *, ensemble: str | None = None) -> TrainingSpecification:
-        """Return the training specification, which is fixed for the life of an ensemble."""
-        return decode_reply(
-            await self._gateways.call(HttpRequest("GET", self._add_ensemble("/v1/specification", ensemble))),
-            TrainingSpecification,
-        )
+    async def get_specification(
+        self, *, ensemble: str | None = None, needs_all_fields: bool = False
+    ) -> TrainingSpecification:
+        """Return the training specification, which is fixed for the life of an ensemble.
+
+        A field of a later release is ignored, or raises ExpungeError with `needs_all_fields`, as training requires.
+        """
+        reply = await self._gateways.call(HttpRequest("GET", self._add_ensemble("/v1/specification", ensemble)))
+        return decode_reply(reply, TrainingSpecification, needs_all_fields=needs_all_fields)
 
     async def get_version(self, version: int, *, ensemble: str | None = None) -> VersionInfo:
         """Return the voters of `version`, with their digests and erasure sequences."""

@@ -4,6 +4,7 @@ import asyncio
 import math
 import random
 import time
+from collections import Counter
 from collections.abc import Callable, Coroutine
 from typing import Any, Generic, NamedTuple, TypeVar
 
@@ -12,6 +13,10 @@ from expunge.errors import ExpungeError, InvalidInputError, OverloadedError, Una
 
 MIN_BACKOFF_SECONDS = 0.02
 MAX_BACKOFF_SECONDS = 1.0
+# At `max_concurrent_attempts`, the newest attempt is replaced after this multiple of the hedge delay.
+REPLACEMENT_DELAY_FACTOR = 5
+# Each replacement multiplies that delay by this, so that a slow server eventually has the time to answer.
+REPLACEMENT_BACKOFF_FACTOR = 1.5
 
 Result = TypeVar("Result")
 
@@ -55,6 +60,8 @@ class FailoverCall(Generic[Result]):
         self._next_attempt_time = 0.0
         # In the order of their start.
         self._attempts: dict[asyncio.Task[Result], Endpoint] = {}
+        self._attempt_counts: Counter[Endpoint] = Counter()
+        self._replacement_delay_seconds = REPLACEMENT_DELAY_FACTOR * policy.hedge_delay_seconds
         self._retry_times: dict[Endpoint, float] = {}
         self._unverified_endpoints: set[Endpoint] = set()
         self._failure_count = 0
@@ -82,19 +89,39 @@ class FailoverCall(Generic[Result]):
     def _start_due_attempt(self, now: float) -> float:
         """Start an attempt if one is due, and return the time of the next decision."""
         policy = self._policy
-        if len(self._attempts) < policy.max_concurrent_attempts and now >= self._next_attempt_time:
+        is_at_limit = len(self._attempts) >= policy.max_concurrent_attempts
+        if now >= self._next_attempt_time and not (is_at_limit and policy.is_long_running):
             retry_times = {endpoint: due for endpoint, due in self._retry_times.items() if due > now}
-            endpoint = self._pool.select_endpoint({*self._attempts.values(), *retry_times}, now)
+            excluded = {*self._attempts.values(), *retry_times}
+            endpoint = self._select_replacement(excluded) if is_at_limit else self._pool.select_endpoint(excluded, now)
             if endpoint is None:
                 # The upper bound lets the call use an endpoint that discovery adds meanwhile.
                 self._next_attempt_time = min([now + MAX_BACKOFF_SECONDS, *retry_times.values()])
             else:
+                if is_at_limit:
+                    self._cancel_newest_attempt(now)
                 self._attempts[asyncio.create_task(self._send(endpoint.url))] = endpoint
-                backoff = policy.hedge_backoff_factor ** (len(self._attempts) - 1)
-                self._next_attempt_time = now + policy.hedge_delay_seconds * backoff
-        if len(self._attempts) < policy.max_concurrent_attempts:
-            return min(self._next_attempt_time, self._deadline)
-        return math.inf if policy.is_long_running else self._deadline
+                self._attempt_counts[endpoint] += 1
+                delay_seconds = policy.hedge_delay_seconds * policy.hedge_backoff_factor ** (len(self._attempts) - 1)
+                if len(self._attempts) >= policy.max_concurrent_attempts:
+                    delay_seconds = self._replacement_delay_seconds
+                self._next_attempt_time = now + delay_seconds
+        return math.inf if policy.is_long_running and self._attempts else min(self._next_attempt_time, self._deadline)
+
+    def _select_replacement(self, excluded: set[Endpoint]) -> Endpoint | None:
+        """Ties are broken at random, because adjacent endpoints often share a failure domain."""
+        return min(
+            (endpoint for endpoint in self._pool.endpoints if endpoint not in excluded),
+            key=lambda endpoint: (self._attempt_counts[endpoint], endpoint.suspect_until is not None, random.random()),
+            default=None,
+        )
+
+    def _cancel_newest_attempt(self, now: float) -> None:
+        """The older attempts continue, so a request that is slow on every server still finishes."""
+        task, endpoint = self._attempts.popitem()
+        task.cancel()
+        endpoint.mark_suspect(now)
+        self._replacement_delay_seconds *= REPLACEMENT_BACKOFF_FACTOR
 
     async def _wait_for_attempt(self, timeout_seconds: float) -> None:
         if self._attempts:

@@ -1,12 +1,17 @@
 """Calls to the gateways. Every route is idempotent, so any call may be retried or hedged."""
 
+import asyncio
 import functools
+import math
 import random
+import time
+from collections import defaultdict
 from collections.abc import Iterable
 
 from expunge.client.endpoints import EndpointPool
-from expunge.client.failover import FailoverCall, RetryPolicy
+from expunge.client.failover import FailoverCall, RetryableError, RetryPolicy
 from expunge.client.session import HttpRequest, HttpSession
+from expunge.errors import ExpungeError, OverloadedError, UnavailableError
 
 HEDGE_DELAY_SECONDS = 0.2
 # A quorum of five works with two frozen nodes, and the first two attempts may both go to those.
@@ -15,6 +20,8 @@ MAX_CONCURRENT_ATTEMPTS = 3
 HEDGE_BACKOFF_FACTOR = 5
 # A large body extends the hedge delay and the timeout by its size over this rate.
 MIN_BODY_BYTES_PER_SECOND = 4 * 1024**2
+# For each route, and for all long polls. Further calls queue, or their connections would starve the event loop.
+MAX_CONCURRENT_CALLS = 128
 
 
 class Gateways:
@@ -22,6 +29,18 @@ class Gateways:
         self._session = session
         self._pool = EndpointPool("gateway", urls, random.getrandbits(16))
         self.timeout_seconds = timeout_seconds
+        self._long_poll_semaphore = asyncio.Semaphore(MAX_CONCURRENT_CALLS)
+        # By method, and by the path's segment after /v1.
+        self._route_semaphores: defaultdict[tuple[str, str], asyncio.Semaphore] = defaultdict(
+            lambda: asyncio.Semaphore(MAX_CONCURRENT_CALLS)
+        )
+        # The time of the last final reply or 429 to any call.
+        self._progress_time = -math.inf
+
+    @property
+    def can_start_long_poll(self) -> bool:
+        """Whether a call with `wait_seconds` would start without queueing behind other long polls."""
+        return not self._long_poll_semaphore.locked()
 
     @property
     def gateway_count(self) -> int:
@@ -41,9 +60,28 @@ class Gateways:
             hedge_backoff_factor=HEDGE_BACKOFF_FACTOR,
             waits_for_capacity=waits_for_capacity,
         )
-        return await FailoverCall(self._pool, functools.partial(self._session.send, request), policy).run()
+        return await self._run_call(request, policy, is_long_poll=wait_seconds > 0)
 
     async def call_long_running(self, request: HttpRequest) -> bytes:
         """Send a request that is too expensive to hedge, and wait for as long as its gateway is live."""
         policy = RetryPolicy(self.timeout_seconds, is_long_running=True, waits_for_capacity=True)
-        return await FailoverCall(self._pool, functools.partial(self._session.send_monitored, request), policy).run()
+        return await self._run_call(request, policy, is_long_poll=False)
+
+    async def _run_call(self, request: HttpRequest, policy: RetryPolicy, *, is_long_poll: bool) -> bytes:
+        """Time in the queue counts towards the timeout only while no other call makes progress."""
+        route, start_time = (request.method, request.path.partition("?")[0].split("/")[2]), time.monotonic()
+        async with self._long_poll_semaphore if is_long_poll else self._route_semaphores[route]:
+            if time.monotonic() > max(start_time, self._progress_time) + policy.timeout_seconds:
+                raise UnavailableError(f"no gateway answered the preceding calls within {policy.timeout_seconds:.3g} s")
+            send = functools.partial(self._send_attempt, request, policy.is_long_running)
+            return await FailoverCall(self._pool, send, policy).run()
+
+    async def _send_attempt(self, request: HttpRequest, is_long_running: bool, base_url: str) -> bytes:
+        try:
+            reply = await (self._session.send_monitored if is_long_running else self._session.send)(request, base_url)
+        except (ExpungeError, RetryableError) as error:
+            if isinstance(error, ExpungeError) or isinstance(error.reply_error, OverloadedError):
+                self._progress_time = time.monotonic()
+            raise
+        self._progress_time = time.monotonic()
+        return reply

@@ -5,6 +5,7 @@ import contextlib
 import functools
 import io
 import os
+import socket
 import ssl
 from collections.abc import Collection, Mapping
 from typing import BinaryIO, NamedTuple, TypeVar
@@ -15,6 +16,7 @@ import msgspec
 from expunge.api import ErrorBody
 from expunge.client.failover import CertificateError, RetryableError
 from expunge.client.prediction_tokens import derive_prediction_token
+from expunge.client.unknown_fields import remove_unknown_fields
 from expunge.errors import (
     ConflictError,
     ExpungeError,
@@ -33,6 +35,8 @@ KEEPALIVE_SECONDS = 4
 CONNECT_TIMEOUT_SECONDS = 5
 LIVENESS_INTERVAL_SECONDS = 1
 LIVENESS_TIMEOUT_SECONDS = 10
+# A connection that its peer has lost fails after 5 s if the peer's machine has restarted, or else after 35 s.
+TCP_KEEPALIVE_OPTIONS = {"TCP_KEEPIDLE": 5, "TCP_KEEPINTVL": 5, "TCP_KEEPCNT": 6}
 
 Body = TypeVar("Body")
 
@@ -46,8 +50,12 @@ class HttpRequest(NamedTuple):
     output: BinaryIO | None = None
 
 
-def decode_reply(body: bytes, body_type: type[Body]) -> Body:
+def decode_reply(body: bytes, body_type: type[Body], *, needs_all_fields: bool = False) -> Body:
+    with contextlib.suppress(msgspec.DecodeError):
+        return msgspec.json.decode(body, type=body_type)
     try:
+        if not needs_all_fields:
+            body = msgspec.json.encode(remove_unknown_fields(msgspec.json.decode(body), body_type))
         return msgspec.json.decode(body, type=body_type)
     except msgspec.DecodeError as error:
         raise ExpungeError(f"the reply is not a valid {body_type.__name__}: {error}") from error
@@ -81,6 +89,15 @@ def _create_tls_context(ca_certificate: str) -> ssl.SSLContext:
     return ssl.create_default_context(cadata=ca_certificate)
 
 
+def _create_socket(address: aiohttp.AddrInfoType) -> socket.socket:
+    connection = socket.socket(*address[:3])
+    connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    for name, value in TCP_KEEPALIVE_OPTIONS.items():
+        if hasattr(socket, name):
+            connection.setsockopt(socket.IPPROTO_TCP, getattr(socket, name), value)
+    return connection
+
+
 class HttpSession:
     """Keep-alive connections of one event loop. Proxy variables, .netrc, cookies and redirects are ignored."""
 
@@ -102,8 +119,10 @@ class HttpSession:
     @functools.cached_property
     def _session(self) -> aiohttp.ClientSession:
         return aiohttp.ClientSession(
-            # With a connection limit, long polls would delay new erasures. The caller's concurrency is the bound.
-            connector=aiohttp.TCPConnector(limit=0, keepalive_timeout=KEEPALIVE_SECONDS, ssl=self._tls),
+            # With one connection limit, long polls would delay new erasures. `Gateways` limits each route's calls.
+            connector=aiohttp.TCPConnector(
+                limit=0, keepalive_timeout=KEEPALIVE_SECONDS, ssl=self._tls, socket_factory=_create_socket
+            ),
             headers={"Authorization": self._authorization},
             skip_auto_headers=("Accept", "Accept-Encoding", "User-Agent"),
             cookie_jar=aiohttp.DummyCookieJar(),
@@ -155,13 +174,18 @@ class HttpSession:
         with contextlib.suppress(TimeoutError):
             while True:
                 await asyncio.sleep(LIVENESS_INTERVAL_SECONDS)
-                # A draining server refuses the probe and still finishes the request, so only silence counts.
-                with contextlib.suppress(
-                    aiohttp.ClientResponseError, aiohttp.ClientOSError, aiohttp.ServerDisconnectedError
-                ):
-                    url = f"{base_url}/health/live"
-                    async with asyncio.timeout(LIVENESS_TIMEOUT_SECONDS), self._session.get(url, allow_redirects=False):
-                        pass
+                # A draining server refuses probes, but it answers the request before this timeout.
+                async with asyncio.timeout(LIVENESS_TIMEOUT_SECONDS):
+                    while not await self._send_probe(base_url):
+                        await asyncio.sleep(LIVENESS_INTERVAL_SECONDS)
+
+    async def _send_probe(self, base_url: str) -> bool:
+        """Return whether the server answered a liveness probe, with any status."""
+        try:
+            async with self._session.get(f"{base_url}/health/live", allow_redirects=False):
+                return True
+        except aiohttp.ClientError:
+            return False
 
     async def close(self) -> None:
         if "_session" in vars(self):

@@ -9,8 +9,6 @@ from collections.abc import Callable, Coroutine, Iterable, Sequence
 from datetime import datetime
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
-import uvloop
-
 from expunge.api import IngestResult, Prediction
 from expunge.client.async_client import (
     DEFAULT_TIMEOUT_SECONDS,
@@ -28,6 +26,7 @@ from expunge.client.bodies import (
     encode_user_ids,
 )
 from expunge.client.endpoints import parse_urls
+from expunge.client.event_loop import ForkSafeLoop
 from expunge.errors import InvalidInputError
 from expunge.formats import ErasureState
 from expunge.privacy.bodies import UserMatches
@@ -46,7 +45,7 @@ class ClientThread:
     def __init__(self, client: AsyncClient) -> None:
         self.client = client
         self.process_id = os.getpid()
-        self._loop = uvloop.new_event_loop()
+        self._loop = ForkSafeLoop()
         self._stop_requested = asyncio.Event()
         # Orders each submission before or after `stop`, because a later one would never finish.
         self._submission_lock = threading.Lock()

@@ -83,7 +83,7 @@ def run_audit(
         Print the result as JSON.
     """
     with open_ensemble_client(connection, ensemble) as client:
-        specification = client.get_specification()
+        specification = client.get_specification(needs_all_fields=records is not None)
         shard_count = specification.ensemble.shard_count
         shard_indexes = sorted(set(shard)) or list(range(shard_count))
         if shard_indexes[0] < 0 or shard_indexes[-1] >= shard_count:

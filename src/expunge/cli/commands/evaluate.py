@@ -176,7 +176,7 @@ def run_evaluate(
         raise InvalidInputError("--unsharded and --shard-dropout take at most one --ensemble")
 
     def evaluate_ensemble(client: Client, progress: Progress) -> tuple[dict[str, Any], str]:
-        specification = client.get_specification()
+        specification = client.get_specification(needs_all_fields=unsharded or shard_dropout)
         layout = specification.ensemble
 
         def read_held_out() -> Iterator[pa.Table]:

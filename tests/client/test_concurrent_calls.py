@@ -1,0 +1,57 @@
+"""Any number of concurrent calls uses a bounded number of connections."""
+
+import asyncio
+
+from expunge import AsyncClient
+from expunge.errors import UnavailableError
+from tests.support.fake_cluster import TOKEN, create_erasure_reply
+from tests.support.waiting import wait_until_async
+
+SERVER_COUNT = 1
+CALL_COUNT = 600
+
+
+async def test_waiting_erasures_use_bounded_connections_and_do_not_block_a_later_one(cluster, client):
+    is_wave_retrained, long_poll_count = asyncio.Event(), 0
+
+    async def answer_request(request):
+        nonlocal long_poll_count
+        if b"later" in request.body:
+            return create_erasure_reply("queued", 202, "later")
+        if request.path.endswith("/later"):
+            return create_erasure_reply("acknowledged", erasure_id="later")
+        if "wait" in request.query or "wait=10" in request.headers.get("Prefer", ""):
+            long_poll_count += 1
+            await is_wave_retrained.wait()
+        return create_erasure_reply("acknowledged" if is_wave_retrained.is_set() else "queued")
+
+    cluster.gateways[0].handler = answer_request
+    wave = asyncio.gather(*(client.erase([f"u{index}"]) for index in range(CALL_COUNT)))
+    await wait_until_async(lambda: len(cluster.list_requests("/v1/erasures")) >= CALL_COUNT)
+    assert (await client.erase(["later"])).state == "acknowledged"
+    open_count = long_poll_count
+    is_wave_retrained.set()
+    assert {erasure.state for erasure in await wave} == {"acknowledged"}
+    assert open_count < CALL_COUNT / 2
+
+
+async def test_time_in_the_queue_is_no_timeout_while_gateways_answer(cluster, monkeypatch):
+    monkeypatch.setattr("expunge.client.gateways.MAX_CONCURRENT_CALLS", 1)
+
+    async def answer_slowly(request):
+        await asyncio.sleep(0.05)
+        return create_erasure_reply("queued")
+
+    cluster.gateways[0].handler = answer_slowly
+    async with AsyncClient(cluster.get_gateway_urls(), TOKEN, timeout_seconds=4) as client:
+        erasures = await asyncio.gather(*(client.erase([f"u{index}"], wait="queued") for index in range(100)))
+    assert {erasure.state for erasure in erasures} == {"queued"}
+
+
+async def test_queued_calls_fail_together_if_no_gateway_answers(cluster, monkeypatch):
+    monkeypatch.setattr("expunge.client.gateways.MAX_CONCURRENT_CALLS", 1)
+    cluster.gateways[0].is_frozen = True
+    async with AsyncClient(cluster.get_gateway_urls(), TOKEN, timeout_seconds=0.2) as client:
+        calls = (client.erase([f"u{index}"], wait="queued") for index in range(50))
+        assert {type(error) for error in await asyncio.gather(*calls, return_exceptions=True)} == {UnavailableError}
+    assert len(cluster.gateways[0].requests) <= 2
