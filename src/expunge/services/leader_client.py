@@ -1,13 +1,16 @@
 """Calls to whichever controller leads."""
 
 import asyncio
+import math
 from collections.abc import Callable
+from functools import partial
 from typing import Protocol
 
 from expunge.config import NodeConfig, ProcessSettings
 from expunge.errors import NotLeaderError, RolledBackError, UnavailableError
-from expunge.protocol import ProbeLeader, Reply, Request
+from expunge.protocol import GetClusterStatus, ProbeLeader, Reply, Request
 from expunge.services.identity import check_identity, create_identity, describe_object_store
+from expunge.services.shared_reads import SharedReads
 from expunge.storage.quorum_view import open_quorum_view
 from expunge.transport.rpc import RpcPool
 
@@ -15,6 +18,8 @@ from expunge.transport.rpc import RpcPool
 TAKEOVER_CHECK_SECONDS = 0.7
 PROBE_TIMEOUT_SECONDS = 0.5
 RETRY_DELAY_SECONDS = 0.05
+# Status requests within this time share one call. After an outage, their replies would fill the leader's link.
+STATUS_INTERVAL_SECONDS = 0.05
 
 
 class LeaderCaller(Protocol):
@@ -33,6 +38,7 @@ class LeaderClient:
         self._search: asyncio.Task[NodeConfig | UnavailableError] | None = None
         # A standby's answer to the last search, if that found no leader. It names the processes that do not answer.
         self._standby_error: NotLeaderError | None = None
+        self._status_reads, self._status_time = SharedReads(), -math.inf
 
     async def call(self, request: Request[Reply], timeout_seconds: float = 10) -> Reply:
         return await self.call_with_factory(lambda: request, timeout_seconds)
@@ -45,7 +51,11 @@ class LeaderClient:
             try:
                 leader = self._leader or await self._find_leader()
                 remaining_seconds = max(deadline - loop.time(), PROBE_TIMEOUT_SECONDS)
-                return await self._call_leader(leader, create_request(), remaining_seconds)
+                if not isinstance(request := create_request(), GetClusterStatus):
+                    return await self._call_leader(leader, request, remaining_seconds)
+                read_status = partial(self._read_status, leader, request, remaining_seconds)
+                status: Reply = await self._status_reads.join_read((request, timeout_seconds), read_status)
+                return status
             except RolledBackError:
                 # The delay keeps callers that retry in a loop from spinning.
                 await asyncio.sleep(PROBE_TIMEOUT_SECONDS)
@@ -56,6 +66,15 @@ class LeaderClient:
                     reason = self._standby_error or error
                     raise UnavailableError(f"no leader answered within {timeout_seconds:g} s: {reason}") from error
                 await asyncio.sleep(RETRY_DELAY_SECONDS)
+
+    async def _read_status(
+        self, leader: NodeConfig, request: GetClusterStatus, timeout_seconds: float, close_read: Callable[[], None]
+    ) -> bytes:
+        loop = asyncio.get_running_loop()
+        await asyncio.sleep(max(self._status_time + STATUS_INTERVAL_SECONDS - loop.time(), 0))
+        close_read()
+        self._status_time = loop.time()
+        return await self._call_leader(leader, request, timeout_seconds)
 
     async def _call_leader(self, leader: NodeConfig, request: Request[Reply], timeout_seconds: float) -> Reply:
         """Wait for `leader`, however slow, until another controller leads."""

@@ -32,6 +32,7 @@ from expunge.services.controller.quorum_driver import QuorumDriver
 from expunge.services.controller.quorum_probe import QuorumProbe
 from expunge.services.controller.rollback_guard import RollbackGuard
 from expunge.services.identity import create_identity
+from expunge.services.shared_reads import SharedReads
 from expunge.storage.commit_log import CommitLog, LeadershipLostError
 from expunge.storage.ledger import Ledger
 
@@ -42,6 +43,9 @@ COMPACTION_INTERVAL_SECONDS = 5
 SAMPLE_INTERVAL_SECONDS = 1
 # If a standby has not called for this long, or a commit has taken this long, the commits must show who leads.
 WATCH_TIMEOUT_SECONDS = 0.6
+# Status requests wait, up to this delay, so that they take no more than this share of the leader's time.
+STATUS_TIME_SHARE = 0.1
+MAX_STATUS_DELAY_SECONDS = 0.5
 
 
 class ResignationError(LeadershipLostError):
@@ -86,6 +90,8 @@ class Leadership:
         # By node name, when each standby last said that it hears from this leader.
         self._watch_times: dict[str, float] = {}
         self._reachability = Reachability()
+        self._status_reads = SharedReads()
+        self._next_status_time = -math.inf
         self._tick_due = asyncio.Event()
         self._tasks: set[asyncio.Task[None]] = set()
         # Done once the term is over. Its exception is the reason.
@@ -114,7 +120,7 @@ class Leadership:
         if isinstance(request, protocol.ChangeQuorum):
             return self._quorum_driver.handle_request(request, self.leader.machine)
         if isinstance(request, protocol.GetClusterStatus):
-            return self._encode_status(request)
+            return self._status_reads.join_read(request, partial(self._encode_status, request))
         if isinstance(request, protocol.GetActivity):
             return self._run_query(lambda: self._monitor.activity, is_linearizable=False)
         if isinstance(request, protocol.PollGrantor):
@@ -215,8 +221,19 @@ class Leadership:
             with contextlib.suppress(UnavailableError):
                 await self._log.store.compact()
 
-    async def _encode_status(self, request: protocol.GetClusterStatus) -> bytes:
-        status = await self._run_query(partial(self._create_status, request), is_linearizable=True)
+    async def _encode_status(self, request: protocol.GetClusterStatus, close_read: Callable[[], None]) -> bytes:
+        """A status visits every shard. One for each request would delay a wave's jobs, or even the heartbeats."""
+
+        def read_status() -> ClusterStatus:
+            close_read()
+            start_seconds = time.thread_time()
+            status = self._create_status(request)
+            delay_seconds = (time.thread_time() - start_seconds) / STATUS_TIME_SHARE
+            self._next_status_time = time.monotonic() + min(delay_seconds, MAX_STATUS_DELAY_SECONDS)
+            return status
+
+        await asyncio.sleep(max(0, self._next_status_time - time.monotonic()))
+        status = await self._run_query(read_status, is_linearizable=True)
         if not self.leader.machine.is_version_served(status.version):
             status = replace(status, is_version_served=False, is_settled=False)
         return msgspec.json.encode(status)
