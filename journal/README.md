@@ -199,6 +199,9 @@ iteration, individual erasure and ingest job.
 - [Long node names corrupt the start counters](bug-etcd-counter-file-padding.md)
 - [A recent copy of an etcd member's disk keeps its identity](bug-etcd-interrupted-counter.md)
 - [Managed etcd follows `HTTPS_PROXY`](bug-etcd-proxy-variable.md)
+- [An empty node that starts without a leader answers 500](bug-gateway-empty-node-error.md)
+- [A slow upload or stalled downloads block a gateway's ingests or backups](bug-gateway-slow-clients.md)
+- [Waiting erasures fill a gateway, even after their clients have left](bug-gateway-waiting-erasures.md)
 - [A failed backup counts as recent, a corrected clock stops audits, and a failed audit raises no alert](bug-health-backups-audits-and-clock-errors.md)
 - [A predictor that reached no grantors was not reported](bug-health-refusing-predictor.md)
 - [A start or a restore ignored the absence of its ledger archive](bug-identity-absent-archive-ignored.md)
@@ -221,6 +224,7 @@ iteration, individual erasure and ingest job.
 - [Under retention, an import that passed its validation stops partway](bug-import-retention-refuses-after-validation.md)
 - [`import` skips a dangling symbolic link without a word](bug-import-skips-dangling-link.md)
 - [`import` skips record files without a word, and stores rows that are marked as removed](bug-import-skips-files-and-keeps-removed-rows.md)
+- [An import onto slow disks stores nothing](bug-import-slow-disks.md)
 - [Arrow ingest drops later streams and unknown columns](bug-ingest-arrow-drops-streams-and-columns.md)
 - [A binary UUID is stored as text, so its erasure removes nothing](bug-ingest-binary-uuid-stored-as-text.md)
 - [Repeated values exhaust the memory of `import` and of a gateway](bug-ingest-dictionaries-exhaust-memory.md)
@@ -237,6 +241,7 @@ iteration, individual erasure and ingest job.
 - [A job that holds the GIL or kills its trainer repeats for ever, without an error](bug-jobs-lost-trainer-repeats-job.md)
 - [A slow build stops the training of the promoted ensemble](bug-jobs-slow-build-blocks-training.md)
 - [Small Arrow requests keep all new records out of the vote](bug-jobs-small-arrow-bodies-pause-training.md)
+- [Queued status requests overload each new leader](bug-leader-status-backlog.md)
 - [Four large ensembles crash every leader](bug-leader-transaction-limit.md)
 - [A leader that nobody can call is never replaced](bug-leader-unreachable.md)
 - [An idle leader that is cut off from the ledger keeps leading](bug-leader-without-ledger.md)
@@ -270,9 +275,14 @@ iteration, individual erasure and ingest job.
 - [An export directly after `confirm-retention` has expired records](bug-retention-export-after-confirmation.md)
 - [Paused retention raises no alert](bug-retention-pause-raises-no-alert.md)
 - [A new retention limit expires records without a confirmation](bug-retention-removed-limit-stays-accepted.md)
+- [Thousands of concurrent `erase` calls deliver no erasure](bug-sdk-concurrent-erasures.md)
 - [`Client.erase` of a data frame erased its column labels](bug-sdk-data-frame-erases-column-labels.md)
+- [A forked child dies of SIGSEGV at exit](bug-sdk-forked-child-crashes.md)
+- [`erase --file` hangs after a gateway's machine resets](bug-sdk-lost-connection-hangs.md)
+- [A client fails on a new field of the training specification](bug-sdk-new-reply-field.md)
 - [A client returns a prediction below a version that it has already returned](bug-sdk-prediction-older-than-erasure.md)
 - [The SDK retries a refused change for 30 s](bug-sdk-retries-conflict.md)
+- [The SDK fails with three frozen servers, although others answer](bug-sdk-three-silent-attempts.md)
 - [`rotate-secrets retire` reports success without a rotation](bug-secrets-retire-without-rotation.md)
 - [A predictor abandoned the active version for a later one](bug-serving-active-version-abandoned.md)
 - [A forward clock step gave 503 for up to a second](bug-serving-clock-step.md)

@@ -174,6 +174,12 @@ class InvariantError(ExpungeError):
     code = "invariant_violated"
 
 
+class ForeignNodeError(InvariantError):
+    """This node's specification or key is not the cluster's. The other nodes can serve the request."""
+
+    code = "foreign_node"
+
+
 def create_error(code: str, message: str) -> ExpungeError:
     """Return the exception that another process reported as `code`."""
     error_types = [ExpungeError]

@@ -4,7 +4,7 @@ import msgspec
 
 from expunge.config import ProcessSettings
 from expunge.data.keys import compute_key_fingerprint
-from expunge.errors import InvariantError
+from expunge.errors import ForeignNodeError
 from expunge.formats import ClusterIdentity
 
 # In the metadata store. The first leader writes it, and a restore replaces it.
@@ -31,4 +31,4 @@ def check_identity(node_identity: ClusterIdentity, cluster_identity: ClusterIden
         for name, value in msgspec.structs.asdict(node_identity).items()
         if value != getattr(cluster_identity, name)
     ]:
-        raise InvariantError(f"this node does not belong to the cluster: {'; '.join(differences)}")
+        raise ForeignNodeError(f"this node does not belong to the cluster: {'; '.join(differences)}")

@@ -4,8 +4,9 @@ import asyncio
 import contextlib
 import re
 import time
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Coroutine, Iterable, Iterator
 from dataclasses import dataclass, field
+from typing import Any
 
 from msgspec.structs import replace
 
@@ -13,6 +14,7 @@ from expunge.catalog import Catalog
 from expunge.errors import CatalogChangedError, NotFoundError, OverloadedError, UnavailableError
 from expunge.formats import ERASURE_ID_BYTES, ERASURE_STATES, ErasureState, ErasureStatus
 from expunge.protocol import GetErasures, PollErasureChanges, SubmitErasures
+from expunge.services.gateway.connection_limits import get_connection_limits
 from expunge.services.gateway.context import GatewayContext
 from expunge.services.gateway.erasure_requests import ErasureTargets, create_requests
 from expunge.services.gateway.grouping import GroupQueue
@@ -20,12 +22,15 @@ from expunge.services.gateway.grouping import GroupQueue
 GROUP_ID_COUNT = 100_000
 MAX_QUEUED_IDS = 2_000_000
 MAX_SUBMITTED_GROUPS = 16
-MAX_WAITING_REQUESTS = 100_000
+MAX_QUEUED_LOOKUPS = 100_000
 # A larger group is hashed in a thread.
 MIN_THREAD_ID_COUNT = 1000
 SUBMIT_TIMEOUT_SECONDS = 20
 LEADER_CONTACT_SECONDS = 3
 ERASURE_ID_PATTERN = re.compile(f"[0-9a-f]{{{2 * ERASURE_ID_BYTES}}}")
+
+# Returns once the request's client has disconnected.
+DisconnectWait = Callable[[], Coroutine[Any, Any, None]]
 
 
 @dataclass(slots=True, eq=False)
@@ -45,27 +50,44 @@ class ErasureService:
     def __init__(self, context: GatewayContext) -> None:
         self._context = context
         self._waiters: dict[str, set[_Waiter]] = {}
+        # The requests that may hold their connections until an erasure reaches a state.
         self._waiter_count = 0
+        self._max_waiter_count = get_connection_limits().max_waiting_count
         self._leader_contact_time = float("-inf")
         self.submissions = GroupQueue(self._submit_group, GROUP_ID_COUNT, MAX_QUEUED_IDS, MAX_SUBMITTED_GROUPS)
-        self.lookups = GroupQueue(self._look_up_group, 1000, MAX_WAITING_REQUESTS)
+        self.lookups = GroupQueue(self._look_up_group, 1000, MAX_QUEUED_LOOKUPS)
 
     def has_leader(self) -> bool:
         return time.monotonic() < self._leader_contact_time + LEADER_CONTACT_SECONDS
 
-    async def erase_targets(self, targets: ErasureTargets, timeout_seconds: float | None) -> ErasureStatus:
+    async def erase_targets(
+        self, targets: ErasureTargets, timeout_seconds: float | None, wait_for_disconnect: DisconnectWait | None = None
+    ) -> ErasureStatus:
         """Make the erasure durable, then wait up to `timeout_seconds` for its acknowledgment."""
-        with self._create_waiter("acknowledged") as waiter:
+        if self._waiter_count >= self._max_waiter_count:
+            if timeout_seconds is None:
+                raise self._create_overload_error()
+            timeout_seconds = 0
+        with self._create_waiter("acknowledged", may_wait=timeout_seconds != 0) as waiter:
             await self.submissions.submit_item((targets, waiter), len(targets.user_ids))
-            return await self._wait_for_state(waiter, timeout_seconds)
+            return await self._wait_for_state(waiter, timeout_seconds, wait_for_disconnect)
 
-    async def get_status(self, erasure_id: str, state: ErasureState, timeout_seconds: float) -> ErasureStatus:
+    async def get_status(
+        self,
+        erasure_id: str,
+        state: ErasureState,
+        timeout_seconds: float,
+        wait_for_disconnect: DisconnectWait | None = None,
+    ) -> ErasureStatus:
         """Return the erasure's status, after waiting up to `timeout_seconds` for `state`."""
-        with self._create_waiter(state) as waiter:
+        is_full = self._waiter_count >= self._max_waiter_count
+        with self._create_waiter(state, may_wait=not is_full and state != "queued") as waiter:
             if ERASURE_ID_PATTERN.fullmatch(erasure_id):
                 self._register_waiter(waiter, erasure_id)
                 await self.lookups.submit_item(erasure_id, 1)
-            return await self._wait_for_state(waiter, timeout_seconds)
+            if is_full and timeout_seconds and waiter.status and not waiter.reached.is_set():
+                raise self._create_overload_error()
+            return await self._wait_for_state(waiter, timeout_seconds, wait_for_disconnect)
 
     async def follow_changes(self) -> None:
         leader_term = cursor = 0
@@ -81,16 +103,20 @@ class ErasureService:
                 self._publish_statuses(changes.statuses or ())
                 leader_term, cursor = changes.leader_term, changes.cursor
 
+    def _create_overload_error(self) -> OverloadedError:
+        return OverloadedError(
+            f"{self._max_waiter_count} requests are waiting for erasures at this gateway;"
+            " an erasure with `Prefer: respond-async` is still accepted"
+        )
+
     @contextlib.contextmanager
-    def _create_waiter(self, state: ErasureState) -> Iterator[_Waiter]:
-        if self._waiter_count >= MAX_WAITING_REQUESTS:
-            raise OverloadedError(f"{MAX_WAITING_REQUESTS} requests are waiting for erasures at this gateway")
+    def _create_waiter(self, state: ErasureState, *, may_wait: bool) -> Iterator[_Waiter]:
         waiter = _Waiter(ERASURE_STATES.index(state))
-        self._waiter_count += 1
+        self._waiter_count += may_wait
         try:
             yield waiter
         finally:
-            self._waiter_count -= 1
+            self._waiter_count -= may_wait
             waiter.is_released = True
             if waiter.erasure_id:
                 self._waiters[waiter.erasure_id].remove(waiter)
@@ -103,11 +129,17 @@ class ErasureService:
             waiter.erasure_id = erasure_id
             self._waiters.setdefault(erasure_id, set()).add(waiter)
 
-    async def _wait_for_state(self, waiter: _Waiter, timeout_seconds: float | None) -> ErasureStatus:
+    async def _wait_for_state(
+        self, waiter: _Waiter, timeout_seconds: float | None, wait_for_disconnect: DisconnectWait | None
+    ) -> ErasureStatus:
         if waiter.status is None:
             raise NotFoundError("no erasure has this id")
-        if timeout_seconds != 0:
-            with contextlib.suppress(TimeoutError):
+        if timeout_seconds != 0 and not waiter.reached.is_set():
+            with contextlib.suppress(TimeoutError), contextlib.ExitStack() as cleanup:
+                if wait_for_disconnect:
+                    disconnect = asyncio.create_task(wait_for_disconnect())
+                    disconnect.add_done_callback(lambda _: waiter.reached.set())
+                    cleanup.callback(disconnect.cancel)
                 await asyncio.wait_for(waiter.reached.wait(), timeout_seconds)
         return waiter.status
 

@@ -4,6 +4,7 @@ import asyncio
 import codecs
 import io
 import logging
+import time
 import traceback
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
 from dataclasses import dataclass, field
@@ -19,7 +20,14 @@ from starlette.routing import Route
 
 from expunge.api import MAX_ERASURE_IDS, ErrorBody
 from expunge.data.json_limits import check_value_count
-from expunge.errors import ExpungeError, InvalidInputError, OverloadedError, RequestTooLargeError, UnavailableError
+from expunge.errors import (
+    ExpungeError,
+    ForeignNodeError,
+    InvalidInputError,
+    OverloadedError,
+    RequestTooLargeError,
+    UnavailableError,
+)
 from expunge.services.authorization import Authorizer, Scope
 from expunge.services.content_encoding import is_gzip_encoded, iterate_gzip_chunks
 from expunge.services.openapi import Contract, Operation
@@ -27,9 +35,12 @@ from expunge.services.request_heads import parse_content_length
 
 logger = logging.getLogger(__name__)
 
-# The longest wait for the head of a request, and for each part of its body.
+# The longest wait for the head of a request, and for each MIN_READ_BYTES of its body.
 READ_TIMEOUT_SECONDS = 30
+MIN_READ_BYTES = 32 * 1024
 MAX_BUFFERED_BYTES = 512 * 1024**2
+# Uploads of large ingests leave this much of MAX_BUFFERED_BYTES to erasures and other requests.
+HEADROOM_BYTES = 128 * 1024**2
 LARGE_BODY_BYTES = 1024**2
 # The largest body of `decode_body` is an erasure of records, each of which has two ids.
 MAX_BODY_VALUE_COUNT = 2 * MAX_ERASURE_IDS
@@ -108,12 +119,13 @@ async def read_body(
     if content_length > max_bytes:
         raise _create_size_error(max_bytes)
 
-    async def join_chunks(chunks: AsyncIterator[bytes]) -> bytes:
+    async def join_chunks(chunks: AsyncIterator[bytes], headroom_bytes: int = 0) -> bytes:
         nonlocal reserve_bytes
         # Unlike a join of the chunks, this holds the body only once.
         buffer = io.BytesIO()
         async for chunk in chunks:
-            _count_buffered_bytes(request, buffer.write(chunk))
+            byte_count = buffer.write(chunk)
+            _count_buffered_bytes(request, byte_count, headroom_bytes if buffer.tell() > LARGE_BODY_BYTES else 0)
             if buffer.tell() > max_bytes:
                 raise _create_size_error(max_bytes)
             if reserve_bytes and buffer.tell() > LARGE_BODY_BYTES:
@@ -121,22 +133,34 @@ async def read_body(
                 reserve_bytes = None
         return buffer.getvalue()
 
-    body = await join_chunks(_receive_chunks(request))
+    body = await join_chunks(_receive_chunks(request), HEADROOM_BYTES if reserve_bytes else 0)
     return await join_chunks(_decompress_chunks(body, max_bytes)) if is_compressed else body
 
 
+async def wait_for_disconnect(request: Request) -> None:
+    """Return once the client has closed the connection. Any unread body is discarded."""
+    while (await request.receive())["type"] != "http.disconnect":
+        pass
+
+
 async def _receive_chunks(request: Request) -> AsyncIterator[bytes]:
-    has_more_chunks = True
+    has_more_chunks, byte_count, waited_seconds = True, 0, 0.0
     while has_more_chunks:
+        start_time = time.monotonic()
         try:
-            async with asyncio.timeout(READ_TIMEOUT_SECONDS):
+            async with asyncio.timeout(READ_TIMEOUT_SECONDS - waited_seconds):
                 message = await request.receive()
         except TimeoutError:
             message = {}
         if message.get("type") != "http.request":
-            raise InvalidInputError("the request body is incomplete")
-        has_more_chunks = message.get("more_body", False)
-        yield message.get("body", b"")
+            raise InvalidInputError(
+                f"the request body is incomplete: fewer than {MIN_READ_BYTES} bytes arrived in {READ_TIMEOUT_SECONDS} s"
+            )
+        has_more_chunks, chunk = message.get("more_body", False), message.get("body", b"")
+        byte_count, waited_seconds = byte_count + len(chunk), waited_seconds + time.monotonic() - start_time
+        if byte_count >= MIN_READ_BYTES:
+            byte_count, waited_seconds = 0, 0.0
+        yield chunk
 
 
 async def _decompress_chunks(body: bytes, max_bytes: int) -> AsyncIterator[bytes]:
@@ -149,12 +173,12 @@ def _create_size_error(max_bytes: int) -> RequestTooLargeError:
     return RequestTooLargeError(f"the request body exceeds {max_bytes} bytes")
 
 
-def _count_buffered_bytes(request: Request, byte_count: int) -> None:
+def _count_buffered_bytes(request: Request, byte_count: int, headroom_bytes: int) -> None:
     application: GatewayApplication = request.app
     request.scope["body_size"] += byte_count
     application.buffered_bytes += byte_count
-    if application.buffered_bytes > MAX_BUFFERED_BYTES:
-        raise OverloadedError(f"the gateway holds over {MAX_BUFFERED_BYTES} bytes of request bodies")
+    if application.buffered_bytes > (max_bytes := MAX_BUFFERED_BYTES - headroom_bytes):
+        raise OverloadedError(f"the gateway holds over {max_bytes} bytes of request bodies")
 
 
 class GatewayApplication(Starlette):
@@ -207,6 +231,9 @@ class GatewayApplication(Starlette):
                     self._authorizer.check_scope(request.headers.get("authorization", "").encode(), endpoint.scope)
                 _check_query_names(request, endpoint)
                 response = await self._call_handler(endpoint, request)
+            except ForeignNodeError as error:
+                # An empty node that started without a leader is about to restart with the cluster's specification.
+                response = create_error_response(UnavailableError(str(error)))
             except ExpungeError as error:
                 response = create_error_response(error)
             except Exception as error:

@@ -1,6 +1,8 @@
-"""The gateway's HTTP/1.1 connections: uvicorn's protocol with limits on the head of a request."""
+"""The gateway's HTTP/1.1 connections: uvicorn's protocol with limits on what a client can hold."""
 
 import asyncio
+import socket
+from collections.abc import Callable
 from typing import Any
 
 import httptools
@@ -10,6 +12,8 @@ from expunge.services.gateway.http import READ_TIMEOUT_SECONDS
 from expunge.services.request_heads import encode_head_without_upgrade
 
 MAX_HEAD_BYTES = 64 * 1024
+# The kernel closes a connection whose client accepts no byte of a reply for this long.
+WRITE_TIMEOUT_SECONDS = 60
 
 
 class _UpgradeDecliningParser(httptools.HttpRequestParser):
@@ -39,8 +43,14 @@ class BoundedHttpProtocol(HttpToolsProtocol):
     _has_read_ended_request = False
     _head_timer: asyncio.TimerHandle | None = None
 
+    def __init__(self, *arguments: Any, can_keep_alive: Callable[[], bool]) -> None:
+        super().__init__(*arguments)
+        self._can_keep_alive = can_keep_alive
+
     def connection_made(self, transport: asyncio.Transport) -> None:  # type: ignore[override]
         super().connection_made(transport)
+        timeout_milliseconds = 1000 * WRITE_TIMEOUT_SECONDS
+        transport.get_extra_info("socket").setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, timeout_milliseconds)
         self.parser = _UpgradeDecliningParser(self)
         self._start_head_timer()
 
@@ -65,6 +75,8 @@ class BoundedHttpProtocol(HttpToolsProtocol):
             self._head_timer = None
         if not self.parser.should_upgrade():
             super().on_headers_complete()
+            if not self._can_keep_alive():
+                self.cycle.keep_alive = False
 
     def on_message_complete(self) -> None:
         self._has_read_ended_request = True

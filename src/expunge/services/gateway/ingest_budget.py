@@ -2,7 +2,7 @@
 
 import asyncio
 from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager
+from contextlib import AsyncExitStack, asynccontextmanager
 
 from expunge.api import MAX_ARROW_BODY_BYTES
 from expunge.errors import OverloadedError
@@ -10,6 +10,8 @@ from expunge.errors import OverloadedError
 # The bodies take at most this share of the node's memory.
 MEMORY_SHARE = 1 / 32
 MAX_WAIT_SECONDS = 5
+# A slower upload continues without its reservation, and waits for another one once its body is complete.
+UPLOAD_RESERVATION_SECONDS = 10
 
 
 class IngestBudget:
@@ -37,3 +39,35 @@ class IngestBudget:
         finally:
             self._reserved_bytes -= byte_count
             self._released.set()
+
+
+class Reservation:
+    """The part of `budget` that one request holds until `aclose`."""
+
+    def __init__(self, budget: IngestBudget) -> None:
+        self._budget = budget
+        self._exit_stack = AsyncExitStack()
+        self._expiry: asyncio.Task[None] | None = None
+
+    async def reserve_bytes(self, byte_count: int) -> None:
+        # Requests that kept an earlier reservation while they wait would block each other.
+        await self.aclose()
+        await self._exit_stack.enter_async_context(self._budget.reserve_bytes(byte_count))
+
+    async def start_upload(self, byte_count: int) -> None:
+        """Reserve `byte_count` for UPLOAD_RESERVATION_SECONDS, unless `finish_upload` follows in that time."""
+        await self.reserve_bytes(byte_count)
+        self._expiry = asyncio.create_task(self._expire_upload())
+
+    async def finish_upload(self, byte_count: int) -> None:
+        if self._expiry is not None and not self._expiry.cancel():
+            await self.reserve_bytes(byte_count)
+
+    async def _expire_upload(self) -> None:
+        await asyncio.sleep(UPLOAD_RESERVATION_SECONDS)
+        await self._exit_stack.aclose()
+
+    async def aclose(self) -> None:
+        if self._expiry is not None:
+            self._expiry.cancel()
+        await self._exit_stack.aclose()

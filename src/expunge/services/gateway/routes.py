@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import re
 import time
+from functools import partial
 from typing import Annotated
 
 from msgspec import Meta, Struct
@@ -33,9 +34,10 @@ from expunge.services.gateway.http import (
     decode_body,
     decode_query,
     read_body,
+    wait_for_disconnect,
 )
 from expunge.services.gateway.ingest import MIN_THREAD_BYTES, Ingestor
-from expunge.services.gateway.ingest_budget import IngestBudget
+from expunge.services.gateway.ingest_budget import IngestBudget, Reservation
 from expunge.services.gateway.privacy_routes import PrivacyRoutes
 from expunge.services.gateway.quorum_routes import QuorumRoutes
 from expunge.services.gateway.shards import ShardService
@@ -137,7 +139,7 @@ class CoreRoutes:
             *EnsembleRoutes(self._context).list_endpoints(),
             *QuorumRoutes(self._context).list_endpoints(),
             *PrivacyRoutes(self._context, self.shards).list_endpoints(),
-            # A stalled download keeps its pin, so backups do not share their pins with exports and previews.
+            # A slow download keeps its pin, so backups do not share their pins with exports and previews.
             *BackupRoutes(self._context, ShardService(self._context)).list_endpoints(),
         ]
 
@@ -154,7 +156,8 @@ class CoreRoutes:
         if _PREFERRED_ASYNC.search(preferences):
             match = _PREFERRED_WAIT.search(preferences)
             timeout_seconds = int(match[1]) if match else 0
-        info = create_erasure_info(await self.erasures.erase_targets(targets, timeout_seconds))
+        status = await self.erasures.erase_targets(targets, timeout_seconds, partial(wait_for_disconnect, request))
+        info = create_erasure_info(status)
         response = create_json_response(info, 202 if info.state == "queued" else 200)
         response.headers["Location"] = f"/v1/erasures/{info.id}"
         return response
@@ -162,21 +165,19 @@ class CoreRoutes:
     async def get_erasure(self, request: Request) -> Response:
         """Return an erasure, after waiting up to `timeout_seconds` for the state `wait`."""
         query = decode_query(request, ErasureQuery)
-        status = await self.erasures.get_status(request.path_params["id"], query.wait, query.timeout_seconds)
+        status = await self.erasures.get_status(
+            request.path_params["id"], query.wait, query.timeout_seconds, partial(wait_for_disconnect, request)
+        )
         return create_json_response(create_erasure_info(status))
 
     async def ingest_records(self, request: Request) -> Response:
         """Store records durably, from JSON or from an Arrow IPC stream."""
         is_arrow = request.headers.get("content-type", "").lower().startswith(api.ARROW_CONTENT_TYPE)
-        async with contextlib.AsyncExitStack() as reservations:
-
-            async def reserve_bytes(byte_count: int) -> None:
-                # Requests that kept an earlier reservation while they wait would block each other.
-                await reservations.aclose()
-                await reservations.enter_async_context(self._ingest_budget.reserve_bytes(byte_count))
-
+        async with contextlib.aclosing(Reservation(self._ingest_budget)) as reservation:
             max_bytes = api.MAX_ARROW_BODY_BYTES if is_arrow else api.MAX_JSON_BODY_BYTES
-            body, ingestor = await read_body(request, max_bytes, reserve_bytes), self.ingestor
+            body = await read_body(request, max_bytes, reservation.start_upload)
+            await reservation.finish_upload(len(body))
+            ingestor, reserve_bytes = self.ingestor, reservation.reserve_bytes
             result = await (ingestor.ingest_arrow(body, reserve_bytes) if is_arrow else ingestor.ingest_json(body))
         return create_json_response(result)
 

@@ -10,6 +10,7 @@ import uvicorn
 
 from expunge.config import ProcessSettings
 from expunge.services.authorization import Authorizer
+from expunge.services.gateway.connection_limits import get_connection_limits
 from expunge.services.gateway.context import GatewayContext
 from expunge.services.gateway.erasure_requests import ErasureTargets, create_requests
 from expunge.services.gateway.http import GatewayApplication
@@ -32,9 +33,17 @@ class _Server(uvicorn.Server):
     async def startup(self, sockets: list[socket.socket] | None = None) -> None:
         """Replace uvicorn's listening socket with one that accepts connections in batches."""
         await super().startup(sockets=[])
-        config = self.config
+        config, connections, limits = self.config, self.server_state.connections, get_connection_limits()
+
+        def can_keep_alive() -> bool:
+            return len(connections) <= limits.max_keep_alive_count
+
         self._listener = Listener(
-            lambda: BoundedHttpProtocol(config, self.server_state, {}), config.host, config.port, config.ssl
+            lambda: BoundedHttpProtocol(config, self.server_state, {}, can_keep_alive=can_keep_alive),
+            config.host,
+            config.port,
+            config.ssl,
+            count_free_slots=lambda: limits.max_connection_count - len(connections),
         )
 
     async def shutdown(self, sockets: list[socket.socket] | None = None) -> None:
