@@ -27,11 +27,9 @@ The first attempt still took `Year` for a user name in another column, which the
 
 ## Cost
 
-`Urgent,28` above five-digit ids is skipped, as [`Urgent: 28`](bug-lists-labeled-number-is-misread.md) is. So is `Ann` above ids such as `GusBerg`, if
-Ann has no records. [One row with swapped words](bug-lists-swapped-words-are-misread.md) is not noticed. [Some ordinary
-lists](bug-lists-ambiguous-ordinary-list-is-refused.md) are still refused.
+[An unusual id above the header](bug-lists-unusual-id-above-header.md) can pass as a title.
+[Some ordinary lists](bug-lists-ambiguous-ordinary-list-is-refused.md) are still refused.
 
 ## Tests
 
-- tests/cli/test_erasure_lists.py::test_ordinary_list_with_varied_id_forms_needs_no_flag
-- tests/cli/test_erasure_lists.py::test_note_that_names_a_user_needs_no_flag
+tests/cli/test_erasure_lists.py::test_ordinary_list_with_varied_id_forms_needs_no_flag

@@ -226,15 +226,11 @@ def test_stored_id_with_punctuation_above_the_header_is_refused(erase_list, rand
         erase_list(text, [skipped_id])
 
 
-def test_note_that_names_a_user_needs_no_flag(erase_list):
-    text = "user_id,note\ndoraroy,\neva77,urgent\nfinnito,\n"
-    assert erase_list(text, ["doraroy", "finnito", "urgent"]) == {"doraroy", "eva77", "finnito"}
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-lists-ambiguous-ordinary-list-is-refused.md")
 @pytest.mark.parametrize(
     ("text", "stored_ids", "expected_ids"),
     [
+        ("user_id,note\ndora,\neva77,urgent\nfinn,\n", ["dora", "finn", "urgent"], {"dora", "eva77", "finn"}),
         ("2026 erasure requests\nuser_id\n2811\n", ["2026", "2811"], {"2811"}),
         ("user_id,agent\nann,kim\nGus,Ivo\ncem,lea\n", ["ann", "cem", "kim", "lea"], {"ann", "Gus", "cem"}),
     ],
@@ -264,6 +260,7 @@ NO_HEADER = POSITION | {"no_header": True}
         (f"name,user_id\n{NAMED_REQUESTS}Open requests,2\n", [], {}, "line 6 looks like a total"),
         ("name,user_id\nAnn,311\nBob,207\nCem,105\nSamtals,623\n", [], {}, "line 5 looks like a total"),
         (f"name,user_id\n{NAMED_REQUESTS}Samtals,4\nVecka,12\n", [], {}, "line 6 looks like a total"),
+        ("user_id,note\nann,\nart17,bob\ncem,\n", ["ann", "bob", "cem"], {}, "line 3 may start a table"),
         ("28.0\nuser_id\n311\n", [], {}, "line 1 is above the header"),
         ("user_id\n+44 7700 900123 +1 202 555 0143\n", [], {}, "line 2 has several fields"),
         ("name,user_id\nAnn,u31\nBob,u7\nAll requests,500\n", [], {}, "line 4 looks like a total"),
@@ -396,7 +393,14 @@ def test_labeled_number_is_read_correctly_or_refused(erase_list, text):
         assert erase_list(text, ["28", "311", "500"]) == {"28", "311"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-lists-swapped-words-are-misread.md")
-def test_one_row_with_swapped_words_is_read_correctly_or_refused(erase_list):
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-lists-unusual-id-above-header.md")
+@pytest.mark.parametrize(
+    ("text", "expected_ids"),
+    [
+        ("Urgent,28,\nnote,ticket,user_id\n,T1,48211907\n", {"28", "48211907"}),
+        ("Ann,\nuser_id,note\nGusBerg,\n", {"Ann", "GusBerg"}),
+    ],
+)
+def test_unusual_id_above_the_header_is_read_correctly_or_refused(erase_list, text, expected_ids):
     with contextlib.suppress(InvalidInputError):
-        assert erase_list("user_id,note\nann,\nart17,bob\ncem,\n", ["ann", "bob", "cem"]) == {"ann", "bob", "cem"}
+        assert erase_list(text, ["28"]) == expected_ids

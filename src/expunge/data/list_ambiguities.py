@@ -143,8 +143,9 @@ def _compare_columns(
             continue
         form, column_form = compute_coarse_form(cell), compute_coarse_form(cells[index - 1])
         is_user_name = has_user_names and " " not in user_id and user_id[0].isalpha() and user_id not in earlier_cells
-        if form in previous_forms and form != column_form and not (is_user_name and keeps_order):
-            yield index, None if id_forms[index] == column_form else [cell], []
+        if form in previous_forms and form != column_form:
+            has_swapped_forms = id_forms[index] == column_form and not (is_user_name and keeps_order)
+            yield index, None if has_swapped_forms else [cell], []
         if not may_be_header or (has_user_names and keeps_order):
             continue
         has_new_form = bool(previous_forms) or form != column_form
