@@ -161,7 +161,7 @@ iteration, individual erasure and ingest job.
 - [A slow build that holds the GIL delays the promoted ensemble](bug-jobs-gil-blocks-other-ensembles.md)
 - [`erase --file` refuses an ordinary list that has the form of a faulty one](bug-lists-ambiguous-ordinary-list-is-refused.md)
 - [`erase --file` can misread a number with an unknown label](bug-lists-labeled-number-is-misread.md)
-- [`erase --file` does not notice one row whose user name and note are swapped](bug-lists-swapped-words-are-misread.md)
+- [`erase --file` can take an unusual id above the header for a title](bug-lists-unusual-id-above-header.md)
 - [An old record that was corrected before retention was enabled never expires](bug-retention-earlier-undated-correction.md)
 - [Predictions stop if grantors restart while no leader can commit](bug-serving-restarted-grantors.md)
 - [Without a leader, a restarted predictor may not start serving](bug-serving-start-without-leader.md)
@@ -232,6 +232,7 @@ iteration, individual erasure and ingest job.
 - [A date of only digits is read as 1978 or 1799, and retention removes its record](bug-ingest-misreads-numeric-dates.md)
 - [Ingest refuses values that data frames and common tools write](bug-ingest-refuses-ordinary-values.md)
 - [Rounded ids are stored, so an erasure of the real id misses them](bug-ingest-stores-rounded-ids.md)
+- [Fractions are rounded, and extreme values raise internal errors](bug-inputs-unconvertible-values.md)
 - [Erasures during a slow wave empty the vote at its deadline](bug-jobs-early-fences-empty-vote.md)
 - [A requested audit never runs under steady erasures](bug-jobs-erasures-starve-audit.md)
 - [A failing node with many slots gets every retry](bug-jobs-failing-node-gets-every-retry.md)

@@ -177,3 +177,8 @@ def test_only_an_asynchronous_caller_gets_a_queued_erasure(call):
     acknowledged = call("POST", "/v1/erasures", body)
     assert (acknowledged.status, acknowledged.body["id"]) == (200, queued.body["id"])
     assert acknowledged.body["first_clean_version"] is not None
+
+
+@pytest.mark.parametrize("path", ["/v1/versions/{}", "/v1/shards/{}/records"])
+def test_path_integer_of_5000_digits_is_not_found(call, path):
+    assert call("GET", path.format("1" * 5000)).status == 404

@@ -13,6 +13,7 @@ from typing import Any, TypeVar
 import msgspec
 from starlette import types
 from starlette.applications import Starlette
+from starlette.convertors import IntegerConvertor, register_url_convertor
 from starlette.exceptions import HTTPException
 from starlette.requests import Request
 from starlette.responses import Response
@@ -46,6 +47,15 @@ LARGE_BODY_BYTES = 1024**2
 MAX_BODY_VALUE_COUNT = 2 * MAX_ERASURE_IDS
 
 Body = TypeVar("Body")
+
+
+class _BoundedIntegerConvertor(IntegerConvertor):
+    """`int` raises ValueError above 4,300 digits, which would make the router answer with 500."""
+
+    regex = "[0-9]{1,100}"
+
+
+register_url_convertor("int", _BoundedIntegerConvertor())
 
 
 @dataclass(frozen=True)
