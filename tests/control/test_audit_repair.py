@@ -39,19 +39,19 @@ def test_failed_shard_leaves_the_vote_retrains_from_nothing_and_is_audited_again
     assert [job.snapshot.ignores_checkpoints for job in driver.list_jobs()] == [False]
 
 
-@pytest.mark.parametrize(("shard_count", "min_voting_share", "expected_count"), [(8, 0.75, 6), (8, 0, 1), (1, 0, 1)])
-def test_model_that_fails_every_audit_keeps_the_floor_and_settles(shard_count, min_voting_share, expected_count):
+@pytest.mark.parametrize(("shard_count", "min_voting_share"), [(8, 0.75), (8, 0), (1, 0)])
+def test_model_that_fails_every_audit_keeps_one_voter_and_settles(shard_count, min_voting_share):
     driver = ControlDriver(shard_count, trainer_count=8, min_voting_share=min_voting_share)
     driver.run_iteration(*map(protocol.RequestAudit, range(shard_count)))
     voter_counts = []
     for _ in range(20):
         finish_jobs(driver, is_audit_match=False)
         voter_counts.append(driver.machine.versions.voter_count)
-    assert (min(voter_counts), voter_counts[-1], driver.list_jobs()) == (expected_count, shard_count, [])
+    assert (min(voter_counts), voter_counts[-1], driver.list_jobs()) == (1, shard_count, [])
     assert all(shard.record.has_failed_audit and shard.record.training_count == 3 for shard in driver.machine.shards)
 
 
-def test_failed_shard_keeps_voting_if_a_deadline_fence_of_the_same_commit_reaches_the_floor():
+def test_failed_shard_is_dropped_although_a_deadline_fence_of_the_same_commit_reaches_the_floor():
     driver = ControlDriver(trainer_count=8)
     driver.erase(0, 1, 2)
     driver.run_iteration(protocol.RequestAudit(7))
@@ -59,4 +59,19 @@ def test_failed_shard_keeps_voting_if_a_deadline_fence_of_the_same_commit_reache
     driver.now += 850
     job, outcome = driver.machine.shards[7].attempt.job, protocol.AuditOutcome(b"served", b"computed", 100, 0)
     driver.run_iteration(protocol.FinishAudit(job.attempt_id, job.snapshot.ledger_head, outcome))
-    assert driver.list_dropped_shards() == [0, 1, 2]
+    assert driver.list_dropped_shards() == [0, 1, 2, 7]
+
+
+@pytest.mark.parametrize("replaces_leader", [False, True])
+def test_failed_last_voter_is_dropped_once_another_shard_votes(replaces_leader):
+    driver = ControlDriver(2, trainer_count=2)
+    driver.run_iteration(*map(protocol.RequestAudit, range(2)))
+    driver.advance_time(TICK_SECONDS)
+    finish_jobs(driver, is_audit_match=False)
+    if replaces_leader:
+        driver.replace_leader()
+        driver.advance_time(TICK_SECONDS)
+    (dropped_index,) = driver.list_dropped_shards()
+    driver.run_iteration(driver.create_result(driver.machine.shards[dropped_index].attempt.job))
+    driver.advance_time(TICK_SECONDS)
+    assert driver.list_dropped_shards() == [1 - dropped_index]

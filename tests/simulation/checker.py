@@ -303,7 +303,10 @@ class Checker:
         self._check_version_is_clean(self.version, self._acknowledged_users)
 
     def _check_vote_floor(self, old_shards):
-        """A fence that the deadline did not force must leave `min_voting_share` of the non-empty shards voting."""
+        """A fence that the deadline did not force must leave `min_voting_share` of the non-empty shards voting.
+
+        A failed audit must drop its shard even below that share, but must not empty the vote.
+        """
         config = self._cluster.config.erasure
         fence_age_seconds = config.deadline_seconds * (1 - DEADLINE_MARGIN_SHARE) / max(CLOCK_RATES)
         due_at = UNIX_START_SECONDS + self._world.time - fence_age_seconds + 3 * MAX_UNIX_OFFSET_SECONDS
@@ -313,8 +316,13 @@ class Checker:
             {index: shard for index, shard in items.items() if index in promoted.shard_indexes}
             for items in (self.shards, old_shards)
         )
+        voter_count = sum(shard.model is not None for shard in shards.values())
         for index, shard in shards.items():
             old_shard = old_shards.get(index)
+            has_failed_audit = shard.has_failed_audit and shard.needs_full_retrain
+            is_new_failure = has_failed_audit and old_shard and old_shard.last_audit_at != shard.last_audit_at
+            if is_new_failure and shard.model and not self._unenforced_ids and voter_count > 1:
+                raise ViolationError("floor", f"shard {index} votes after a failed audit, with {voter_count=}")
             if shard.model or not shard.record_count or not (old_shard and old_shard.model):
                 continue
             is_due = any(
@@ -324,11 +332,11 @@ class Checker:
                 for erasure in entry.erasures
             )
             self.counters["deadline fence" if is_due else "early fence"] += 1
-            voter_count = sum(shard.model is not None for shard in shards.values())
             nonempty_count = sum(
                 bool(shard.record_count and self.shards[index].record_count) for index, shard in old_shards.items()
             )
-            if not is_due and voter_count < max(1, config.min_voting_share * nonempty_count):
+            min_count = 1 if has_failed_audit else max(1, config.min_voting_share * nonempty_count)
+            if not is_due and voter_count < min_count:
                 raise ViolationError("floor", f"fencing shard {index} left {voter_count=} of {nonempty_count=}")
 
     def _covers_shard(self, erasure, shard_index):
