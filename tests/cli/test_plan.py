@@ -43,9 +43,10 @@ def test_recommended_layout_keeps_the_promise_and_its_wave_is_drawn(capsys, tmp_
     assert {"Voting shards", "Queued requests", "Acknowledged", "deadline"} <= set(texts)
 
 
-def test_id_block_gets_more_shards_because_their_sizes_are_uneven(capsys):
+def test_id_block_gets_more_shards_because_their_sizes_are_uneven(capsys, tmp_path):
+    (path := tmp_path / "expunge.toml").write_text('[model]\nname = "logistic"\n')
     options = "--records 3000000 --users 2000000 --wave-size 1000 --training-hours 4.5 --shape new --sequential-ids"
-    plan = run_plan(capsys, f"{options} --erasures-per-day 0 --records-per-second 0")
+    plan = run_plan(capsys, f"{options} --erasures-per-day 0 --records-per-second 0 --config {path}")
     layout = plan["layout"]
     assert layout["placement"] == "id_block"
     assert layout["shard_count"] > 64
@@ -125,3 +126,12 @@ def test_fast_checkpoints_need_memory_and_slow_ones_need_bandwidth(
         "memory_bytes": expected_buffer_bytes + 3 * 150e6 + 2 * 800 * 2**20,
     }
     assert resources == pytest.approx(expected, rel=0.01)
+
+
+def test_id_block_is_not_planned_for_a_model_that_refuses_it(capsys, tmp_path):
+    (path := tmp_path / "expunge.toml").write_text('[model]\nname = "subword"\n')
+    options = f"{SMALL_WORKLOAD} --training-hours 4 --shape new --config {path}"
+    plan = run_plan(capsys, f"{options} --sequential-ids")
+    assert plan["layout"]["placement"] == "hash"
+    assert any('only with model "logistic"' in warning for warning in plan["warnings"])
+    assert 'only with model "logistic"' in run_plan(capsys, f"{options} --placement id_block", 1)["error"]

@@ -11,6 +11,7 @@ from cyclopts import App, CycloptsError, Parameter, UnknownCommandError
 
 from expunge.cli.output import print_error
 from expunge.cluster.kernel_cache import select_kernel_cache
+from expunge.cluster.processes import THREAD_COUNT_VARIABLES
 from expunge.errors import ExpungeError, InvalidInputError
 
 # Command name, module in `expunge.cli.commands`, summary. A module is imported only when its command runs.
@@ -104,6 +105,8 @@ def run_command(arguments: Sequence[str]) -> int:
 
 def main() -> None:
     select_kernel_cache()
+    # A command must train the same weights as a trainer. The numerical libraries read these when they are imported.
+    os.environ.update(dict.fromkeys(THREAD_COUNT_VARIABLES, "1"))
     exit_status = run_command(sys.argv[1:])
     # The garbage collections of the interpreter's shutdown take over half a second once Numba is loaded.
     gc.freeze()

@@ -33,7 +33,7 @@ def load_model(specification: TrainingSpecification) -> Model:
     class_paths, version = BUILT_IN_MODELS.get(name, (name,)), specification.model.version
     if version > len(class_paths):
         raise InvalidInputError(f"model.version is {version}, but model {name!r} accepts at most {len(class_paths)}")
-    _check_aggregation(specification)
+    check_aggregation(specification)
     try:
         model_class = pkgutil.resolve_name(class_paths[version - 1])
     except (ImportError, AttributeError, ValueError) as error:
@@ -82,7 +82,7 @@ def _describe_cpu() -> str:
     return description
 
 
-def _check_aggregation(specification: TrainingSpecification) -> None:
+def check_aggregation(specification: TrainingSpecification) -> None:
     aggregation = specification.ensemble.get_aggregation()
     if specification.ensemble.placement == "id_block" and aggregation != "confidence_weighted":
         raise InvalidInputError(

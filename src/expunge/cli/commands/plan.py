@@ -5,10 +5,12 @@ from pathlib import Path
 from typing import Any, TypeVar
 
 import msgspec
+from msgspec.structs import replace
 
 from expunge.cli.output import create_progress, print_result
 from expunge.cli.plan_report import SHAPE_DESCRIPTIONS, Plan, format_plan
 from expunge.cluster.founding import load_founding_config
+from expunge.config import Config
 from expunge.control.planning import prediction, recommendation
 from expunge.control.planning.chart import draw_wave
 from expunge.control.planning.workload import (
@@ -125,6 +127,12 @@ def run_plan(
     for name, value in {"slice-days": slice_days, "record-bytes": record_bytes, "state-bytes": state_bytes}.items():
         if value is not None and not 1 <= value <= 2**50:
             raise InvalidInputError(f"--{name} must be from 1 to 2^50: {value}")
+    placement_warnings = []
+    if id_block_error := find_id_block_error(settings):
+        if placement == "id_block":
+            raise id_block_error
+        if sequential_ids:
+            sequential_ids, placement_warnings = False, [f"--sequential-ids has no effect: {id_block_error}."]
     if training_hours is None:
         training_hours = max(1, records) * measure_record_seconds(settings.get_specification()) / 3600
     workload = validate_values(
@@ -184,7 +192,7 @@ def run_plan(
         ),
         waves,
         ordinary_day,
-        prediction.list_warnings(population, waves),
+        [*placement_warnings, *prediction.list_warnings(population, waves)],
         prediction.list_problems(population, waves, ordinary_day),
         plan_serving(settings.get_specification(), layout.shard_count, predictions_per_second),
         plan_resources(workload, layout, record_bytes, model_bytes),
@@ -197,6 +205,20 @@ def run_plan(
         chart.write_text(draw_wave(timelines[shape], title, population.count_nonempty_shards(), settings.erasure))
     print_result(plan, format_plan(plan), json)
     return 1 if plan.problems else 0
+
+
+def find_id_block_error(config: Config) -> InvalidInputError | None:
+    """Return the error with which a cluster would refuse `config` if its placement were `id_block`."""
+    from expunge.models.registry import check_aggregation
+
+    try:
+        # The default aggregation comes first, so that the error names the model if no aggregation would do.
+        for aggregation in (None, config.ensemble.aggregation):
+            ensemble = replace(config.ensemble, placement="id_block", aggregation=aggregation)
+            check_aggregation(replace(config, ensemble=ensemble).get_specification())
+    except InvalidInputError as error:
+        return error
+    return None
 
 
 def validate_values(values_type: type[Values], **values: Any) -> Values:

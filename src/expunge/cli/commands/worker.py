@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import ipaddress
-import os
 import socket
 import tempfile
 from pathlib import Path
@@ -16,7 +15,6 @@ from expunge.cli.output import print_result
 from expunge.client.endpoints import parse_urls
 from expunge.client.gateways import Gateways
 from expunge.client.session import HttpRequest, HttpSession, decode_reply
-from expunge.cluster.processes import THREAD_COUNT_VARIABLES
 from expunge.cluster.resource_limits import count_usable_cpus
 from expunge.cluster.validation import check_plaintext_hosts
 from expunge.errors import InvalidInputError
@@ -74,8 +72,6 @@ def run_worker(
     enrollment = asyncio.run(_fetch_enrollment(address, request, connection.timeout_seconds))
     if request.predictor_host and not enrollment.predictor_certificate:
         check_plaintext_hosts(enrollment.config.cluster, [request.predictor_host])
-    # The numerical libraries read these variables when they are imported.
-    os.environ.update(dict.fromkeys(THREAD_COUNT_VARIABLES, "1"))
     from expunge.cluster.worker_supervisor import WorkerSupervisor, create_worker_settings
 
     with tempfile.TemporaryDirectory(prefix="expunge-worker-") as directory:
