@@ -188,7 +188,7 @@ class EnsembleStatus(Struct, frozen=True):
     id: int
     # A `loading` ensemble is built, and some predictor has yet to load it.
     state: Literal["building", "loading", "ready", "promoted"]
-    # From 0 to 1. Copying the records is the first half, and training the shards the second.
+    # From 0 to 1: the estimated share of the build's time that has passed.
     build_progress: float
     voting_shards: int
     total_shards: int
@@ -316,6 +316,8 @@ class ActivitySample(Struct, frozen=True):
     queued_erasures: int
     oldest_queued_seconds: float
     predictions_per_second: float
+    # The voters that `min_voting_share` required of the ensemble that was promoted at that time.
+    vote_floor: int
 
 
 class ActivityHistory(Struct, frozen=True):

@@ -633,6 +633,7 @@ class ClusterActivity(Message, frozen=True):
     """At most a second old. The last three fields count from the start of the leader's term."""
 
     voter_count: int
+    vote_floor: int
     queued_count: int
     oldest_queued_seconds: float
     # None in the first second of a term, before the predictors have reported to this leader.

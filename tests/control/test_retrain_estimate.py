@@ -3,8 +3,11 @@
 import pytest
 
 from expunge.api import WaveProgress
+from expunge.catalog import get_ensemble_id
+from expunge.config import EnsembleConfig, ModelConfig, TrainingSpecification
 from expunge.control.retrain_estimate import RecoveryWork, estimate_recovery_seconds
 from expunge.control.status import create_status
+from tests.control.test_ensembles import SHARD_COUNT, create_copy_result, create_ensemble, finish_jobs
 from tests.support.control import ControlDriver
 
 # 10 ids in each of 8 shards.
@@ -65,3 +68,57 @@ def test_dropped_shards_have_a_reason_and_a_queue_position():
         ("erasure", None, 2),
         (None, None, None),
     ]
+
+
+def run_timed_jobs(driver, copy_seconds, train_seconds):
+    """Advance by 1 s, and finish the jobs whose time has passed. `train_seconds` is by ensemble id."""
+    driver.advance_time(1)
+    for job in driver.list_jobs():
+        elapsed_seconds = driver.now - driver.machine.trainers.get_attempt(job.attempt_id)[1].start_time
+        driver.training_seconds = train_seconds[get_ensemble_id(job.snapshot.shard_index)]
+        if elapsed_seconds >= {"copy": copy_seconds, "train": driver.training_seconds}.get(job.kind, 0):
+            driver.run_iteration(create_copy_result(job) if job.kind == "copy" else driver.create_result(job))
+
+
+def test_estimate_includes_the_retraining_of_a_slower_ensemble():
+    driver = ControlDriver(training_seconds=10)
+    create_ensemble(driver)
+    driver.training_seconds = 100
+    for _ in range(100):
+        finish_jobs(driver)
+    erasure_id, estimates = driver.erase(*WAVE_SHARD_INDEXES), {}
+    while (status := get_status(driver)).wave:
+        estimates[driver.now] = status.estimated_recovery_seconds
+        run_timed_jobs(driver, 0, [10, 100])
+    assert driver.get_state(erasure_id) == "retrained"
+    duration = driver.now - min(estimates)
+    for now, seconds in estimates.items():
+        assert seconds == pytest.approx(driver.now - now, abs=0.15 * duration)
+
+
+def test_wave_does_not_count_the_shards_of_a_build_as_retrained():
+    driver = ControlDriver()
+    create_ensemble(driver)
+    driver.erase(*WAVE_SHARD_INDEXES)
+    assert get_status(driver).wave.retrained_id_count == 0
+
+
+@pytest.mark.parametrize(
+    ("model_name", "copy_seconds", "train_seconds"), [("network", 1, 40), ("logistic", 1, 200), ("logistic", 10, 20)]
+)
+def test_build_progress_is_proportional_to_its_time(model_name, copy_seconds, train_seconds):
+    """With the promoted ensemble's model, a job's cost is known before the first one has finished."""
+    is_same_model = model_name == "logistic"
+    promoted_seconds = max(1, train_seconds / 2 - copy_seconds) if is_same_model else 1
+    driver = ControlDriver(
+        trainer_count=2 if is_same_model else 1, training_seconds=promoted_seconds, record_count=copy_seconds * 100_000
+    )
+    specification = TrainingSpecification(EnsembleConfig(shard_count=SHARD_COUNT, seed=1), ModelConfig(model_name))
+    create_ensemble(driver, specification=specification)
+    driver.record_count = driver.record_count * 8 // SHARD_COUNT
+    start_time, shares = driver.now, {}
+    while (status := get_status(driver).ensembles[1]).state == "building":
+        shares[driver.now] = status.build_progress
+        run_timed_jobs(driver, copy_seconds, [promoted_seconds, train_seconds])
+    for now, share in shares.items():
+        assert share == pytest.approx((now - start_time) / (driver.now - start_time), abs=0.27)

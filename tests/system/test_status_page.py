@@ -83,7 +83,7 @@ def test_page_follows_a_wave_a_timed_out_node_and_a_lost_leader(start_cluster, p
         expect(page.locator("#shard-details")).to_contain_text(f"Shard {get_shard_index('u0')}: dropped")
         expect(page.locator("#shard-details")).to_contain_text("dropped for an erasure")
         expect(page.locator("#shard-details")).to_contain_text("number 1 in the queue")
-        expect(page.locator("#wave")).to_contain_text("0 of 99 users acknowledged")
+        expect(page.locator("#wave")).to_contain_text("0 of 99 ids acknowledged")
         expect(page.locator("#wave")).to_contain_text("no trainer is up")
         expect(page.locator("#state")).to_have_text("Degraded")
         for chart in ("voter-chart", "queue-chart", "age-chart"):
@@ -136,3 +136,43 @@ def test_grid_fits_the_window_and_keeps_a_shard_selected(start_cluster, page, sh
     cells.nth(5).click()
     cells.first.hover()
     expect(page.locator("#shard-details")).to_contain_text("Shard 5:")
+
+
+@pytest.fixture
+def cluster(start_cluster, page):
+    """A settled cluster, whose page is open."""
+    cluster = start_cluster(create_config(), node_count=1)
+    description = cluster.read_description()
+    with cluster.create_client() as client:
+        client.ingest(create_records())
+    page.goto(description.gateway_urls[0])
+    sign_in(page, description.monitor_token)
+    expect(page.locator("#state")).to_have_text("Settled")
+    return cluster
+
+
+def test_page_shows_a_frozen_gateway_while_the_user_switches_tabs(cluster, page):
+    page.evaluate("() => { setInterval(() => document.dispatchEvent(new Event('visibilitychange')), 1000); }")
+    cluster.signal_processes(signal.SIGSTOP, "node-0", "gateway")
+    try:
+        expect(page.locator("#state")).to_have_text("No gateway")
+    finally:
+        cluster.signal_processes(signal.SIGCONT)
+    expect(page.locator("#state")).to_have_text("Settled")
+
+
+def test_page_keeps_the_floor_before_a_promotion_and_fits_a_phone(cluster, page):
+    name = "candidate_with_16_shards_and_another_seed"
+    page.set_viewport_size({"width": 360, "height": 720})
+    expect(page.locator("#voter-chart")).to_contain_text("floor 3")
+    with cluster.create_client() as client:
+        client.create_ensemble(name, {"ensemble": {"shard_count": 16}})
+        client.wait_until_built(name)
+        client.promote_ensemble(name)
+    expect(page.locator("#voters")).to_have_text("16 of 16")
+    expect(page.locator("#voter-chart")).to_contain_text("floor 12")
+    # The axis reaches 16, over 90 pixels.
+    assert page.evaluate("document.querySelector('#voter-chart .limit').getBBox().height") >= 90 * (12 - 3) // 16
+    for table in page.locator("table").all():
+        assert table.evaluate("table => table.parentElement.scrollWidth <= table.parentElement.clientWidth")
+    assert page.evaluate("document.documentElement.scrollWidth") == 360

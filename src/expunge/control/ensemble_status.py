@@ -4,14 +4,13 @@ from collections.abc import Iterator
 
 from expunge.api import EnsembleStatus, Problem
 from expunge.catalog import EnsembleDefinition
+from expunge.control.build_progress import estimate_build_progress
 from expunge.control.health import create_problem, format_index_ranges
 from expunge.control.machine import ControlMachine
 
 
 def create_ensemble_status(machine: ControlMachine, ensemble: EnsembleDefinition) -> EnsembleStatus:
     shards = machine.shards.by_ensemble[ensemble.id]
-    copied_share = max(0, 1 - machine.shards.pending_copy_counts[ensemble.id] / len(machine.shards.promoted))
-    trained_share = machine.ensembles.count_built_shards(ensemble) / len(shards)
     is_loading = bool(machine.ensembles.list_loading_nodes(ensemble))
     model_error = _find_model_error(machine, ensemble)
     return EnsembleStatus(
@@ -26,7 +25,7 @@ def create_ensemble_status(machine: ControlMachine, ensemble: EnsembleDefinition
             if is_loading
             else "ready"
         ),
-        build_progress=1 if ensemble.is_ready else (copied_share + trained_share) / 2,
+        build_progress=1 if ensemble.is_ready else estimate_build_progress(machine, ensemble),
         voting_shards=sum(shard.is_voting for shard in shards) if ensemble.is_ready else 0,
         total_shards=len(shards),
         record_count=sum(shard.record.record_count for shard in shards),

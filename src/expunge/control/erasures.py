@@ -140,7 +140,9 @@ class ErasureTracker:
         erasure_routes: Mapping[str, Routes],
         now: float,
         unix_time: float,
+        has_unread_data: bool,
     ) -> None:
+        """With `has_unread_data`, a store keeps records that no job reads, and so none counts."""
         records = [create_erasure_record(erasure, entry.sequence) for erasure in entry.erasures]
         id_counts = [record.status.id_count for record in records]
         self._recent_id_count = self.count_recent_ids(now)
@@ -154,7 +156,7 @@ class ErasureTracker:
                 deadline_seconds=self._deadline_seconds,
                 requested_at=requested_times.get(record.status.id),
                 ensembles=self._ensembles,
-                has_partial_counts=has_partial_counts,
+                has_partial_counts=has_partial_counts or has_unread_data,
             )
             routes = erasure_routes.get(record.status.id, {})
             record.sealed_routes = self._cipher.seal_routes(routes, record.status.id)
@@ -187,6 +189,7 @@ class ErasureTracker:
                 shard.last_individual_sequence = status.sequence
             else:
                 shard.last_wave_sequence = status.sequence
+                erasure.built_shard_count += shard.ready_sequence < status.sequence
             if shard.record.required_sequence < status.sequence:
                 shard.unenforced.append(erasure)
                 erasure.unenforced_count += 1
@@ -270,13 +273,12 @@ class ErasureTracker:
                 continue
             erasure.untrained_count -= 1
             if not erasure.is_individual:
-                is_wave_job = shard.is_promoted
+                is_wave_job = True
                 self.wave.count_retrained_shards(erasure, 1)
             if not erasure.untrained_count:
                 self._await_activation(erasure)
         if is_wave_job and shard.attempt is not None and shard.attempt.result is not None:
-            self.wave.job_seconds += shard.attempt.finish_time - shard.attempt.start_time
-            self.wave.full_training_seconds += shard.full_training_seconds
+            self.wave.count_job(shard, shard.attempt)
         for erasure in _pop_erasures(shard.unclean, shard.record.clean_sequence):
             erasure.unclean_count -= 1
             self._advance_erasure(erasure, unix_time)

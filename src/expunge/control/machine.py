@@ -154,7 +154,10 @@ class ControlMachine:
         self.archive.recent_entries.append(entry)
         self._save_header()
         self.ingest.admit_entry(entry)
-        self.erasures.admit_entry(entry, requested_times or {}, erasure_routes or {}, self.now, self.unix_time)
+        has_unread_data = any(item.report.has_unread_data for item in self.membership.members.values() if item.report)
+        self.erasures.admit_entry(
+            entry, requested_times or {}, erasure_routes or {}, self.now, self.unix_time, has_unread_data
+        )
 
     def handle_watermark(self, commit_number: int) -> None:
         self.commit_watermark = max(self.commit_watermark, commit_number)

@@ -118,6 +118,8 @@ class Erasure(Struct, eq=False):
     unenforced_count: int = 0
     untrained_count: int = 0
     unclean_count: int = 0
+    # For the progress of a wave: the number of its shards in the ensembles that were built at its admission.
+    built_shard_count: int = 0
     # Its last model is committed, and no predictor has applied that version yet.
     awaits_activation: bool = False
     results: list[ShardResult] = msgspec.field(default_factory=list)

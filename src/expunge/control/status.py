@@ -24,6 +24,7 @@ from expunge.control.membership import MemberRecord
 from expunge.control.recovery_report import describe_findings
 from expunge.control.replicas import REPLICA_COUNT
 from expunge.control.retrain_estimate import (
+    RecoveryWork,
     compute_desired_slot_count,
     estimate_recovery_seconds,
     estimate_recovery_work,
@@ -58,7 +59,7 @@ def create_status(
     """The shards are those of `ensemble_name`, or of the promoted ensemble. The health is always the cluster's."""
     erasures, catalog = machine.erasures, machine.shards.catalog
     ensemble = catalog.get_ensemble(ensemble_name)
-    work = estimate_recovery_work(machine.shards.promoted, erasures.wave.get_job_duration_ratio(), machine.now)
+    work = _estimate_ensemble_work(machine, catalog.promoted_id)
     status = ClusterStatus(
         version=machine.versions.header.version,
         leader_node=leader_node,
@@ -79,7 +80,7 @@ def create_status(
         quorum=quorum,
         leader_uptime_seconds=machine.now - machine.start_time,
         wave=_create_wave_progress(erasures.wave),
-        estimated_recovery_seconds=estimate_recovery_seconds(work, len(machine.trainers.trainers)),
+        estimated_recovery_seconds=_estimate_wave_seconds(machine),
         workers=_list_workers(machine),
         desired_trainer_slots=compute_desired_slot_count(work, machine.config.erasure.deadline_seconds),
         busy_trainer_slots=machine.trainers.count_busy_slots(),
@@ -216,6 +217,22 @@ def _list_leader_problems(machine: ControlMachine) -> Iterator[Problem]:
             f"An erasure missed its deadline, and was acknowledged at {convert_time(missed_at):%Y-%m-%d %H:%M:%S} UTC."
             " `expunge report` lists each miss.",
         )
+
+
+def _estimate_ensemble_work(machine: ControlMachine, ensemble_id: int) -> RecoveryWork:
+    ratio = machine.erasures.wave.get_job_duration_ratio(ensemble_id)
+    return estimate_recovery_work(machine.shards.by_ensemble[ensemble_id], ratio, machine.now)
+
+
+def _estimate_wave_seconds(machine: ControlMachine) -> float | None:
+    """An erasure is retrained once every built ensemble is, and the promoted one has the slots first."""
+    catalog, work = machine.shards.catalog, RecoveryWork([], [])
+    for ensemble in sorted(catalog.ensembles, key=lambda item: item.id != catalog.promoted_id):
+        if ensemble.is_ready:
+            ensemble_work = _estimate_ensemble_work(machine, ensemble.id)
+            work.running_seconds.extend(ensemble_work.running_seconds)
+            work.queued_seconds.extend(ensemble_work.queued_seconds)
+    return estimate_recovery_seconds(work, len(machine.trainers.trainers))
 
 
 def _create_wave_progress(wave: WaveCounters) -> WaveProgress | None:

@@ -4,9 +4,11 @@ A wave starts with an erasure that is not individual, and ends when all such era
 Nothing here is durable or affects a decision: a new leader counts the erasures that are not yet retrained.
 """
 
-from dataclasses import dataclass
+from collections import defaultdict
+from dataclasses import dataclass, field
 
-from expunge.control.state import Erasure
+from expunge.catalog import get_ensemble_id
+from expunge.control.state import Attempt, Erasure, Shard
 
 
 @dataclass(slots=True)
@@ -17,9 +19,9 @@ class WaveCounters:
     acknowledged_id_count: int = 0
     # The leader knows an erasure's shards but not its ids in each, so this assumes that they are spread evenly.
     retrained_id_count: float = 0
-    # The duration of the wave's finished train jobs, and what they would have taken from nothing.
-    job_seconds: float = 0
-    full_training_seconds: float = 0
+    # By ensemble id, the duration of the wave's finished train jobs, and what they would have taken from nothing.
+    job_seconds: defaultdict[int, float] = field(default_factory=lambda: defaultdict(float))
+    full_training_seconds: defaultdict[int, float] = field(default_factory=lambda: defaultdict(float))
 
     def add_erasure(self, erasure: Erasure) -> None:
         status = erasure.record.status
@@ -27,13 +29,18 @@ class WaveCounters:
         self.id_count += status.id_count
         if status.acknowledged_at is not None:
             self.acknowledged_id_count += status.id_count
-        if trained_count := len(erasure.shards) - erasure.untrained_count:
+        if trained_count := erasure.built_shard_count - erasure.untrained_count:
             self.count_retrained_shards(erasure, trained_count)
 
     def count_retrained_shards(self, erasure: Erasure, shard_count: int) -> None:
-        self.retrained_id_count += erasure.record.status.id_count * shard_count / len(erasure.shards)
+        self.retrained_id_count += erasure.record.status.id_count * shard_count / erasure.built_shard_count
 
-    def get_job_duration_ratio(self) -> float:
+    def count_job(self, shard: Shard, attempt: Attempt) -> None:
+        ensemble_id = get_ensemble_id(shard.record.index)
+        self.job_seconds[ensemble_id] += attempt.finish_time - attempt.start_time
+        self.full_training_seconds[ensemble_id] += shard.full_training_seconds
+
+    def get_job_duration_ratio(self, ensemble_id: int) -> float:
         """Return a job's expected duration relative to a retrain from nothing, which is assumed until one finishes."""
-        is_measured = self.unretrained_erasure_count and self.full_training_seconds
-        return self.job_seconds / self.full_training_seconds if is_measured else 1
+        full_seconds = self.full_training_seconds.get(ensemble_id)
+        return self.job_seconds[ensemble_id] / full_seconds if self.unretrained_erasure_count and full_seconds else 1

@@ -7,7 +7,7 @@ import logging
 from bisect import bisect_left
 
 from expunge.control.machine import ControlMachine
-from expunge.control.scheduler import get_deadline_seconds
+from expunge.control.scheduler import compute_minimum_voter_counts, get_deadline_seconds
 from expunge.formats import ErasureStatus
 from expunge.protocol import ACKNOWLEDGMENT_BOUNDS_SECONDS, ClusterActivity
 
@@ -42,8 +42,11 @@ class ActivityMonitor:
 
     def _create_activity(self, predictions_per_second: float | None) -> ClusterActivity:
         machine = self._machine
+        nonempty_count = sum(not shard.is_empty for shard in machine.shards.promoted)
+        floor_count, _ = compute_minimum_voter_counts(machine.config, nonempty_count)
         return ClusterActivity(
             voter_count=machine.versions.voter_count,
+            vote_floor=min(floor_count, nonempty_count),
             queued_count=len(machine.erasures.unacknowledged),
             oldest_queued_seconds=machine.erasures.unacknowledged.get_oldest_seconds(machine.now),
             predictions_per_second=predictions_per_second,

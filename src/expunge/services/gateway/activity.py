@@ -39,5 +39,6 @@ class ActivityRecorder:
                         queued_erasures=activity.queued_count,
                         oldest_queued_seconds=round(activity.oldest_queued_seconds, 3),
                         predictions_per_second=activity.predictions_per_second,
+                        vote_floor=activity.vote_floor,
                     )
                 )

@@ -19,7 +19,8 @@ function roundUp(value) {
   return [1, 2, 5, 10].map((factor) => factor * power).find((bound) => bound >= value);
 }
 
-// Draws `field` of `period.samples`. The axis reaches at least `minAxisValue`, and `limit` is a labeled line.
+// Draws `field` of `period.samples`. The axis reaches at least `minAxisValue`, and `limit` is a labeled line,
+// with a value for each sample.
 export function drawChart(svg, period, { field, formatValue, minAxisValue, limit }) {
   const { width, height } = svg.getBoundingClientRect();
   const [left, right, top, bottom] = [MARGIN.left, width - MARGIN.right, MARGIN.top, height - MARGIN.bottom];
@@ -30,18 +31,22 @@ export function drawChart(svg, period, { field, formatValue, minAxisValue, limit
   const createLine = (y, className) => createSvgElement("line", { x1: left, x2: right, y1: y, y2: y, class: className });
   const createLabel = (x, y, text) => createSvgElement("text", { x, y, "text-anchor": x > left ? "end" : "start" }, text);
 
-  const commands = period.samples.map((sample, index) => {
-    const isContinued = index > 0 && sample.unix_time - period.samples[index - 1].unix_time <= MAX_GAP_SECONDS;
-    const point = `${getX(sample.unix_time).toFixed(1)} ${getY(sample[field]).toFixed(1)}`;
-    return isContinued ? `L${point}` : `M${point}h0`;
-  });
+  function createPath(getValue, className) {
+    const commands = period.samples.map((sample, index) => {
+      const isContinued = index > 0 && sample.unix_time - period.samples[index - 1].unix_time <= MAX_GAP_SECONDS;
+      const point = `${getX(sample.unix_time).toFixed(1)} ${getY(getValue(sample)).toFixed(1)}`;
+      return isContinued ? `L${point}` : `M${point}h0`;
+    });
+    return createSvgElement("path", { d: commands.join(""), class: className });
+  }
+
   svg.replaceChildren(
     createLine(top, "axis"),
     createLine(bottom, "axis"),
     createLabel(left, top - 4, formatValue(axisValue)),
     createLabel(left, height - 2, formatTime(period.startTime)),
     createLabel(right, height - 2, `${formatTime(period.endTime)} UTC`),
-    ...(limit ? [createLine(getY(limit.value), "limit"), createLabel(right, top - 4, `- - ${limit.label}`)] : []),
-    createSvgElement("path", { d: commands.join(""), class: "series" }),
+    ...(limit ? [createPath(limit.getValue, "limit"), createLabel(right, top - 4, `- - ${limit.label}`)] : []),
+    createPath((sample) => sample[field], "series"),
   );
 }

@@ -30,7 +30,7 @@ class ReplyError extends Error {
 const grid = new ShardGrid();
 let lastStatus = null;
 let lastStatusTime = 0;
-let refreshCount = 0;
+let isRefreshing = false;
 let activity = { unix_time: 0, samples: [] };
 
 // `waitSeconds` is how long the route may block.
@@ -43,15 +43,6 @@ async function fetchJson(path, token, waitSeconds = 0) {
   if (response.ok) return response.json();
   // A proxy's error page is not JSON.
   throw new ReplyError(response.status, await response.json().catch(() => null));
-}
-
-function countNonemptyShards(status) {
-  return status.shards.filter((shard) => shard.state !== "empty").length;
-}
-
-function getVoteFloor(status) {
-  // The margin absorbs a rounding error in the product, as in the scheduler.
-  return Math.max(0, Math.ceil(status.min_voting_share * countNonemptyShards(status) - 1e-9));
 }
 
 // The verdict is the server's. A healthy cluster's label also says what it is doing.
@@ -160,12 +151,12 @@ function drawCharts() {
   const samples = activity.samples.filter((sample) => sample.unix_time >= endTime - Number(getElement("period").value));
   // A gateway that started recently has a shorter history, which then fills the chart.
   const startTime = Math.min(samples[0]?.unix_time ?? endTime, endTime - MIN_PERIOD_SECONDS);
-  const [period, floor, deadline] = [{ samples, startTime, endTime }, getVoteFloor(lastStatus), lastStatus.deadline_seconds];
+  const [period, floor, deadline] = [{ samples, startTime, endTime }, samples.at(-1)?.vote_floor, lastStatus.deadline_seconds];
   drawChart(getElement("voter-chart"), period, {
     field: "voting_shards",
     formatValue: formatCount,
-    minAxisValue: lastStatus.total_shards,
-    limit: { value: floor, label: `floor ${formatCount(floor)}` },
+    minAxisValue: Math.max(lastStatus.total_shards, ...samples.map((sample) => sample.vote_floor)),
+    limit: floor !== undefined && { getValue: (sample) => sample.vote_floor, label: `floor ${formatCount(floor)}` },
   });
   drawChart(getElement("rate-chart"), period, { field: "predictions_per_second", formatValue: formatCount, minAxisValue: 10 });
   drawChart(getElement("queue-chart"), period, { field: "queued_erasures", formatValue: formatCount, minAxisValue: 10 });
@@ -173,7 +164,7 @@ function drawCharts() {
     field: "oldest_queued_seconds",
     formatValue: formatDuration,
     minAxisValue: deadline,
-    limit: { value: deadline, label: "deadline" },
+    limit: { getValue: () => deadline, label: "deadline" },
   });
 }
 
@@ -188,11 +179,12 @@ function showSignIn(message) {
   getElement("token").focus();
 }
 
+// A running refresh is never replaced, because only its timeout reveals a frozen gateway.
 async function refreshPage() {
   const token = sessionStorage.getItem(TOKEN_KEY);
-  if (!token) return;
-  const refreshNumber = ++refreshCount;
-  const isSuperseded = () => refreshNumber !== refreshCount || sessionStorage.getItem(TOKEN_KEY) !== token;
+  if (!token || isRefreshing) return;
+  isRefreshing = true;
+  const isSuperseded = () => sessionStorage.getItem(TOKEN_KEY) !== token;
   try {
     const update = await fetchJson(`v1/activity?after_unix_time=${activity.samples.at(-1)?.unix_time ?? 0}`, token);
     if (isSuperseded()) return;
@@ -207,6 +199,8 @@ async function refreshPage() {
     if (isSuperseded()) return;
     if (error.statusCode in TOKEN_MESSAGES) return showSignIn(TOKEN_MESSAGES[error.statusCode]);
     showFailure(error);
+  } finally {
+    isRefreshing = false;
   }
   drawCharts();
 }

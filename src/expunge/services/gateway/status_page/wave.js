@@ -14,8 +14,8 @@ export function showWave(status, unixTime) {
   if (!wave) return;
   const total = formatCount(wave.id_count);
   getElement("acknowledged").value = wave.acknowledged_id_count / wave.id_count;
-  getElement("acknowledged-text").textContent = `${formatCount(wave.acknowledged_id_count)} of ${total} users acknowledged`;
+  getElement("acknowledged-text").textContent = `${formatCount(wave.acknowledged_id_count)} of ${total} ids acknowledged`;
   getElement("retrained").value = wave.retrained_id_count / wave.id_count;
-  getElement("retrained-text").textContent = `About ${formatCount(wave.retrained_id_count)} of ${total} users removed by retraining`;
+  getElement("retrained-text").textContent = `About ${formatCount(wave.retrained_id_count)} of ${total} ids removed by retraining`;
   getElement("estimate-text").textContent = describeEstimate(status.estimated_recovery_seconds, unixTime);
 }
