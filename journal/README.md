@@ -170,9 +170,11 @@ iteration, individual erasure and ingest job.
 
 ## Fixed bugs
 
+- [Behind nginx, the log of an access request names only the proxy](bug-access-log-names-the-proxy.md)
 - [A rollback undoes an erasure that was acknowledged while the archive lagged](bug-archive-acknowledgment-without-archive.md)
 - [The archive's `changes/` leaks files, and a versioned bucket is checked six times a second](bug-archive-change-files-and-bucket-checks.md)
 - [One version gives two scores after a rollback](bug-archive-version-repeats-after-rollback.md)
+- [A shard that has failed its audit keeps voting at the floor](bug-audit-failed-shard-keeps-voting.md)
 - [A backup soon after a restore lacks acknowledged records](bug-backup-during-copy-jobs.md)
 - [A backup identifies purged users without the secrets](bug-backup-identifies-purged-users.md)
 - [A restore needs the plug-in of a deleted ensemble](bug-backup-restore-needs-deleted-plug-in.md)
@@ -218,6 +220,7 @@ iteration, individual erasure and ingest job.
 - [`import` ignores a partition above a plain subdirectory](bug-import-ignores-partition-above-subdirectory.md)
 - [`import --keep-undated` ignores an original in another file](bug-import-keep-undated-ignores-originals.md)
 - [A word for a missing record id lets one correction remove other records](bug-import-null-record-ids-supersede.md)
+- [The import of one user's file fails after it was stored, and is logged as an access request](bug-import-of-one-user-exports.md)
 - [`import DIRECTORY` loads `_trash/`, and stops at `_manifest.json`](bug-import-reads-underscore-directories.md)
 - [`import` refuses the export of records that ingest accepted](bug-import-refuses-exports.md)
 - [A repeated column name in a Parquet file ends in a traceback](bug-import-repeated-parquet-column.md)
@@ -253,10 +256,15 @@ iteration, individual erasure and ingest job.
 - [`erase --file` erased users who were not listed](bug-lists-other-users-are-erased.md)
 - [A valid list with an address in a comment was refused](bug-lists-quoted-address-is-refused.md)
 - [`erase --results` counts two spellings of one user twice](bug-lists-results-count-a-user-twice.md)
+- [`audit --records` fails a correct plug-in, and `plan` approves a refused placement](bug-models-audit-threads-and-planned-placement.md)
 - [Nodes and workers check the plug-in of the wrong ensemble](bug-models-plug-in-of-wrong-ensemble.md)
 - [A restarted process uses another version of the founding plug-in](bug-models-restarted-process-other-version.md)
 - [Behind nginx, erasures hang on a frozen node, and one client's 503s fail the others](bug-nginx-frozen-node-and-503.md)
 - [A repeated `remove-node` gets 404 after a failover](bug-nodes-repeated-removal-fails.md)
+- [A receipt calls a full shard empty, and the index calls a remaining user purged](bug-receipts-empty-shard-and-purged-user.md)
+- [A receipt promises counts that are lost, and the report omits them silently](bug-receipts-lost-counts.md)
+- [Concurrent erasures count one record several times](bug-receipts-records-counted-twice.md)
+- [A receipt signs 0 matched records for a user whose records were unread](bug-receipts-unread-records.md)
 - [A restore changes `purged_at` of every erasure](bug-restore-changes-purged-at.md)
 - [A restored ensemble keeps superseded records](bug-restore-ensembles-with-different-corrections.md)
 - [A restore uses the checkpoints of a shard that failed its audit](bug-restore-forgets-failed-audit.md)
@@ -295,6 +303,7 @@ iteration, individual erasure and ingest job.
 - [A model that omitted a score shifted the scores of other requests](bug-serving-omitted-score.md)
 - [A plug-in's exception on one input failed other clients' requests](bug-serving-shared-model-error.md)
 - [Without a leader, a worker skipped the only working relay](bug-serving-worker-skips-relay.md)
+- [The status page stays green with a frozen gateway, and its estimates ignore other ensembles](bug-status-page-green-and-wrong-estimates.md)
 - [`wait_until_trained` returns before any predictor has the version](bug-status-unloaded-version-is-served.md)
 - [One flipped bit in one etcd member's file made every store delete a shard](bug-sweep-flipped-bit-in-control-log.md)
 - [A recovery deleted the later records of a node that was not rolled back](bug-sweep-later-records-of-one-node.md)

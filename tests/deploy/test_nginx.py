@@ -6,7 +6,8 @@ import shutil
 import socket
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import closing, contextmanager
+from http.client import HTTPSConnection
 
 import psutil
 import pytest
@@ -101,6 +102,25 @@ def test_ingest_adapts_to_the_default_body_limit(cluster, tmp_path):
         assert client.ingest(create_large_records()).accepted == RECORD_COUNT
         with pytest.raises(RequestTooLargeError, match="client_max_body_size"):
             client.ingest_arrow(bytes(64 * 1024**2))
+
+
+def test_access_request_is_logged_with_the_address_that_the_proxy_saw(cluster, tmp_path):
+    port = find_free_port()
+    headers = {"Authorization": f"Bearer {cluster.secrets.token}", "Content-Type": "application/json"}
+    connection = HTTPSConnection(
+        "127.0.0.1", port, timeout=WAIT_SECONDS, source_address=("127.0.0.9", 0), context=cluster.tls_context
+    )
+    with run_nginx(tmp_path, port, create_server_config(cluster, port)), closing(connection):
+        connection.request("POST", "/v1/user-exports", '{"user_id": "u1"}', headers | {"X-Forwarded-For": "127.0.0.8"})
+        assert connection.getresponse().status == 200
+
+    def read_audit_lines():
+        logs = [path.read_text() for path in cluster.directory.glob("**/logs/gateway.log")]
+        return [json.loads(line) for log in logs for line in log.splitlines() if "exported the records" in line]
+
+    wait_until(read_audit_lines)
+    (line,) = read_audit_lines()
+    assert (line["client_address"], line.get("forwarded_for")) == ("127.0.0.1", "127.0.0.9")
 
 
 def test_shadow_requests_to_a_building_ensemble_do_not_fail_other_requests(cluster, tmp_path):

@@ -6,7 +6,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from expunge.cli.commands.report import format_misses, parse_time
+from expunge.cli.commands.report import format_misses, format_summary, parse_time
 from expunge.cli.user_results import UserResult, write_results
 from expunge.errors import InvalidInputError
 from expunge.formats import ErasureStatus, VoterRecord
@@ -52,6 +52,15 @@ def test_report_lists_late_and_overdue_erasures():
     assert [(miss.id, miss.waited_seconds) for miss in report.deadline_misses] == [("late", 31), ("overdue", 60)]
     assert [(item.id, item.unmatched_count) for item in report.no_matches] == [("fast", 2)]
     assert "STILL QUEUED" in format_misses(report).splitlines()[-1]
+
+
+def test_report_says_that_its_total_lacks_the_lost_counts():
+    statuses = [
+        ErasureStatus("counted", 1, 1, 10, 1, 11, 12, matched_records=5),
+        ErasureStatus("uncounted", 2, 1, 20, 2, 21, 22, matched_records=1, has_partial_counts=True),
+    ]
+    report = create_report(statuses, None, None, SimpleNamespace(deadline_seconds=30, shards=[]), 0, unix_time=100)
+    assert "Records removed: at least 6, because the counts of 1 erasure(s) are lost." in format_summary(report)
 
 
 @pytest.mark.parametrize(

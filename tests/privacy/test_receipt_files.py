@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from expunge.errors import InvalidInputError
 from expunge.privacy.bodies import ErasureReceipt, Receipt, ShardReceipt, VersionCheck
-from expunge.privacy.receipt_page import render_page, render_text, verify_receipt
+from expunge.privacy.receipt_page import render_page, render_text, select_format_version, verify_receipt
 from expunge.privacy.signing import InvalidReceiptError, ReceiptSigner
 
 SIGNER = ReceiptSigner(bytes(range(32)))
@@ -56,6 +56,19 @@ def create_receipt_without_match():
 def test_page_of_format_version_2_still_verifies():
     page = (Path(__file__).parent / "receipt_format_2.html").read_bytes()
     assert verify_receipt(page, PUBLIC_KEY) == create_receipt_without_match().receipt
+
+
+def create_receipt_with_lost_counts():
+    receipt = create_receipt().receipt
+    shards = [ShardReceipt(3, None, None, "default")]
+    erasures = [replace(receipt.erasures[0], matched_records=None, unmatched_count=None, shards=shards)]
+    return SIGNER.sign_receipt(replace(receipt, format_version=select_format_version(erasures), erasures=erasures))
+
+
+def test_receipt_does_not_promise_counts_that_are_lost():
+    receipt = create_receipt_with_lost_counts().receipt
+    assert "not yet" not in render_text(receipt)
+    assert verify_receipt((Path(__file__).parent / "receipt_format_4.html").read_bytes(), PUBLIC_KEY) == receipt
 
 
 @pytest.mark.parametrize("encode", [encode_json, render_page])

@@ -3,9 +3,11 @@
 import dataclasses
 
 import pytest
+from msgspec import msgpack
 from msgspec.structs import replace
 
 from expunge.api import create_erasure_info
+from expunge.control.state import UNREAD_DATA_KEY
 from expunge.formats import (
     EPOCH_SHIFT,
     TOMBSTONE_BYTES,
@@ -16,7 +18,7 @@ from expunge.formats import (
     ShardResult,
 )
 from expunge.privacy.receipts import ErasureOutcome
-from expunge.protocol import OpenIngest
+from expunge.protocol import OpenIngest, UnreadData
 from expunge.recovery.evidence import Inventory, LedgerContents, OldState
 from expunge.recovery.ledger_merge import compute_head
 from expunge.recovery.plan import plan_recovery
@@ -173,3 +175,25 @@ def test_restore_without_ledger_and_metadata_reopens_only_purges_with_stored_rec
     )
     details = plan_restore(evidence, accepts_lost_ledger=True)[1].erasures.erasures[ERASURE.id]
     assert (details.status.get_state(), details == purged) == (expected_state, expected_state == "purged")
+
+
+@pytest.mark.parametrize("matched_count", [0, 2, 5])
+@pytest.mark.parametrize("unread_count", [0, 2])
+def test_merge_of_unread_records_invalidates_the_count_of_their_erasure(matched_count, unread_count):
+    driver, purged = ControlDriver(), create_purged_details(matched_count)
+    retrained = replace(purged, status=replace(purged.status, purged_at=None))
+    stored = {UNREAD_DATA_KEY: msgpack.encode(UnreadData(FIRST_NUMBER, frozenset(), frozenset()))}
+    nodes, metadata = LedgerContents({HEAD: ENTRY}, 1001, HEAD, [retrained]), OldState(driver.config, stored, 0)
+    inventory = dataclasses.replace(collect_evidence(driver).inventory, disk_ids=frozenset({"returned"}))
+    evidence = collect_evidence(driver, nodes=nodes, metadata=metadata, inventory=inventory)
+    details = plan_restore(evidence, results=[create_result(unread_count)])[1].erasures.erasures[ERASURE.id]
+    assert create_erasure_info(details.status).matched_records == (None if unread_count else matched_count)
+
+
+def test_records_of_another_shard_do_not_hide_those_that_only_the_backup_has():
+    driver, status = ControlDriver(), create_purged_details(5).status
+    purged = ErasureDetails(status, [create_result(0), replace(create_result(5), shard_index=1)])
+    nodes, metadata = LedgerContents({HEAD: ENTRY}, 1001, HEAD, [purged]), OldState(driver.config, {}, 0)
+    evidence = collect_evidence(driver, nodes=nodes, metadata=metadata, backup=create_backup(driver))
+    details = plan_restore(evidence, results=[create_result(3)])[1].erasures.erasures[ERASURE.id]
+    assert details.status.has_partial_counts

@@ -172,7 +172,7 @@ def test_json_body_may_start_with_a_byte_order_mark(cluster):
     assert post_body(description.gateway_urls[0], "/v1/erasures", {"user_ids": ["bom1"]}).status == 200
 
 
-def test_access_request_leaves_an_audit_line_without_the_id(cluster):
+def test_access_request_leaves_an_audit_line_without_the_id(cluster, tmp_path):
     description = cluster.read_description()
     with cluster.create_client() as client:
         client.ingest(create_user_records("audited-a", "audited-a"))
@@ -181,7 +181,10 @@ def test_access_request_leaves_an_audit_line_without_the_id(cluster):
     def read_audit_lines():
         return [json.loads(line) for line in log_path.read_text().splitlines() if "exported the records" in line]
 
+    # The import of one user's file searches the user's records, which is no access request.
+    (path := tmp_path / "user.csv").write_text("user_id,record_id,text,label\naudited-c,1,hello,0\n")
     line_count = len(read_audit_lines())
+    get_json_output("import", path, "--data-directory", cluster.data_directory)
     for user_id in ("audited-a", "audited-b", "audited-a"):
         send_request(
             description.gateway_urls[0], "POST", "/v1/user-exports", description.export_token, {"user_id": user_id}

@@ -30,6 +30,7 @@ EXAMPLE_BODIES = {
     "create_user_receipts": {"user_ids": ["u0", "u1"]},
     "confirm_retention": {"max_age_days": 36500},
     "export_user": {"user_id": "u1"},
+    "search_conflicts": {"user_id": "u1"},
     "preview_erasure": {"user_ids": ["u1"]},
     "search_damaged_ids": {"user_ids": ["u1"]},
     "get_results": {"user_ids": ["u0"]},

@@ -14,6 +14,7 @@ from expunge.client.sync_client import Client
 from expunge.cluster.files import create_private_directory, open_private
 from expunge.data.parallel import map_in_threads
 from expunge.errors import InvalidInputError
+from expunge.formats import ERASURE_STATES
 from expunge.privacy.bodies import MAX_RECEIPT_USERS, SignedReceipt
 from expunge.privacy.receipt_page import render_page
 
@@ -24,7 +25,7 @@ REQUEST_THREAD_COUNT = 3
 
 class IndexRow(NamedTuple):
     user_id: str
-    # The state of the user's latest erasure, "no_match" if the erasures matched no record, or "not_erased".
+    # The least advanced state of the user's erasures, "no_match", "records_only" or "not_erased".
     result: str
     # The file name. It is empty for "not_erased".
     receipt: str
@@ -75,5 +76,8 @@ def _write_receipt(user_id: str, signed: SignedReceipt | None, path: Path) -> In
     with open(path, "xb", opener=open_private) as file:
         file.write(encode_receipt(signed, path))
     erasures = signed.receipt.erasures
+    if not any(erasure.scope == "user" for erasure in erasures):
+        return IndexRow(user_id, "records_only", path.name)
+    state = min((erasure.state for erasure in erasures), key=ERASURE_STATES.index)
     has_no_match = all(erasure.matched_records == 0 for erasure in erasures)
-    return IndexRow(user_id, "no_match" if has_no_match else erasures[-1].state, path.name)
+    return IndexRow(user_id, "no_match" if has_no_match else state, path.name)

@@ -59,6 +59,7 @@ from expunge.errors import (
 )
 from expunge.formats import ERASURE_STATES, ErasureState
 from expunge.privacy.bodies import (
+    ConflictList,
     DamagedId,
     DamagedIdList,
     ErasurePreview,
@@ -424,6 +425,11 @@ class AsyncClient:
         """Replace the content of the seekable file `output` with the user's records, as an Arrow IPC stream."""
         request = HttpRequest("POST", "/v1/user-exports", encode_user_request(user_id, verbatim_ids), output=output)
         await self._gateways.call_long_running(request)
+
+    async def search_conflicts(self, user_id: Id, *, verbatim_ids: bool = False) -> list[str]:
+        """Return the record ids for which the user has several different records of the same revision."""
+        request = HttpRequest("POST", "/v1/conflict-searches", encode_user_request(user_id, verbatim_ids))
+        return decode_reply(await self._gateways.call_long_running(request), ConflictList).record_ids
 
     async def download_backup_archive(
         self, shard_index: int | None, output: BinaryIO, *, ensemble: str | None = None

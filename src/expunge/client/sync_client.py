@@ -226,6 +226,7 @@ class Client:
     audit_shard = create_blocking_method(AsyncClient.audit_shard)
     export_shard = create_blocking_method(AsyncClient.export_shard)
     export_user = create_blocking_method(AsyncClient.export_user)
+    search_conflicts = create_blocking_method(AsyncClient.search_conflicts)
     download_backup_archive = create_blocking_method(AsyncClient.download_backup_archive)
     complete_backup = create_blocking_method(AsyncClient.complete_backup)
     create_ensemble = create_blocking_method(AsyncClient.create_ensemble)

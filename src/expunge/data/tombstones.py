@@ -1,6 +1,7 @@
 """Tombstones: keyed hashes of erased users and records, and the index that matches stored records against them."""
 
 import itertools
+from collections import Counter
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -201,9 +202,9 @@ class TombstoneIndex:
         The ledger lists only the founding ensemble's shards. Any other shard returns sealed results, for the tombstones
         that name a user of `matches`.
 
-        `matches` lists each erased record once. A record counts for the earliest sequence that matches it.
+        `matches` lists each erased record once. A record counts for the first erasure in the ledger that names it.
         """
-        word_arrays, sequences, erasure_ids = [], [], []
+        word_arrays, erasure_ids = [], []
         is_listed = get_ensemble_id(shard_index) == FOUNDING_ENSEMBLE_ID
         matched_users = None if is_listed else self._find_matched_users(matches, sequence)
         if matched_users is not None and not len(matched_users):
@@ -218,7 +219,6 @@ class TombstoneIndex:
                 )
             if len(rows := start + np.flatnonzero(is_selected)):
                 word_arrays.append(run.read_words(rows))
-                sequences += run.read_origins(rows)["sequence"].tolist()
                 erasure_ids += run.list_erasure_ids(rows)
         if not erasure_ids:
             return ()
@@ -234,7 +234,7 @@ class TombstoneIndex:
 
         results = []
         for erasure_id, indexes in indexes_by_erasure.items():
-            counts = [match_counts.get((positions[index], sequences[index]), 0) for index in indexes]
+            counts = [match_counts[positions[index], erasure_id] for index in indexes]
             # A record that the erasure names both by itself and through its user is one matched record.
             whole_users = {positions[index] for index in indexes if not is_record[index]}
             matched_records = sum(
@@ -263,22 +263,32 @@ class TombstoneIndex:
         ]
         return np.unique(np.concatenate([np.empty(0, np.uint64), *first_words]))
 
+    def map_erasure_ids(self, positions: np.ndarray, after_sequence: int, sequence: int) -> dict[int, str]:
+        """Return the erasure id of each of `positions` whose tombstone is in (`after_sequence`, `sequence`]."""
+        erasure_ids: dict[int, str] = {}
+        for run, offset, start, end in self._list_ranges(after_sequence, sequence):
+            if len(selected := positions[(positions >= offset + start) & (positions < offset + end)]):
+                erasure_ids.update(zip(selected.tolist(), run.list_erasure_ids(selected - offset), strict=True))
+        return erasure_ids
+
     def _count_matches(
         self, matches: Sequence[Matches], after_sequence: int, sequence: int
-    ) -> dict[tuple[int, int], int]:
-        """Count the records for each pair of a tombstone's first position and a record's earliest sequence.
+    ) -> Counter[tuple[int, str]]:
+        """Count the records for each pair of a tombstone's first position and the id of a record's first erasure.
 
-        A record that was already erased through `after_sequence` counts under sequence 0.
+        The erasures of one entry share a sequence, so their positions order them. A record that was already erased
+        through `after_sequence` is not counted.
         """
         positions = np.concatenate([np.empty((0, 2), np.int32), *(match.positions for match in matches)])
-        earliest_positions = np.minimum(positions[:, 0], positions[:, 1])
-        earliest_sequences = np.zeros(len(positions), np.int64)
-        for run, offset, start, end in self._list_ranges(after_sequence, sequence):
-            rows = np.flatnonzero((earliest_positions >= offset + start) & (earliest_positions < offset + end))
-            earliest_sequences[rows] = run.read_origins(earliest_positions[rows] - offset)["sequence"]
+        earliest_positions = np.minimum(positions[:, 0], positions[:, 1]).astype(np.int64)
         # A position has 31 bits, so one integer holds the pair, and a one-dimensional sort finds the distinct ones.
-        pairs, counts = np.unique(earliest_sequences[:, None] << 32 | positions, return_counts=True)
-        return {(pair % 2**32, pair >> 32): count for pair, count in zip(pairs.tolist(), counts.tolist(), strict=True)}
+        pairs, counts = np.unique(earliest_positions[:, None] << 32 | positions, return_counts=True)
+        erasure_ids = self.map_erasure_ids(pairs >> 32, after_sequence, sequence)
+        match_counts: Counter[tuple[int, str]] = Counter()
+        for pair, count in zip(pairs.tolist(), counts.tolist(), strict=True):
+            if (erasure_id := erasure_ids.get(pair >> 32)) is not None:
+                match_counts[pair % 2**32, erasure_id] += count
+        return match_counts
 
     def _list_ranges(self, after_sequence: int, sequence: int) -> list[_RunRange]:
         """Return the non-empty ranges of the tombstones in (`after_sequence`, `sequence`]."""

@@ -9,7 +9,8 @@ from expunge.catalog import FOUNDING_ENSEMBLE_NAME
 from expunge.formats import ErasureState
 
 # Version 2 has another page for an erasure that matched no record. Version 3 adds the ensemble of each shard.
-RECEIPT_FORMAT_VERSIONS = (1, 2, 3)
+# Version 4 says that the counts of a retrained erasure are "unknown", where the others say "not yet known".
+RECEIPT_FORMAT_VERSIONS = (1, 2, 3, 4)
 # In one request for the receipts of a list of users. The reply has about 1.4 kB for each.
 MAX_RECEIPT_USERS = 20_000
 
@@ -64,6 +65,9 @@ class ErasureReceipt(StrictBody, frozen=True):
     unmatched_count: int | None
     shards: list[ShardReceipt]
 
+    def has_lost_counts(self) -> bool:
+        return self.retrained_at is not None and self.matched_records is None
+
 
 class VersionCheck(StrictBody, frozen=True):
     version: int
@@ -117,6 +121,11 @@ class DamagedIdList(Struct, frozen=True):
 class UserRequest(StrictBody, frozen=True):
     user_id: str | int
     verbatim_ids: bool | None = None
+
+
+class ConflictList(Struct, frozen=True):
+    # The record ids for which one user has several records of the same revision.
+    record_ids: list[str]
 
 
 class UserReceipts(Struct, frozen=True):
@@ -203,3 +212,5 @@ class ErasureReport(Struct, frozen=True):
     # One for each shard that has records.
     audits: list[ShardAudit]
     request_times: tuple[RequestTimes, ...] = ()
+    # The erasures whose counts are lost. If there are any, `matched_records` is a lower bound.
+    uncounted_erasure_count: int = 0

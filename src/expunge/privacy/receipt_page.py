@@ -53,6 +53,8 @@ class Section(NamedTuple):
 
 def select_format_version(erasures: Sequence[ErasureReceipt]) -> int:
     """Return the lowest version that describes `erasures` correctly, so that older releases can verify the receipt."""
+    if any(erasure.has_lost_counts() for erasure in erasures):
+        return 4
     if any(shard.ensemble for erasure in erasures for shard in erasure.shards):
         return 3
     return 2 if any(erasure.matched_records == 0 for erasure in erasures) else 1
@@ -62,8 +64,8 @@ def format_time(time: datetime | None) -> str:
     return "not yet" if time is None else f"{time:%Y-%m-%d %H:%M:%S}.{time.microsecond // 1000:03} UTC"
 
 
-def _format_count(count: int | None) -> str:
-    return "not yet known" if count is None else f"{count:,}"
+def _format_count(count: int | None, unknown_text: str) -> str:
+    return unknown_text if count is None else f"{count:,}"
 
 
 def _list_user_rows(user_id: str) -> list[tuple[str, str]]:
@@ -75,6 +77,7 @@ def _list_user_rows(user_id: str) -> list[tuple[str, str]]:
 
 
 def _create_erasure_section(erasure: ErasureReceipt, format_version: int) -> Section:
+    unknown_text = "unknown" if erasure.has_lost_counts() and format_version >= 4 else "not yet known"
     scopes = {
         "user": "every record of this user, past and future",
         "records": f"{erasure.id_count:,} named record(s) of this user, and no others",
@@ -87,15 +90,15 @@ def _create_erasure_section(erasure: ErasureReceipt, format_version: int) -> Sec
         ("Retrained", format_time(erasure.retrained_at)),
         ("Purged", format_time(erasure.purged_at)),
         ("First clean version", "not yet" if erasure.first_clean_version is None else str(erasure.first_clean_version)),
-        ("Records matched", _format_count(erasure.matched_records)),
+        ("Records matched", _format_count(erasure.matched_records, unknown_text)),
     ]
     if erasure.scope != "user":
-        rows.append(("Ids without a match", _format_count(erasure.unmatched_count)))
+        rows.append(("Ids without a match", _format_count(erasure.unmatched_count, unknown_text)))
     is_listed = len(erasure.shards) <= MAX_LISTED_SHARDS
     if not is_listed:
         rows.append(("Models", f"{len(erasure.shards):,} shards; their digests are in the signed data of the file"))
     for shard in erasure.shards if is_listed else ():
-        digest = "not yet known" if shard.matched_records is None else shard.model_digest or "no record remains"
+        digest = unknown_text if shard.matched_records is None else shard.model_digest or "no record remains"
         rows.append(
             (f"Model of shard {shard.index}", f"{digest} (ensemble {shard.ensemble})" if shard.ensemble else digest)
         )

@@ -93,6 +93,11 @@ class ErasureOutcome:
         counts = self.match_counts[start:end].tolist()
         has_result = min(counts) >= 0
         matched_records = sum(counts) if has_result else None
+        shards = [
+            self._get_shard(ensemble_id, int(shard_indexes[start]))
+            for ensemble_id, shard_indexes in self._shard_indexes.items()
+            if shard_indexes[start] >= 0
+        ]
         return replace(
             self._whole,
             scope="user" if is_whole_user else "records",
@@ -100,14 +105,17 @@ class ErasureOutcome:
             matched_records=matched_records,
             unmatched_count=counts.count(0) if has_result else None,
             shards=[
-                replace(self._get_shard(ensemble_id, int(shard_indexes[start])), matched_records=matched_records)
-                for ensemble_id, shard_indexes in self._shard_indexes.items()
-                if shard_indexes[start] >= 0
+                shard if shard.matched_records is None else replace(shard, matched_records=matched_records)
+                for shard in shards
             ],
         )
 
     def _get_shard(self, ensemble_id: int, index: int) -> ShardReceipt:
         return self._shards.get((ensemble_id, index)) or ShardReceipt(index, None, None, self._names.get(ensemble_id))
+
+    def _may_await_model(self, weights_digest: bytes) -> bool:
+        """A count without a digest is signed as "no record remains", but a restore's result gets its digest later."""
+        return not weights_digest and self.details.status.retrained_at is None
 
     def _add_shard(self, result: ShardResult, index: int, weights_digest: bytes) -> None:
         name = self._names.get(result.ensemble_id)
@@ -118,6 +126,8 @@ class ErasureOutcome:
     def _add_founding_results(self, results: list[ShardResult]) -> None:
         shard_indexes = np.frombuffer(self.erasure.shard_indexes, "<u2").astype(np.int32)
         for result in results:
+            if self._may_await_model(result.weights_digest):
+                continue
             self.match_counts[shard_indexes == result.shard_index] = np.frombuffer(result.match_counts, "<u4")
             self._add_shard(result, result.shard_index, result.weights_digest)
         if self._names and (FOUNDING_ENSEMBLE_ID not in self._names or self.details.status.retrained_at is not None):
@@ -130,13 +140,15 @@ class ErasureOutcome:
         for result in results:
             fields = cipher.open_result(result)
             rows = order[fingerprints.searchsorted(np.frombuffer(fields.tombstone_fingerprints, "<u8"), sorter=order)]
-            # Each ensemble counts the same records, unless it was still being built.
-            self.match_counts[rows] = np.maximum(self.match_counts[rows], np.frombuffer(result.match_counts, "<u4"))
             if result.ensemble_id in self._names:
                 if result.ensemble_id not in self._shard_indexes:
                     self._shard_indexes[result.ensemble_id] = np.full(len(order), -1, np.int32)
                 self._shard_indexes[result.ensemble_id][rows] = get_local_index(fields.shard_index)
-                self._add_shard(result, get_local_index(fields.shard_index), fields.weights_digest)
+            if self._may_await_model(fields.weights_digest):
+                continue
+            # Each ensemble counts the same records, unless it was still being built.
+            self.match_counts[rows] = np.maximum(self.match_counts[rows], np.frombuffer(result.match_counts, "<u4"))
+            self._add_shard(result, get_local_index(fields.shard_index), fields.weights_digest)
 
 
 def check_version(

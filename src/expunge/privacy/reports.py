@@ -54,6 +54,7 @@ def create_report(
             if shard.state != "empty"
         ],
         request_times=tuple(request_times),
+        uncounted_erasure_count=sum(status.has_partial_counts for status in statuses),
     )
 
 

@@ -56,8 +56,7 @@ def plan_erasures(evidence: Evidence, history: History, shards: ShardPlan) -> Er
             # A result that has survived is the original one, and replaces the restore's.
             results = list({result.shard_index: result for result in (*results, *details.results)}.values())
         else:
-            # The erasure ran while the cluster lacked records that the backup has.
-            is_uncounted = not shards.is_backup_covered and _count_records(results) > status.matched_records
+            is_uncounted = _has_uncounted_records(details, results, shards)
             results = details.results
         is_newly_partial = is_uncounted and not status.has_partial_counts
         if is_newly_partial:
@@ -178,6 +177,22 @@ def _group_results(evidence: Evidence, shards: ShardPlan) -> dict[str, list[Shar
     for result in (result for copy in copies for result in copy.results if result.ensemble_id in built_ids):
         results.setdefault(result.erasure_id, {})[result.shard_index] = result
     return {erasure_id: list(by_shard.values()) for erasure_id, by_shard in results.items()}
+
+
+def _has_uncounted_records(details: ErasureDetails, results: list[ShardResult], shards: ShardPlan) -> bool:
+    """Return whether the restore's `results` may count records that the cluster lacked when it retrained `details`."""
+    if shards.is_backup_covered and not shards.has_unread_objects:
+        return False
+    if shards.has_unread_objects and details.status.purged_at is None:
+        # Its purge has waited for the unread records. Those that it counted may already be gone from the disks.
+        return _count_records(results) > 0
+    counts = {(result.ensemble_id, result.shard_index): result.matched_records for result in details.results}
+    ensemble_ids = {result.ensemble_id for result in details.results}
+    return _count_records(results) > details.status.matched_records or any(
+        result.matched_records > counts.get((result.ensemble_id, result.shard_index), 0)
+        for result in results
+        if result.ensemble_id in ensemble_ids
+    )
 
 
 def _count_records(results: Iterable[ShardResult]) -> int:

@@ -45,6 +45,8 @@ class ShardPlan:
     is_metadata_current: bool
     # Whether the cluster has lost no records since the backup, which then adds none.
     is_backup_covered: bool
+    # Whether the disks may add records that an earlier restore could not read.
+    has_unread_objects: bool
     # An object of the old state is gone. A job has rewritten it, and the old state lacks the results of that job.
     has_lost_results: bool
     # The shards that awaited the repair of a failed audit in the old state. No model or checkpoint of theirs is used.
@@ -96,6 +98,7 @@ def plan_shards(evidence: Evidence, history: History) -> ShardPlan:
         missing_keys=set() if consent.discards_newer_records else missing_keys,
         is_metadata_current=assessor.is_metadata_current,
         is_backup_covered=assessor.is_backup_covered,
+        has_unread_objects=_has_unread_objects(evidence),
         has_lost_results=not all(key in inventory.readable_keys for key in (*old_state.list_root_keys(), *old_keys)),
         failed_audit_indexes={shard.record.index for shard in old_state.shards if shard.awaits_audit_repair},
     )

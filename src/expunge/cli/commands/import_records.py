@@ -1,6 +1,5 @@
 """`expunge import`. It reads every file twice: nothing is sent until the first pass has validated all rows."""
 
-import io
 import itertools
 import stat
 from collections.abc import Iterator
@@ -22,7 +21,7 @@ from expunge.cli.rejects_file import RejectsWriter
 from expunge.client.sync_client import Client
 from expunge.data.readers.datasets import list_record_files, list_skipped_files
 from expunge.data.records import concatenate_records
-from expunge.errors import ExpungeError, ForbiddenError, InvalidInputError, UnavailableError
+from expunge.errors import ExpungeError, InvalidInputError
 
 MAX_IGNORED_COLUMNS = 100
 MAX_PRINTED_FILES = 10
@@ -194,17 +193,15 @@ def send_records(
 
 def count_conflicts(client: Client, tables: Iterator[pa.Table]) -> int:
     """Count the records that were edited without a higher revision, if `tables` hold one user, as an export does."""
-    records, stream = concatenate_records(tables), io.BytesIO()
+    records = concatenate_records(tables)
     user_ids, record_ids = records["user_id"].unique(), records["record_id"].drop_null().unique()
     if len(user_ids) > 1 or not len(record_ids):
         return 0
     try:
-        client.export_user(user_ids[0].as_py(), stream, verbatim_ids=True)
-    except (ForbiddenError, UnavailableError):
-        return 0  # The records are stored, and ingest_token may not read them.
-    stored_ids = pa.ipc.open_stream(stream.getvalue()).read_all()["record_id"]
-    counts = stored_ids.filter(pc.is_in(stored_ids, record_ids)).value_counts().field("counts")
-    return int(pc.greater(counts, 1).true_count)
+        conflict_ids = client.search_conflicts(user_ids[0].as_py(), verbatim_ids=True)
+    except ExpungeError:
+        return 0  # The import has succeeded. ingest_token may not search, and no token can while a restore copies.
+    return len(set(conflict_ids).intersection(record_ids.to_pylist()))
 
 
 def describe_result(result: ImportResult, rejects_file: Path | None) -> str:

@@ -62,7 +62,7 @@ def run_receipt(
     check_version
         With --user-id: also state whether this version, from a logged prediction, could have included the user.
     file
-        Issue a receipt for each user of this list, as `erase --file` reads it. Exit with 1 if no erasure names one.
+        Issue a receipt for each user of this list, as `erase --file` reads it. Exit with 1 if one is not erased.
     output
         Save the receipt as a page (.html) or as JSON (.json). May be repeated. With --file: a new or empty directory.
     output_format
@@ -90,7 +90,7 @@ def run_receipt(
             check_ambiguities(client, chunks)
             rows = write_receipts(client, chunks, output[0], output_format)
         print_index_summary(rows, output[0] / INDEX_FILE_NAME, json)
-        return 0 if all(row.receipt for row in rows) else 1
+        return 1 if any(row.result in ("not_erased", "records_only") for row in rows) else 0
     if (erasure_id is None) == (user_id is None) or (check_version is not None and user_id is None):
         raise InvalidInputError(
             "give an ERASURE_ID, or --user-id and optionally --check-version, or --file, or --verify"

@@ -23,6 +23,9 @@ def format_seconds(seconds: float | None) -> str:
 
 def format_summary(report: ErasureReport) -> str:
     end = f"before {format_time(report.until)}" if report.until else format_time(report.created_at)
+    record_count = f"{report.matched_records:,}"
+    if uncounted_count := report.uncounted_erasure_count:
+        record_count = f"at least {record_count}, because the counts of {uncounted_count:,} erasure(s) are lost"
     stages = [
         (
             name,
@@ -41,7 +44,7 @@ def format_summary(report: ErasureReport) -> str:
     return (
         f"Erasures received from {format_time(report.since, 'the start')} to {end} (times are UTC)\n"
         f"Erasures: {report.erasure_count:,}. Ids: {report.id_count:,}."
-        f" Records removed: {report.matched_records:,}.\n\n"
+        f" Records removed: {record_count}.\n\n"
         + format_table([("TIME UNTIL", "COUNT", "MEDIAN", "WORST", "PENDING", "OLDEST PENDING"), *stages])
     )
 

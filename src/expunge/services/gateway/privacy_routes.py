@@ -1,13 +1,16 @@
 """The gateway's routes for receipts, previews, results, reports and access requests. User ids travel in bodies only."""
 
 import asyncio
+import ipaddress
 import logging
 import math
 import time
+from collections import Counter
 from datetime import datetime
 from typing import Annotated
 
 import msgspec
+import pyarrow as pa
 from blake3 import blake3
 from msgspec import Meta, Struct
 from starlette.requests import Request
@@ -20,6 +23,7 @@ from expunge.errors import InvalidInputError
 from expunge.formats import ErasureStatus
 from expunge.privacy.bodies import (
     MAX_RECEIPT_USERS,
+    ConflictList,
     DamagedIdList,
     ErasurePreview,
     ErasureReport,
@@ -78,6 +82,9 @@ class PrivacyRoutes:
             Endpoint(
                 "POST", "/v1/user-exports", "export", self.export_user, Contract(api.ARROW_CONTENT_TYPE, [UserRequest])
             ),
+            Endpoint(
+                "POST", "/v1/conflict-searches", "export", self.search_conflicts, Contract(ConflictList, [UserRequest])
+            ),
             Endpoint("GET", "/v1/receipt-key", "erase", self.get_receipt_key, Contract(ReceiptKey)),
             Endpoint(
                 "POST",
@@ -128,11 +135,8 @@ class PrivacyRoutes:
 
     async def export_user(self, request: Request) -> Response:
         """Return the remaining records of one user as an Arrow IPC stream."""
-        body = decode_body(await read_body(request, MAX_USER_REQUEST_BYTES), UserRequest)
-        user_id = self._normalize_user_id(body.user_id, body.verbatim_ids)
         context, schema = self._context, get_record_schema(self._context.ensemble)
-        users = hash_users([user_id], context, await context.fetch_ensemble())
-        tables = await self._exports.read_records(users, [*schema.names, "revision"])
+        users, tables = await self._read_user_records(request)
         token_scope = Authorizer(context.settings.secrets).get_scope(request.headers["authorization"].encode())
         audit_fields = {
             # The user's hash is keyed. Hashing it again keeps the log from being joined with the ledger.
@@ -140,6 +144,7 @@ class PrivacyRoutes:
             "record_count": sum(map(len, tables)),
             "token_scope": token_scope,
             "client_address": request.client.host if request.client else None,
+            "forwarded_for": _parse_forwarded_address(request),
         }
         logger.info("exported the records of a user", extra=audit_fields)
 
@@ -148,6 +153,12 @@ class PrivacyRoutes:
             return encode_arrow_records(concatenate_records([schema.empty_table(), *records]).sort_by("created_at"))
 
         return Response(await asyncio.to_thread(encode_records), media_type=api.ARROW_CONTENT_TYPE)
+
+    async def search_conflicts(self, request: Request) -> Response:
+        """List the ids for which one user has several different records. It returns no content of a record."""
+        _, tables = await self._read_user_records(request)
+        counts = Counter(record_id for table in tables for record_id in table["record_id"].drop_null().to_pylist())
+        return create_json_response(ConflictList([record_id for record_id, count in counts.items() if count > 1]))
 
     async def preview_erasure(self, request: Request) -> Response:
         """Count the records of each user. It erases nothing."""
@@ -195,6 +206,12 @@ class PrivacyRoutes:
         data = await self._context.leader.call(protocol.GetClusterStatus(ensemble_name))
         return msgspec.json.decode(data, type=api.ClusterStatus)
 
+    async def _read_user_records(self, request: Request) -> tuple[HashedUsers, list[pa.Table]]:
+        body, context = decode_body(await read_body(request, MAX_USER_REQUEST_BYTES), UserRequest), self._context
+        user_id = self._normalize_user_id(body.user_id, body.verbatim_ids)
+        users = hash_users([user_id], context, await context.fetch_ensemble())
+        return users, await self._exports.read_records(users, [*get_record_schema(context.ensemble).names, "revision"])
+
     async def _read_users(self, request: Request) -> HashedUsers:
         return await asyncio.to_thread(
             hash_users, await self._read_user_ids(request), self._context, await self._context.fetch_ensemble()
@@ -219,3 +236,12 @@ class PrivacyRoutes:
                 "records remain under a damaged spelling of a given id, which `expunge erase --dry-run` shows. Erase"
                 " them, or give --verbatim-ids (verbatim_ids in a request) if they are another user's"
             )
+
+
+def _parse_forwarded_address(request: Request) -> str | None:
+    """Return the last address of X-Forwarded-For, which the nearest proxy sets. No other text may reach the log."""
+    value = ",".join(request.headers.getlist("x-forwarded-for")).rpartition(",")[2]
+    try:
+        return str(ipaddress.ip_address(value.partition("%")[0].strip()))
+    except ValueError:
+        return None

@@ -121,7 +121,7 @@ class ReceiptIssuer:
     def _sign_receipt(
         self, user_id: str | None, erasures: list[ErasureReceipt], version_check: VersionCheck | None = None
     ) -> SignedReceipt:
-        has_lost_counts = any(erasure.retrained_at and erasure.matched_records is None for erasure in erasures)
+        has_lost_counts = any(erasure.has_lost_counts() for erasure in erasures)
         receipt = Receipt(
             format_version=select_format_version(erasures),
             key_fingerprint=self._signer.key.key_fingerprint,

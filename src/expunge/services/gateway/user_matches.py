@@ -38,9 +38,19 @@ class HashedUsers(NamedTuple):
     request_indexes: np.ndarray
     ensemble: EnsembleDefinition
 
-    def create_matches(self, counts: np.ndarray, tombstones: TombstoneIndex, sequence: int) -> UserMatches:
-        """`counts` has one item for each distinct user. Erasures through `sequence` count as earlier ones."""
-        is_erased = ~tombstones.match_records(self.hashes, None, sequence).create_remaining_mask(len(self.hashes))
+    def create_matches(
+        self, counts: np.ndarray, tombstones: TombstoneIndex, sequence: int, erasure_id: str | None = None
+    ) -> UserMatches:
+        """`counts` has one item for each distinct user.
+
+        A user is already erased if the user's first erasure through `sequence` is not `erasure_id`, of that entry.
+        """
+        matches = tombstones.match_records(self.hashes, None, sequence)
+        is_erased = ~matches.create_remaining_mask(len(self.hashes))
+        if erasure_id is not None:
+            positions = matches.positions[:, 0]
+            first_ids = tombstones.map_erasure_ids(positions, sequence - 1, sequence)
+            is_erased[matches.rows] = [first_ids.get(position) != erasure_id for position in positions.tolist()]
         indexes = self.request_indexes
         return UserMatches(counts[indexes].tolist(), is_erased[indexes].tolist(), int(counts.sum()))
 
@@ -68,7 +78,7 @@ def select_results(
     counts = ErasureOutcome(erasure, details, tombstones.key).match_counts[is_whole_user][positions]
     if (counts < 0).any():
         raise InvalidInputError(f"the erasure is {details.status.get_state()}, and a shard has reported no counts")
-    return users.create_matches(counts, tombstones, details.status.sequence - 1)
+    return users.create_matches(counts, tombstones, details.status.sequence, erasure.id)
 
 
 def iterate_user_records(reader: ShardReader, user_hashes: np.ndarray, columns: Sequence[str]) -> Iterator[pa.Table]:
