@@ -40,4 +40,4 @@ A client that is paused for over 60 s repeats its download.
 - tests/services/test_gateway_slow_clients.py::test_body_below_the_minimum_rate_is_refused
 - tests/services/test_gateway_slow_clients.py::test_download_ends_when_its_client_stops_reading
 
-All failed without the fix. The original script of the upload passes.
+All failed without the fix. Both original scripts pass. The backup took 51 s, most of it until the stalled downloads were closed.

@@ -38,4 +38,5 @@ One more task for each waiting request. With 65,536 descriptors, 42,325 requests
 
 - tests/system/test_gateway_connection_limits.py::test_waiting_erasures_leave_descriptors_free_and_end_with_their_connections
 
-It failed without the fix.
+It failed without the fix. Both original scripts pass. Under `ulimit -n 1024`, all 6,000 erasures were acknowledged, the slowest 114 s after
+its first attempt, including any retries after 429. The deadline there is 60 s, and counts from the accepted request.

@@ -2,9 +2,11 @@
 
 import asyncio
 
+import pytest
+
 from expunge import AsyncClient
 from expunge.errors import UnavailableError
-from tests.support.fake_cluster import TOKEN, create_erasure_reply
+from tests.support.fake_cluster import TOKEN, create_erasure_reply, create_prediction_reply
 from tests.support.waiting import wait_until_async
 
 SERVER_COUNT = 1
@@ -55,3 +57,23 @@ async def test_queued_calls_fail_together_if_no_gateway_answers(cluster, monkeyp
         calls = (client.erase([f"u{index}"], wait="queued") for index in range(50))
         assert {type(error) for error in await asyncio.gather(*calls, return_exceptions=True)} == {UnavailableError}
     assert len(cluster.gateways[0].requests) <= 2
+
+
+async def test_concurrent_predictions_use_bounded_connections_and_keep_their_timeouts(cluster):
+    predictor, may_answer = cluster.predictors[0], asyncio.Event()
+
+    async def answer_later(request):
+        await may_answer.wait()
+        return create_prediction_reply(cluster.version)
+
+    async with AsyncClient(cluster.get_gateway_urls(), TOKEN, timeout_seconds=120) as client:
+        await client.predict(["a"])
+        predictor.handler = answer_later
+        calls = asyncio.gather(*(client.predict(["a"]) for _ in range(CALL_COUNT)))
+        await wait_until_async(lambda: len(predictor.requests) > CALL_COUNT / 3)
+        with pytest.raises(UnavailableError):
+            await client.predict(["a"], timeout_seconds=3)
+        open_count = len(predictor.requests)
+        may_answer.set()
+        assert {prediction.version for prediction in await calls} == {cluster.version}
+    assert open_count < CALL_COUNT / 2

@@ -67,8 +67,12 @@ class FailoverCall(Generic[Result]):
         self._failure_count = 0
         self._failure: RetryableError | None = None
 
-    async def run(self) -> Result:
-        """Return the first reply, or raise the first error that a retry cannot resolve."""
+    async def run(self, queued_seconds: float = 0) -> Result:
+        """Return the first reply, or raise the first error that a retry cannot resolve.
+
+        `queued_seconds` of the timeout have already elapsed.
+        """
+        self._deadline -= queued_seconds
         try:
             while True:
                 now = time.monotonic()

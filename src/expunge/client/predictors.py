@@ -23,6 +23,8 @@ LATENCY_SMOOTHING = 0.1
 # The assumed latency until a body of a similar size has been answered.
 INITIAL_SECONDS_PER_BYTE = 1e-5
 MAX_CONCURRENT_ATTEMPTS = 3
+# Further predictions queue, or their connections would starve the event loop. Their timeouts include that time.
+MAX_CONCURRENT_PREDICTIONS = 256
 
 
 class Predictors:
@@ -36,12 +38,27 @@ class Predictors:
         self._node_urls: set[str] = set()
         # By the bit length of the body's size: a large batch is slow on every predictor, and must not be sent to three.
         self._mean_latency_seconds: dict[int, float] = {}
+        self._semaphore = asyncio.Semaphore(MAX_CONCURRENT_PREDICTIONS)
         self._discovery_lock = asyncio.Lock()
         self._refresh_task: asyncio.Task[None] | None = None
 
     async def request_prediction(self, body: bytes, timeout_seconds: float, min_version: int | None) -> Prediction:
         if not self._pool.endpoints:
             await self._discover_predictors(timeout_seconds)
+        start_time = time.monotonic()
+        try:
+            async with asyncio.timeout(timeout_seconds if self._semaphore.locked() else None):
+                await self._semaphore.acquire()
+        except TimeoutError:
+            raise UnavailableError(f"the preceding predictions did not end within {timeout_seconds:.3g} s") from None
+        try:
+            return await self._run_call(body, timeout_seconds, min_version, time.monotonic() - start_time)
+        finally:
+            self._semaphore.release()
+
+    async def _run_call(
+        self, body: bytes, timeout_seconds: float, min_version: int | None, queued_seconds: float
+    ) -> Prediction:
         headers = JSON_HEADERS if min_version is None else {**JSON_HEADERS, "Expunge-Min-Version": str(min_version)}
         size_class = len(body).bit_length()
         send = functools.partial(self._send, size_class, HttpRequest("POST", "/v1/predict", body, headers))
@@ -51,7 +68,7 @@ class Predictors:
             MIN_HEDGE_DELAY_SECONDS, min(HEDGE_LATENCY_FACTOR * latency_seconds, timeout_seconds / 2)
         )
         policy = RetryPolicy(timeout_seconds, hedge_delay_seconds, MAX_CONCURRENT_ATTEMPTS)
-        return decode_reply(await FailoverCall(self._pool, send, policy).run(), Prediction)
+        return decode_reply(await FailoverCall(self._pool, send, policy).run(queued_seconds), Prediction)
 
     async def _send(self, size_class: int, request: HttpRequest, base_url: str) -> bytes:
         if base_url not in self._node_urls:
