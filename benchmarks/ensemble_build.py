@@ -119,7 +119,7 @@ class EnsembleBenchmark:
 
         def record_progress(status: EnsembleStatus) -> None:
             if status.build_progress < 0.5:
-                self.result["copy_seconds"] = round(time.monotonic() - start_time, 2)
+                self.result["half_progress_seconds"] = round(time.monotonic() - start_time, 2)
 
         await client.wait_until_built("second", report_progress=record_progress)
         self.result["build_seconds"] = round(time.monotonic() - start_time, 2)

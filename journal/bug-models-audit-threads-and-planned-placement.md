@@ -21,6 +21,7 @@ Nodes and workers set one BLAS thread, and the other commands did not, so their 
 The entry point of every command sets the thread counts before NumPy is imported, which covers `check-model`, `evaluate` and `plan` too.
 
 `plan` asks the check that a cluster applies. If that refuses `id_block`, `--sequential-ids` plans `hash` and says why, and `--placement id_block` is an error.
+The first attempt checked the resolved specification, whose default aggregation made it refuse `logistic` too. An existing test showed that.
 
 ## Cost
 
