@@ -1,11 +1,17 @@
-"""How a node with an empty disk finds out whether it founds a quorum or joins one."""
+"""How a node with an empty disk finds out whether it founds a quorum or joins one, and which records it adopts."""
+
+import json
 
 import pytest
 
-from expunge.cluster.credentials import generate_secrets
-from expunge.cluster.deployment import Deployment
+from expunge.cluster.credentials import generate_secrets, write_secrets
+from expunge.cluster.deployment import Deployment, resolve_node_deployment, store_deployment, write_quorum_file
 from expunge.cluster.quorum_keeper import QuorumKeeper
-from expunge.config import PORTS_PER_NODE, ClusterConfig, Config, NodeConfig, Quorum
+from expunge.config import PORTS_PER_NODE, BucketPrefix, ClusterConfig, Config, NodeConfig, Quorum
+from expunge.errors import ForbiddenError, InvalidInputError
+from expunge.storage.archive_ownership import is_archive_owner
+from expunge.storage.bucket_owners import is_prefix_owner
+from expunge.storage.owner import create_hosts_location
 
 
 @pytest.mark.parametrize("is_restoring", [False, True])
@@ -20,3 +26,43 @@ async def test_restore_founds_no_quorum_before_every_node_has_answered(tmp_path,
     keeper = QuorumKeeper(Deployment(tmp_path, config, generate_secrets(), node_name="a", is_restoring=is_restoring))
     assert await keeper._try_founding() == ["d"] * is_restoring
     assert keeper.quorum.is_founded() != is_restoring
+
+
+def start_keeper(directory, name, moved_names=""):
+    """Start node `name` of four on an existing etcd, with other addresses for `moved_names` in its configuration."""
+    nodes = ", ".join(
+        f'{{name = {json.dumps(item)}, host = "127.0.{int(item in moved_names)}.{index + 1}"}}'
+        for index, item in enumerate("abcd")
+    )
+    (config_path := directory / "config.toml").write_text(
+        f'[cluster]\nnodes = [{nodes}]\nsecrets_file = "secrets.json"\nmetadata = "etcd"\n'
+        'etcd_endpoints = ["http://127.0.0.1:2379"]'
+    )
+    if is_new := not (directory / "secrets.json").exists():
+        write_secrets(directory / "secrets.json", generate_secrets())
+    deployment = resolve_node_deployment(directory / "data", config_path, name)
+    store_deployment(deployment, "model-1")
+    if is_new:
+        write_quorum_file(deployment, Quorum(1, deployment.config.cluster.nodes[:3]))
+    return QuorumKeeper(deployment)
+
+
+@pytest.mark.parametrize(("name", "moved_names"), [("d", "bc"), ("a", "b"), ("a", "a")])
+async def test_configuration_does_not_move_single_members(tmp_path, name, moved_names):
+    expected_quorum = start_keeper(tmp_path, name).quorum
+    assert start_keeper(tmp_path, name, moved_names).quorum == expected_quorum
+
+
+async def test_moved_copy_takes_nothing_from_its_original(tmp_path):
+    original = start_keeper(tmp_path, "a")
+    with pytest.raises(InvalidInputError, match="one member at a time"):
+        start_keeper(tmp_path, "a", "ab")
+    moved_quorum = start_keeper(tmp_path, "a", "abcd").quorum
+    assert [node.host for node in moved_quorum.members] == ["127.0.1.1", "127.0.1.2", "127.0.1.3"]
+    recorded = create_hosts_location(original.quorum, ()).owner
+    location = create_hosts_location(moved_quorum, ())
+    assert not is_archive_owner(location, recorded)
+    assert not is_prefix_owner(BucketPrefix("prefix", recorded.locations), location, recorded)
+    with pytest.raises(ForbiddenError):
+        await original.receive_quorum(Quorum(2, moved_quorum.members))
+    assert original.quorum.generation == 1

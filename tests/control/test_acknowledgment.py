@@ -196,6 +196,15 @@ def test_quorum_change_waits_for_a_majority_of_the_old_members_and_then_for_one_
     assert driver.machine.grantors.has_handed_over(3, driver.now + RETENTION_SECONDS)
 
 
+@pytest.mark.parametrize(("cut_off_names", "is_expected"), [(["node-2"], True), (["node-1", "node-2"], False)])
+def test_half_of_four_old_members_ends_the_old_generation(driver, cut_off_names, is_expected):
+    driver.cut_off_names.update(cut_off_names)
+    driver.advance_time(1)
+    driver.machine.grantors.adopt_quorum(Quorum(3, tuple(NODES), QuorumChange("remove", NodeConfig("node-3"))))
+    driver.advance_time(1)
+    assert driver.machine.grantors.has_handed_over(3, driver.now + RETENTION_SECONDS) == is_expected
+
+
 def test_grantor_that_restarts_with_a_shorter_lease_waits_for_the_longer_one_once(driver):
     for expected_seconds in (RETENTION_SECONDS, 1.05):
         grantor = driver.grantors["node-0"] = Grantor("node-0", 1, driver.now)

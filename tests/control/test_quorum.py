@@ -58,6 +58,31 @@ def test_new_member_counts_only_once_it_has_the_ledger():
     assert find_ledger_blocker(prepared, reports | {"d": LedgerReport(2, frozenset("ab"))}) is None
 
 
+def test_applied_removal_needs_the_ledger_only_on_a_majority_of_the_new_members():
+    prepared = plan_change(create_quorum("abcd"), "remove d", absent_names="d")
+    applied = advance_change(prepared)
+    assert find_ledger_blocker(prepared, dict.fromkeys("ab", LedgerReport(2, frozenset("ab"))))
+    assert find_ledger_blocker(applied, dict.fromkeys("ad", LedgerReport(3, frozenset("ad"))))
+    assert find_ledger_blocker(applied, dict.fromkeys("ab", LedgerReport(3, frozenset("ab")))) is None
+
+
+@pytest.mark.parametrize(
+    ("names", "request_text", "service", "unreachable_names", "is_blocked"),
+    [
+        ("abcde", "remove a", "etcd", "de", True),
+        ("abcde", "remove a", "ledger", "de", True),
+        ("abcde", "remove e", "etcd", "de", False),
+        ("abc", "add d", "grantor", "cd", True),
+        ("abc", "add d", "grantor", "c", False),
+        ("abcd", "remove a", "controller", "bcd", True),
+        ("abcd", "remove a", "controller", "cd", False),
+    ],
+)
+def test_change_must_not_stop_a_service(names, request_text, service, unreachable_names, is_blocked):
+    prepared = plan_change(create_quorum(names), request_text)
+    assert bool(quorum_module.find_service_blocker(prepared, {service: set(unreachable_names)})) == is_blocked
+
+
 class State(NamedTuple):
     """Records are named by their index in the sequence of all records."""
 
@@ -162,6 +187,7 @@ class LedgerModel:
         ("abc", ["add d", "remove c"]),
         ("abc", ["remove c", "add d"]),
         ("abcd", ["add e"]),
+        ("abcd", ["remove d", "remove c"]),
         ("abcde", ["remove e"]),
     ],
 )

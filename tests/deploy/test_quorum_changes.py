@@ -4,6 +4,7 @@ import json
 import os
 import re
 import shutil
+import signal
 import struct
 from contextlib import ExitStack
 
@@ -97,6 +98,28 @@ def test_lost_member_is_replaced_at_a_new_address_and_one_command_resumes_two_of
             assert client.get_erasure(erasure.id).state == "purged"
             client.erase(["u1"])
             assert get_settled_digests(client) == compute_expected_digests(remove_users(create_records(), ["u0", "u1"]))
+
+
+def test_removal_that_would_stop_a_service_is_refused(tmp_path):
+    with MachineCluster(tmp_path, node_names="abcde") as cluster:
+        cluster.start_nodes()
+        leader_name = run_command(cluster, "a", "status", "--wait-healthy")["leader_node"]
+        removed_name, stalled_name, lost_name, _ = (name for name in cluster.nodes if name != leader_name)
+        cluster.kill_nodes(lost_name)
+        description = json.loads((cluster.get_data_directory(stalled_name) / "cluster.json").read_text())
+        pids = [item["pid"] for item in description["processes"] if item["role"] == "etcd"]
+        url = f"{cluster.get_url(leader_name)}/v1/quorum/{removed_name}"
+
+        def request_removal():
+            reply = cluster.send_request(url, cluster.secrets.token, method="DELETE")
+            assert reply.status in (400, 503), reply.body
+            return reply.body
+
+        for service, pid in (("etcd", pids[0]), ("grantor", description["grantors"][0]["pid"])):
+            os.kill(pid, signal.SIGSTOP)
+            wait_until(lambda service=service: f"need the service {service}" in request_removal())
+            os.kill(pid, signal.SIGCONT)
+        wait_until(lambda: cluster.send_request(url, cluster.secrets.token, method="DELETE").status == 202)
 
 
 def read_stored_etcd_members(cluster: MachineCluster, name: str) -> list[dict]:

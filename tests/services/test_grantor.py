@@ -12,7 +12,7 @@ from expunge.errors import ArchiveForkedError, ArchiveUnreadableError, Unavailab
 from expunge.protocol import GrantorUpdate
 from expunge.services.clock import LEASE_CLOCK
 from expunge.services.grantor.client import GrantorClient
-from expunge.services.grantor.server import GrantorService
+from expunge.services.grantor.server import GrantorService, RelayGrantorPoll
 from expunge.storage.quorum_view import QuorumView
 from tests.support.waiting import wait_until_async
 
@@ -36,9 +36,9 @@ class FakeLeader:
         self._replies[-1].set_exception(error)
         await wait_until_async(lambda: len(self.polls) > poll_count)
 
-    async def send_update(self, version, countdown_seconds=float("inf")):
+    async def send_update(self, version, countdown_seconds=float("inf"), generation=1):
         await wait_until_async(lambda: self._replies)
-        self._replies[-1].set_result(GrantorUpdate(version, 1, NAMES, version, version, countdown_seconds, 0))
+        self._replies[-1].set_result(GrantorUpdate(version, generation, NAMES, version, version, countdown_seconds, 0))
         await wait_until_async(lambda: self.polls[-1].report.commit_number == version)
 
 
@@ -84,6 +84,33 @@ async def test_grants_end_if_the_controllers_have_found_a_fork_and_not_if_they_c
         assert (await service.renew_lease(REQUEST)).granted_seconds == 60
         await leader.send_error(ArchiveForkedError("the archive has an entry that this cluster lacks"))
         assert (await service.renew_lease(REQUEST)).granted_seconds == 0
+
+
+async def test_grantor_without_a_link_to_the_leader_gets_a_new_generation_through_a_peer():
+    class PeerPool:
+        async def call(self, host, port, request, timeout_seconds):
+            if host != "b":
+                await asyncio.Event().wait()
+            return await peer.relay_poll(request)
+
+    async def answer_poll(poll, timeout_seconds):
+        return GrantorUpdate(3, 2, NAMES, 3, 1, float("inf"), 0)
+
+    async with run_grantor(60) as (service, leader), run_grantor(60) as (peer, peer_leader):
+        await leader.send_update(1)
+        await peer_leader.send_update(1)
+        with pytest.raises(UnavailableError, match="no generation after 1"):
+            await peer.relay_poll(RelayGrantorPoll(leader.polls[-1]))
+        await peer_leader.send_update(2, generation=2)
+        peer_leader.call = answer_poll
+        view = QuorumView(Quorum(1, tuple(NodeConfig(name, name) for name in NAMES)))
+        async with asyncio.TaskGroup() as tasks:
+            follower = tasks.create_task(service.follow_generation(PeerPool(), view))
+            await wait_until_async(lambda: service.renew_lease(REQUEST).result().generation == 2)
+            follower.cancel()
+        # The version is the leader's committed one, and not the peer's.
+        reply = await service.renew_lease(REQUEST)
+        assert (reply.min_version, reply.max_version, reply.granted_seconds) == (3, 3, 0)
 
 
 class ScriptedPool:

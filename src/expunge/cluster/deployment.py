@@ -137,14 +137,15 @@ class Deployment:
             # One machine of several cannot tell a new cluster from a lost disk, so it must ask its peers.
             is_only_machine = self.node_name is None or len(cluster.nodes) == 1
             return Quorum(FIRST_QUORUM_GENERATION if is_only_machine else 0, cluster.list_founding_members())
-        if stored is None or cluster.has_managed_etcd():
+        # The configuration moves only a whole quorum, and none of managed etcd, which stores the addresses.
+        if stored is None or cluster.has_managed_etcd() or set(quorum.members) & set(cluster.nodes):
             return quorum
-        # Only managed etcd ties a member to its address. Otherwise an edit of the configuration moves the member.
         edited_nodes = {node.name: node for node in cluster.nodes if node not in stored.config.cluster.nodes}
         moved = replace(quorum, members=tuple(edited_nodes.get(node.name, node) for node in quorum.members))
         if change := quorum.change:
             moved = replace(moved, change=replace(change, node=edited_nodes.get(change.node.name, change.node)))
-        return quorum if moved == quorum else replace(moved, generation=quorum.generation + 1)
+        # A higher generation would impose one machine's edit on its peers, and give a copy its original's storage.
+        return moved if self.node_name or moved == quorum else replace(moved, generation=quorum.generation + 1)
 
     def list_processes(self, quorum: Quorum | None = None) -> list[ProcessSettings]:
         quorum = quorum or self.read_quorum()
@@ -440,6 +441,6 @@ def _check_node_changes(deployment: Deployment, stored_nodes: tuple[NodeConfig, 
     if has_moved and len(set(members) & set(nodes)) < compute_majority_size(len(members)):
         addresses = [f"{node.name} at {node.host}:{node.base_port}" for node in members]
         raise InvalidInputError(
-            f"the cluster in {directory} cannot change the addresses of its quorum, {addresses}, because etcd stores"
-            " them: move one member at a time, with `expunge quorum add`"
+            f"the cluster in {directory} cannot change the addresses of its quorum, {addresses}, in its"
+            " configuration: move one member at a time, with `expunge quorum add`"
         )

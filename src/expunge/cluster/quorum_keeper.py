@@ -48,6 +48,13 @@ class QuorumKeeper:
                 self.quorum = quorum
                 self.has_changed.set()
 
+    async def receive_quorum(self, quorum: Quorum) -> None:
+        """Adopt a caller's record. The caller may be a copy of this cluster at other addresses, with its secrets."""
+        known_nodes = {*self.quorum.list_nodes(), *self._deployment.config.cluster.nodes}
+        if quorum.generation > self.quorum.generation and known_nodes.isdisjoint(quorum.members):
+            raise ForbiddenError(f"none of the members {quorum.members} is in this node's quorum or configuration")
+        await self.adopt_quorum(quorum)
+
     async def declare_disk_current(self, request: DeclareDiskCurrent) -> None:
         async with self._file_lock:
             await self._write_file(self.quorum, is_trusted=True)

@@ -30,7 +30,7 @@ async def serve_supervisor_port(
         return etcd
 
     async def exchange_quorum(request: ExchangeQuorum) -> SupervisorReport:
-        await keeper.adopt_quorum(request.quorum)
+        await keeper.receive_quorum(request.quorum)
         etcd = find_etcd(node)
         return SupervisorReport(node.name, keeper.quorum, etcd.wait_reason if etcd else None)
 

@@ -14,7 +14,7 @@ from typing import NamedTuple
 from expunge.config import Quorum
 from expunge.control.grantor import compute_retention_seconds
 from expunge.control.lease import NO_VERSION
-from expunge.control.quorum import compute_majority_size, is_change_applied, list_member_sets
+from expunge.control.quorum import compute_majority_size, has_majority, is_change_applied, list_member_sets
 from expunge.control.write_batch import WriteBatch, load_values
 from expunge.formats import Message
 from expunge.protocol import GrantorReport, GrantorUpdate, PollGrantor
@@ -57,7 +57,7 @@ class GrantorTracker:
         # Ascending. The version of the last is infinite if some erasure is not yet enforced.
         self._requirements: list[Requirement] = []
         self._reports: dict[str, GrantorReport] = {}
-        # When a majority of the old members had reported the current generation.
+        # When the old members that had not reported the current generation ceased to be a majority.
         self._handover_time = math.inf
         self.min_version = 0
 
@@ -111,8 +111,10 @@ class GrantorTracker:
             max(report.commit_number, known.commit_number),
             max(report.enforced_version, known.enforced_version if known.generation == report.generation else 0),
         )
-        if record.old_member_names and self._find_majority_value(record.old_member_names, lambda _: 1):
-            self._handover_time = min(self._handover_time, now)
+        if old_names := set(record.old_member_names):
+            reported_names = {name for name, item in self._reports.items() if item.generation == record.generation}
+            if not has_majority(old_names - reported_names, old_names):
+                self._handover_time = min(self._handover_time, now)
 
     def get_enforced_version(self) -> float:
         """The limit keeps an acknowledgment behind the activation, after which the sweep retains no older model."""

@@ -6,15 +6,17 @@ generations of the `Quorum` record. Each is committed to the metadata store, so 
 | Stage    | Who counts  | Ends when                                                                              |
 |----------|-------------|----------------------------------------------------------------------------------------|
 | Prepared | Old members | A new member has the ledger, and both majorities know the change (`start_rule`).       |
-| Applied  | New members | An old majority refuses earlier generations, and a new majority has merged its ledger. |
+| Applied  | New members | A new majority refuses earlier generations, and its members have merged their ledgers. |
 |          |             | The leases from earlier generations have expired (`acknowledgment.py`).                |
 | Complete | New members | The next change is prepared.                                                           |
+
+The Applied stage cannot be reverted, so it waits only for the members that the cluster needs anyway.
 """
 
 from collections.abc import Collection, Iterable, Mapping, Set
 
 from expunge.api import QuorumStatus
-from expunge.config import NodeConfig, Quorum, QuorumAction, QuorumChange
+from expunge.config import NodeConfig, Quorum, QuorumAction, QuorumChange, Service
 from expunge.errors import InvalidInputError, NotFoundError
 from expunge.formats import Message
 from expunge.protocol import QuorumProgress
@@ -88,15 +90,32 @@ def find_ledger_blocker(quorum: Quorum, reports: Mapping[str, LedgerReport]) -> 
     """Return why the ledger is not ready for the next stage of `quorum.change`, or None if it is."""
     assert quorum.change is not None
     old_names, new_names = list_member_sets(quorum)
+    required_sets = [new_names] if is_change_applied(quorum) else [old_names, new_names]
     ready_names = {
         name
         for name, report in reports.items()
-        if report.generation == quorum.generation and has_majority(report.merged_names | {name}, old_names)
+        if report.generation == quorum.generation and has_majority(report.merged_names | {name}, required_sets[0])
     }
     if quorum.change.action == "add" and not is_change_applied(quorum) and quorum.change.node.name not in ready_names:
         return f"{quorum.change.node.name} has not copied the ledger yet"
-    if not (has_majority(ready_names, old_names) and has_majority(ready_names, new_names)):
-        return f"the ledger has not confirmed the change on {sorted((old_names | new_names) - ready_names)}"
+    if not all(has_majority(ready_names, names) for names in required_sets):
+        return f"the ledger has not confirmed the change on {sorted(frozenset.union(*required_sets) - ready_names)}"
+    return None
+
+
+def find_service_blocker(quorum: Quorum, unreachable_names: Mapping[Service, Set[str]]) -> str | None:
+    """Return which service would stop if the prepared `quorum.change` were applied, or None.
+
+    `unreachable_names` has, by service, the nodes on which it does not answer.
+    """
+    _, new_names = list_member_sets(quorum)
+    for service, names in unreachable_names.items():
+        required_count = 1 if service == "controller" else compute_majority_size(len(new_names))
+        if len(new_names - names) < required_count:
+            return (
+                f"the members {sorted(new_names)} need the service {service} on {required_count} of them, and it does"
+                f" not answer on {sorted(new_names & names)}: start it there first"
+            )
     return None
 
 

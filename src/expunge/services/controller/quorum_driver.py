@@ -15,10 +15,17 @@ import msgspec
 
 from expunge.config import FIRST_QUORUM_GENERATION, NodeConfig, ProcessSettings, Quorum, QuorumChange, Service
 from expunge.control.machine import ControlMachine
-from expunge.control.quorum import advance_change, find_ledger_blocker, is_change_applied, plan_request
+from expunge.control.quorum import (
+    advance_change,
+    find_ledger_blocker,
+    find_service_blocker,
+    is_change_applied,
+    plan_request,
+)
 from expunge.errors import ExpungeError, InvalidInputError, StateChangedError, UnavailableError
 from expunge.protocol import ChangeQuorum, QuorumProgress, Reply, Request
 from expunge.services.controller.prefix_owner import maintain_prefix_owner
+from expunge.services.controller.quorum_probe import find_unreachable_names
 from expunge.storage.ledger_protocol import GetLedgerReport
 from expunge.storage.metadata import MetadataStore
 from expunge.storage.quorum_view import QUORUM_KEY, ExchangeQuorum, SupervisorReport, open_quorum_view
@@ -62,13 +69,20 @@ class QuorumDriver:
         nodes = {node.name: node for node in (*self._cluster.nodes, *quorum.members)}
         nodes |= {node.name: node for node in machine.membership.list_storage_nodes()}
         # During a change, a request only waits for it or reverts it, whichever nodes answer.
-        reachable_nodes = {} if quorum.change else await self._publish_quorum(quorum, nodes.values())
+        reachable_nodes: dict[NodeConfig, SupervisorReport] = {}
+        unreachable_names: dict[Service, set[str]] = {}
+        if quorum.change is None:
+            reachable_nodes, unreachable_names = await asyncio.gather(
+                self._publish_quorum(quorum, nodes.values()), find_unreachable_names(self._pool, quorum, self._etcd)
+            )
         conflict = machine.membership.describe_name_conflict(request.name, machine.now)
         if conflict and request.action == "add":
             is_running = nodes.get(request.name) in reachable_nodes
             raise InvalidInputError(f"{conflict}: stop one of them") if is_running else UnavailableError(conflict)
         next_quorum = plan_request(quorum, request.action, request.name, nodes, reachable_nodes)
         if next_quorum != quorum:
+            if next_quorum.change and (reason := find_service_blocker(next_quorum, unreachable_names)):
+                raise InvalidInputError(reason)
             await self._commit_quorum(stored_data, next_quorum)
         return QuorumProgress(next_quorum, self._wait_reason if next_quorum.change else None)
 
@@ -113,7 +127,10 @@ class QuorumDriver:
         if reason := await self._reconcile_etcd():
             report = (await self._call_supervisors([change.node], quorum)).get(change.node)
             return f"{reason}: {report.etcd_wait_reason}" if report and report.etcd_wait_reason else reason
-        if is_change_applied(quorum) and not machine.grantors.has_handed_over(quorum.generation, time.monotonic()):
+        if not is_change_applied(quorum):
+            if reason := find_service_blocker(quorum, await find_unreachable_names(self._pool, quorum, self._etcd)):
+                return reason
+        elif not machine.grantors.has_handed_over(quorum.generation, time.monotonic()):
             return "the leases that the old members granted may not have expired"
         await self._commit_quorum(stored_data, advance_change(quorum))
         return None

@@ -9,15 +9,16 @@ import contextlib
 import logging
 from collections.abc import Awaitable, Callable
 from functools import partial
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Any
 
-from expunge.config import NodeConfig, ProcessSettings
+from expunge.config import NodeConfig, ProcessSettings, Quorum, Service
 from expunge.control.grantor import RenewLease
 from expunge.control.lease import NO_VERSION
 from expunge.errors import ExpungeError, NotLeaderError
-from expunge.protocol import ProbeLeader
+from expunge.protocol import ProbeLeader, Request
 from expunge.storage.ledger_protocol import ReadItems
 from expunge.storage.quorum_view import open_quorum_view
+from expunge.transport.quorum import gather_replies
 from expunge.transport.rpc import RpcPool
 
 if TYPE_CHECKING:
@@ -27,6 +28,39 @@ logger = logging.getLogger(__name__)
 
 PROBE_INTERVAL_SECONDS = 1
 PROBE_TIMEOUT_SECONDS = 2
+_PROBE_REQUESTS: dict[Service, Request[Any]] = {
+    "controller": ProbeLeader(),
+    # A ledger node answers a read only after it has caught up with its peers.
+    "ledger": ReadItems([]),
+    # A grantor answers only after it has reached a leader. It grants nothing for a request without a version.
+    "grantor": RenewLease("probe", NO_VERSION, NO_VERSION),
+}
+
+
+async def _probe_service(pool: RpcPool, service: Service, node: NodeConfig) -> None:
+    # A standby answers with NotLeaderError.
+    with contextlib.suppress(NotLeaderError):
+        await pool.call(node.host, node.get_port(service), _PROBE_REQUESTS[service], PROBE_TIMEOUT_SECONDS)
+
+
+async def find_unreachable_names(
+    pool: RpcPool, quorum: Quorum, managed_etcd: "EtcdConnection | None"
+) -> dict[Service, set[str]]:
+    """Probe the nodes of `quorum` once, and return by service those on which it does not answer."""
+
+    async def probe_nodes(probe: Callable[[NodeConfig], Awaitable[None]], nodes: tuple[NodeConfig, ...]) -> set[str]:
+        replies = await gather_replies(probe, nodes)
+        return {node.name for node in nodes if node not in replies}
+
+    probes = {item: probe_nodes(partial(_probe_service, pool, item), quorum.list_nodes()) for item in _PROBE_REQUESTS}
+    if managed_etcd is not None:
+        from expunge.storage.etcd_connection import get_managed_url
+
+        # A joining node's etcd is a learner, which refuses the probe.
+        probes["etcd"] = probe_nodes(
+            lambda node: managed_etcd.probe_member(get_managed_url(node), PROBE_TIMEOUT_SECONDS), quorum.members
+        )
+    return dict(zip(probes, await asyncio.gather(*probes.values()), strict=True))
 
 
 class QuorumProbe:
@@ -66,9 +100,8 @@ class QuorumProbe:
     ) -> dict[str, Callable[[], Awaitable[object]]]:
         probes: dict[str, Callable[[], Awaitable[object]]] = {}
         for node in members:
-            probes[f"controller on {node.name}"] = partial(self._probe_controller, node)
-            probes[f"ledger on {node.name}"] = partial(self._probe_ledger, node)
-            probes[f"grantor on {node.name}"] = partial(self._probe_grantor, node)
+            for service in _PROBE_REQUESTS:
+                probes[f"{service} on {node.name}"] = partial(_probe_service, self._pool, service, node)
         if connection is not None:
             for url in connection.list_urls():
                 probes[f"etcd at {url}"] = partial(connection.probe_member, url, PROBE_TIMEOUT_SECONDS)
@@ -85,17 +118,3 @@ class QuorumProbe:
             else:
                 self._is_reachable[name] = True
             await asyncio.sleep(PROBE_INTERVAL_SECONDS)
-
-    async def _probe_controller(self, node: NodeConfig) -> None:
-        # A standby answers with NotLeaderError.
-        with contextlib.suppress(NotLeaderError):
-            await self._pool.call(node.host, node.get_port("controller"), ProbeLeader(), PROBE_TIMEOUT_SECONDS)
-
-    async def _probe_grantor(self, node: NodeConfig) -> None:
-        """A grantor answers only after it has reached a leader. It grants nothing for a request without a version."""
-        request = RenewLease("probe", NO_VERSION, NO_VERSION)
-        await self._pool.call(node.host, node.get_port("grantor"), request, PROBE_TIMEOUT_SECONDS)
-
-    async def _probe_ledger(self, node: NodeConfig) -> None:
-        """A ledger node answers a read only after it has caught up with its peers."""
-        await self._pool.call(node.host, node.get_port("ledger"), ReadItems([]), PROBE_TIMEOUT_SECONDS)

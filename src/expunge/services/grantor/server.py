@@ -7,14 +7,16 @@ import asyncio
 import contextlib
 import logging
 import math
+from collections.abc import Awaitable
 
-from expunge.config import ProcessSettings
+from expunge.config import NodeConfig, ProcessSettings
 from expunge.control.grantor import Grantor, LeaseReply, RenewLease
-from expunge.errors import ArchiveUnreadableError, ExpungeError, RolledBackError
-from expunge.protocol import GrantorReport, PollGrantor
+from expunge.errors import ArchiveUnreadableError, ExpungeError, RolledBackError, UnavailableError
+from expunge.protocol import GrantorReport, GrantorUpdate, PollGrantor, Request
 from expunge.services.clock import LEASE_CLOCK, follow_hardware_clock, read_clock
 from expunge.services.leader_client import LeaderCaller, LeaderClient
 from expunge.services.store.concurrency import run_until_stopped
+from expunge.storage.quorum_view import QuorumView, open_quorum_view
 from expunge.transport.rpc import RpcPool, RpcServer
 
 logger = logging.getLogger(__name__)
@@ -22,12 +24,23 @@ logger = logging.getLogger(__name__)
 RETRY_DELAY_SECONDS = 0.05
 # A linearizable poll waits for a commit, which a slow disk may delay for seconds.
 POLL_TIMEOUT_SECONDS = 10
+# After this long without an update, a grantor asks its peers whether the generation has changed.
+RELAY_DELAY_SECONDS = 1
+RELAY_INTERVAL_SECONDS = 0.25
+RELAY_TIMEOUT_SECONDS = 2
+
+
+class RelayGrantorPoll(Request[GrantorUpdate], frozen=True):
+    """A grantor of a later generation than that of `poll` forwards it, and returns the leader's reply unchanged."""
+
+    poll: PollGrantor
 
 
 class GrantorService:
     def __init__(self, node_name: str, lease_seconds: float, leader: LeaderCaller) -> None:
         self._grantor = Grantor(node_name, lease_seconds, read_clock())
         self._leader = leader
+        self._direct_update_time = -math.inf
         # The report of the newest poll, and the number of the task that sent it.
         self._report = GrantorReport()
         self._poller_number = 0
@@ -72,7 +85,8 @@ class GrantorService:
             self._report = poll.report
             self._may_have_changed.set()
             try:
-                await self._send_poll(poll, sent_time)
+                await self._send_poll(poll, sent_time, self._leader.call(poll, POLL_TIMEOUT_SECONDS))
+                self._direct_update_time = read_clock()
             except ExpungeError as error:
                 logger.debug("a poll failed: %s", error)
                 # An archive that is merely unreadable is no evidence against the served version.
@@ -81,9 +95,33 @@ class GrantorService:
                 await asyncio.sleep(RETRY_DELAY_SECONDS)
         self._may_have_changed.set()
 
-    async def _send_poll(self, poll: PollGrantor, sent_time: float) -> None:
+    async def follow_generation(self, pool: RpcPool, view: QuorumView) -> None:
+        """Run until cancelled. A grantor that cannot reach the leader would otherwise count in no later majority."""
+        async with asyncio.TaskGroup() as tasks:
+            while True:
+                await asyncio.sleep(RELAY_INTERVAL_SECONDS)
+                if self._grantor.update and read_clock() > self._direct_update_time + RELAY_DELAY_SECONDS:
+                    for node in view.get_quorum().list_nodes():
+                        tasks.create_task(self._poll_through_peer(pool, node))
+
+    async def _poll_through_peer(self, pool: RpcPool, peer: NodeConfig) -> None:
+        sent_time = read_clock()
+        poll = self._grantor.create_poll(sent_time)
+        if peer.name != poll.node_name:
+            with contextlib.suppress(ExpungeError):
+                call = pool.call(peer.host, peer.get_port("grantor"), RelayGrantorPoll(poll), RELAY_TIMEOUT_SECONDS)
+                await self._send_poll(poll, sent_time, call)
+
+    async def relay_poll(self, request: RelayGrantorPoll) -> GrantorUpdate:
+        """Other polls are refused, so that a leader that no majority can call still resigns (`reachability.py`)."""
+        update, generation = self._grantor.update, request.poll.report.generation
+        if update is None or update.generation <= generation:
+            raise UnavailableError(f"the grantor knows no generation after {generation}")
+        return await self._leader.call(request.poll, RELAY_TIMEOUT_SECONDS)
+
+    async def _send_poll(self, poll: PollGrantor, sent_time: float, call: Awaitable[GrantorUpdate]) -> None:
         skipped_seconds = self._count_pauses()
-        update, previous = await self._leader.call(poll, POLL_TIMEOUT_SECONDS), self._grantor.update
+        update, previous = await call, self._grantor.update
         # On the monotonic clock, a poll that was sent before a pause is older than it seems.
         self._grantor.apply_update(poll, sent_time - (self._count_pauses() - skipped_seconds), update, read_clock())
         if self._grantor.update is update and (previous is None or previous.generation != update.generation):
@@ -94,12 +132,21 @@ async def run_grantor(settings: ProcessSettings, stop: asyncio.Event) -> None:
     node, config = settings.node, settings.config
     pool = RpcPool(settings.secrets.internal_token, config.cluster.tls)
     tokens = settings.secrets.list_accepted_values("internal_token")
-    server = RpcServer(tokens, config.cluster.tls, {RenewLease: lambda request: service.renew_lease(request)})
+    server = RpcServer(
+        tokens,
+        config.cluster.tls,
+        {
+            RenewLease: lambda request: service.renew_lease(request),
+            RelayGrantorPoll: lambda request: service.relay_poll(request),
+        },
+    )
     try:
         # The grantor's start time must follow the end of its predecessor, which held the port.
         await server.start(node.host, node.get_port("grantor"))
         service = GrantorService(node.name, config.serving.lease_seconds, LeaderClient(pool, settings))
-        await run_until_stopped(stop, service.follow_leader())
+        await run_until_stopped(
+            stop, service.follow_leader(), service.follow_generation(pool, open_quorum_view(settings))
+        )
     finally:
         await server.close()
         await pool.close()
