@@ -4,7 +4,7 @@ import dataclasses
 import itertools
 import shutil
 import socket
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 
 import pytest
 
@@ -186,6 +186,33 @@ def test_released_cluster_keeps_its_prefix_after_a_rehearsal(bind_prefix, node_n
 def test_copy_of_a_running_released_cluster_is_refused(bind_prefix, nodes, node_name):
     with listen_as_store(nodes["a"]), pytest.raises(InvalidInputError, match="belongs to the cluster at"):
         bind_prefix("copy", "def", node_name, stored_names="abc")
+
+
+@pytest.mark.parametrize(
+    "names",
+    [
+        "def",
+        pytest.param(
+            "abc",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="journal/bug-bucket-released-copy-on-same-ports.md"
+            ),
+        ),
+    ],
+)
+def test_copy_of_a_stopped_released_cluster_does_not_take_its_prefix(bind_prefix, mock_s3, names):
+    with suppress(InvalidInputError):
+        bind_prefix("copy", names, stored_names="abc")
+    assert LEGACY_NAME not in OwnerRecords(mock_s3.config, SECRETS).read_owners()
+
+
+def test_released_cluster_starts_on_other_ports_after_adopt_prefix(bind_prefix, mock_s3, nodes, tmp_path):
+    with pytest.raises(InvalidInputError, match=f"adopt-prefix {LEGACY_NAME}"):
+        bind_prefix("data", "d", stored_names="a")
+    cluster = ClusterConfig(nodes=(nodes["a"],), s3=mock_s3.config)
+    binder = BucketBinder(tmp_path / "data", cluster, SECRETS, None, cluster, Quorum(1, cluster.nodes))
+    binder.adopt_prefix(LEGACY_NAME, lambda owner: False)
+    assert bind_prefix("data", "d", stored_names="a") == LEGACY_NAME
 
 
 def test_wiped_node_that_started_first_does_not_displace_the_released_prefix(bind_prefix, mock_s3):

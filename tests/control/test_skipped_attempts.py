@@ -8,7 +8,7 @@ from expunge import protocol
 from expunge.control import events
 from expunge.control.skipped_attempts import MAX_SKIPPED_RANGE_COUNT
 from expunge.errors import NotLeaderError
-from expunge.formats import BatchObject
+from expunge.formats import EPOCH_SHIFT, BatchObject
 from expunge.recovery.evidence import LedgerContents
 from expunge.recovery.plan import plan_recovery
 from tests.control.test_leader import ScriptedDriver
@@ -40,6 +40,13 @@ def test_later_objects_stay_unread_while_ids_advance_and_leaders_change():
     driver.replace_leader()
     assert open_attempt(driver) == issued_id + 3
     assert [is_unread(driver, issued_id + offset) for offset in range(4)] == [False, True, True, False]
+
+
+def test_objects_of_an_undone_restore_are_unread():
+    driver, restored_id = ControlDriver(), (1 << EPOCH_SHIFT) + 1
+    assert not is_unread(driver, restored_id)
+    report_attempt_id(driver, restored_id)
+    assert is_unread(driver, restored_id)
 
 
 def test_disk_that_starts_late_after_a_rollback_without_an_archive_is_unread():

@@ -9,7 +9,7 @@ import asyncio
 import itertools
 import logging
 import socket
-from collections.abc import Callable, Coroutine, Iterable, Mapping
+from collections.abc import Callable, Coroutine, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from secrets import token_hex
@@ -20,8 +20,7 @@ from msgspec.structs import replace
 
 from expunge.cluster.files import write_private_file
 from expunge.cluster.peer_storage import fetch_storage_reports
-from expunge.cluster.ports import is_listening
-from expunge.config import BucketPrefix, ClusterConfig, NodeConfig, Quorum, Secrets
+from expunge.config import BucketPrefix, ClusterConfig, Quorum, Secrets
 from expunge.errors import InvalidInputError, UnavailableError
 from expunge.storage.bucket_owners import OwnerRecords, is_prefix_owner
 from expunge.storage.owner import ClusterLocation, Owner, create_hosts_location, list_addresses
@@ -176,9 +175,9 @@ class BucketBinder:
                 return None
             owner = owner or previous_owner
         elif owner is None and self._stored_cluster is not None:
-            # Release 0.1 recorded no path. Under `up`, a copy is detectable only by the running original's ports.
+            # Release 0.1 recorded no path. Under `up`, a copy is detectable only by its other ports.
             nodes = self._stored_cluster.nodes
-            if self._node_name or (nodes != self._cluster.nodes and _has_listening_store(nodes)):
+            if self._node_name or set(nodes).isdisjoint(self._cluster.nodes):
                 owner = Owner(list_addresses(nodes))
         prefix = binding.prefix if binding else BucketPrefix(name, ())
         return None if owner is None or is_prefix_owner(prefix, self._location, owner) else owner
@@ -223,13 +222,6 @@ class BucketBinder:
             if binding != self._read_binding():
                 write_private_file(directory / BINDING_FILE_NAME, msgspec.json.encode(binding))
         return prefix
-
-
-def _has_listening_store(nodes: Iterable[NodeConfig]) -> bool:
-    async def probe_nodes() -> bool:
-        return any(await asyncio.gather(*(is_listening(node, "store") for node in nodes)))
-
-    return _run_coroutine(probe_nodes())
 
 
 def _run_coroutine(coroutine: Coroutine[Any, Any, Result]) -> Result:
