@@ -151,6 +151,10 @@ iteration, individual erasure and ingest job.
 
 ## Open bugs
 
+- [A backup from before the archive gets the erasures of a copied directory](bug-archive-old-backup-reads-copy.md)
+- [Disks from before the archive miss later erasures at another location](bug-archive-older-disks-elsewhere.md)
+- [A second rehearsal at one path has the first one's erasures](bug-archive-second-rehearsal.md)
+- [A copy of a 0.1.0 directory on the same ports takes the original's bucket prefix](bug-bucket-released-copy-on-same-ports.md)
 - [Two failed S3 listings in a row hide files of the archive or owner records](bug-disks-repeated-listing-errors.md)
 - [UUID bytes in the order of .NET can be stored as another id](bug-ids-dotnet-uuid-bytes-are-misread.md)
 - [An erasure over HTTP does not report records under a damaged spelling of its id](bug-ids-http-erasure-misses-damaged-spelling.md)
@@ -162,6 +166,9 @@ iteration, individual erasure and ingest job.
 - [`erase --file` refuses an ordinary list that has the form of a faulty one](bug-lists-ambiguous-ordinary-list-is-refused.md)
 - [`erase --file` can misread a number with an unknown label](bug-lists-labeled-number-is-misread.md)
 - [`erase --file` can take an unusual id above the header for a title](bug-lists-unusual-id-above-header.md)
+- [An erasure loses `requested_at` with the metadata store](bug-restore-loses-requested-at.md)
+- [Without an archive, a restore can change the times of a purged erasure](bug-restore-purge-without-an-archive.md)
+- [Without an archive, a second restore of one backup repeats versions](bug-restore-twice-repeats-versions.md)
 - [An old record that was corrected before retention was enabled never expires](bug-retention-earlier-undated-correction.md)
 - [Predictions stop if grantors restart while no leader can commit](bug-serving-restarted-grantors.md)
 - [Without a leader, a restarted predictor may not start serving](bug-serving-start-without-leader.md)
@@ -178,6 +185,7 @@ iteration, individual erasure and ingest job.
 - [A backup soon after a restore lacks acknowledged records](bug-backup-during-copy-jobs.md)
 - [A backup identifies purged users without the secrets](bug-backup-identifies-purged-users.md)
 - [A restore needs the plug-in of a deleted ensemble](bug-backup-restore-needs-deleted-plug-in.md)
+- [A copy of a 0.1.0 directory on other ports swept the stopped original's bucket](bug-bucket-copy-of-a-stopped-released-cluster.md)
 - [The SDK refuses the rows of SQLAlchemy as a table](bug-client-refuses-sqlalchemy-results.md)
 - [The cluster was `healthy` although its storage failed](bug-disks-failing-storage-reported-healthy.md)
 - [A cluster that had lost its metadata forgot its other disks](bug-disks-forgotten-with-the-metadata.md)
@@ -261,6 +269,10 @@ iteration, individual erasure and ingest job.
 - [A restarted process uses another version of the founding plug-in](bug-models-restarted-process-other-version.md)
 - [Behind nginx, erasures hang on a frozen node, and one client's 503s fail the others](bug-nginx-frozen-node-and-503.md)
 - [A repeated `remove-node` gets 404 after a failover](bug-nodes-repeated-removal-fails.md)
+- [With one link cut, `quorum add` stopped a predictor that was serving](bug-quorum-change-stops-cut-predictor.md)
+- [With your own etcd, one node's configuration replaced the quorum on every node](bug-quorum-configuration-moves-members.md)
+- [`quorum remove` could remove the majority of etcd or of the grantors](bug-quorum-removal-ignores-stopped-services.md)
+- [A machine that was lost during a removal blocked every later quorum change](bug-quorum-second-loss-blocks-changes.md)
 - [A receipt calls a full shard empty, and the index calls a remaining user purged](bug-receipts-empty-shard-and-purged-user.md)
 - [A receipt promises counts that are lost, and the report omits them silently](bug-receipts-lost-counts.md)
 - [Concurrent erasures count one record several times](bug-receipts-records-counted-twice.md)
@@ -309,6 +321,7 @@ iteration, individual erasure and ingest job.
 - [A recovery deleted the later records of a node that was not rolled back](bug-sweep-later-records-of-one-node.md)
 - [A node that started after a recovery from empty disks deleted all its records](bug-sweep-node-that-starts-after-a-recovery.md)
 - [A start after a rollback of the nodes deleted every record of a replaced ensemble](bug-sweep-replaced-ensemble-on-old-disks.md)
+- [With S3, an undone restore left records that purges did not reach](bug-sweep-undone-restore.md)
 - [A test reads the gateway's log before it is written](bug-tests-audit-line-race.md)
 - [Two tests of `erase` depended on a fallback for old gateways](bug-tests-fake-gateway-lacks-routes.md)
 - [A test expects every shard in the first prediction after all models are lost](bug-tests-first-prediction-lacks-a-voter.md)

@@ -21,8 +21,8 @@ A member counted as answering if its supervisor did. The later stages checked th
 ## Fix
 
 The leader probes the controller, ledger, grantor and managed etcd of every member. The new members need one controller and a
-majority of each other service. A request that fails this is refused, with the service and the nodes. The check is repeated
-before the change is applied, when it can still be reverted. That covers the grantor of a joining node too.
+majority of each other service. A removal that fails this is refused, with the service and the nodes. Every change waits for the check
+before it is applied, when it can still be reverted. That covers the grantor of a joining node too.
 
 The health's stored probe results were not used: they are up to 3 s old, and lack the joining node.
 

@@ -81,7 +81,8 @@ class QuorumDriver:
             raise InvalidInputError(f"{conflict}: stop one of them") if is_running else UnavailableError(conflict)
         next_quorum = plan_request(quorum, request.action, request.name, nodes, reachable_nodes)
         if next_quorum != quorum:
-            if next_quorum.change and (reason := find_service_blocker(next_quorum, unreachable_names)):
+            is_removal = next_quorum.change and next_quorum.change.action == "remove"
+            if is_removal and (reason := find_service_blocker(next_quorum, unreachable_names)):
                 raise InvalidInputError(reason)
             await self._commit_quorum(stored_data, next_quorum)
         return QuorumProgress(next_quorum, self._wait_reason if next_quorum.change else None)

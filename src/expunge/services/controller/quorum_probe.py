@@ -7,7 +7,7 @@ Standbys probe too, so that a new leader has current results.
 import asyncio
 import contextlib
 import logging
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Coroutine
 from functools import partial
 from typing import TYPE_CHECKING, Any
 
@@ -48,7 +48,9 @@ async def find_unreachable_names(
 ) -> dict[Service, set[str]]:
     """Probe the nodes of `quorum` once, and return by service those on which it does not answer."""
 
-    async def probe_nodes(probe: Callable[[NodeConfig], Awaitable[None]], nodes: tuple[NodeConfig, ...]) -> set[str]:
+    async def probe_nodes(
+        probe: Callable[[NodeConfig], Coroutine[Any, Any, None]], nodes: tuple[NodeConfig, ...]
+    ) -> set[str]:
         replies = await gather_replies(probe, nodes)
         return {node.name for node in nodes if node not in replies}
 
