@@ -29,6 +29,9 @@ of short requests follow the same rule. The grantors' rules are unchanged.
 Two options were rejected. Revoking at the first refusal would restart requests that end in time, and under frequent
 erasures they would never finish. Releasing the pin between chunks fails if one call to the model outlasts the lease.
 
+There is one exception. A restarted request to an unpromoted ensemble uses the latest version that this ensemble has
+loaded, which may still be the old one. A queued request does the same, and P2 excludes requests in flight.
+
 ## Cost
 
 With the default lease, a request that runs for over about 3 s after an erasure is computed again, and fails if that
