@@ -20,6 +20,7 @@ Release 0.1.0 recorded no path. A directory on other ports counted as a copy onl
 ## Fix
 
 Such a directory is refused whether or not the original runs. The error names `adopt-prefix`, for a cluster that has really moved.
+The reproduction script now ends with a harness error, because its copy gets this refusal.
 [A copy on the same ports](bug-bucket-released-copy-on-same-ports.md) is still open.
 
 ## Cost

@@ -33,7 +33,7 @@ probe is a failure of the new quorum.
 
 ## Tests
 
-The finder's script passes for both services. The tests were not run without the fix.
+The finder's script passes for both services. The first test fails with the refusal disabled.
 
 - `tests/deploy/test_quorum_changes.py::test_removal_that_would_stop_a_service_is_refused`
 - `tests/control/test_quorum.py::test_change_must_not_stop_a_service`

@@ -22,6 +22,7 @@ open attempts, which are not swept and block no purge.
 
 [The fix for later records on one node](bug-sweep-later-records-of-one-node.md) covers it, with no further change. In a rerun of
 the finder's script, the erasure stayed `retrained`, and the health reported `unread_data` with the restore that ends it.
+After that restore, the erasure was `purged`, the bucket had none of its text, and the other 198 records remained.
 
 ## Cost
 
