@@ -268,6 +268,7 @@ iteration, individual erasure and ingest job.
 - [Nodes and workers check the plug-in of the wrong ensemble](bug-models-plug-in-of-wrong-ensemble.md)
 - [A restarted process uses another version of the founding plug-in](bug-models-restarted-process-other-version.md)
 - [Behind nginx, erasures hang on a frozen node, and one client's 503s fail the others](bug-nginx-frozen-node-and-503.md)
+- [nginx keeps trying a silent node](bug-nginx-silent-node-not-avoided.md)
 - [A repeated `remove-node` gets 404 after a failover](bug-nodes-repeated-removal-fails.md)
 - [With one link cut, `quorum add` stopped a predictor that was serving](bug-quorum-change-stops-cut-predictor.md)
 - [With your own etcd, one node's configuration replaced the quorum on every node](bug-quorum-configuration-moves-members.md)

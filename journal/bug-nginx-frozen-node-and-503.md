@@ -20,7 +20,7 @@ failure of the server, so a request that every node refuses marked all of them a
 
 ## Fix
 
-- `max_fails=0`: no reply marks a server as down.
+- Each server is listed again as a backup that is never marked as down. `max_fails=0` alone [was a regression](bug-nginx-silent-node-not-avoided.md).
 - Connections to gateways are not kept alive, so a frozen one fails its TLS handshake after 1 s. TCP keepalive would not do, because the kernel
   of a frozen process answers it.
 - A gateway can also freeze with an erasure that it has read. After 10 s without a reply, nginx sends the erasure to the next one. A wave may
@@ -28,7 +28,7 @@ failure of the server, so a request that every node refuses marked all of them a
 
 ## Cost
 
-Each gateway request takes a TLS handshake, which was not measured. While a machine is silent, each request that tries it first takes 1 s longer.
+Each gateway request takes a TLS handshake, which was not measured.
 An erasure that waits 30 s reaches the gateways four times. Another request that is open when its gateway freezes still waits for the hour.
 
 ## Tests

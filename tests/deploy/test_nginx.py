@@ -183,6 +183,17 @@ def test_requests_avoid_a_frozen_gateway_that_has_answered_before(cluster, tmp_p
                 assert {cluster.send_request(url + path, token, body).status for _ in NODE_NAMES} == {200}
 
 
+def test_frozen_gateway_is_not_tried_again_within_its_fail_timeout(cluster, tmp_path):
+    port = find_free_port()
+    config = create_server_config(cluster, port).replace("fail_timeout=1s", "fail_timeout=1h")
+    config = config.replace("proxy_connect_timeout 1s", "proxy_connect_timeout 5s")
+    with run_nginx(tmp_path, port, config), suspend_role(cluster, "gateway", ["c"]):
+        for _ in range(3 * len(NODE_NAMES)):
+            url = f"https://127.0.0.1:{port}/v1/specification"
+            assert cluster.send_request(url, cluster.secrets.token).status == 200
+    assert (tmp_path / "error.log").read_text().count("upstream timed out") == 1
+
+
 def test_erasure_without_a_reply_is_sent_again_and_still_gets_its_acknowledgment(cluster, tmp_path):
     port, token = find_free_port(), cluster.secrets.token
     config = create_server_config(cluster, port).replace("proxy_read_timeout 10s", "proxy_read_timeout 200ms")
@@ -190,7 +201,7 @@ def test_erasure_without_a_reply_is_sent_again_and_still_gets_its_acknowledgment
         with suspend_role(cluster, "controller", NODE_NAMES):
             body = {"user_ids": ["delayed"]}
             reply = executor.submit(cluster.send_request, f"https://127.0.0.1:{port}/v1/erasures", token, body)
-            wait_until(lambda: (tmp_path / "error.log").read_text().count("timed out") >= len(NODE_NAMES))
+            wait_until(lambda: (tmp_path / "error.log").read_text().count("upstream timed out") >= len(NODE_NAMES))
         assert reply.result().status == 200 and json.loads(reply.result().body)["acknowledged_at"]
 
 
