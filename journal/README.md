@@ -166,6 +166,7 @@ iteration, individual erasure and ingest job.
 - [`erase --file` refuses an ordinary list that has the form of a faulty one](bug-lists-ambiguous-ordinary-list-is-refused.md)
 - [`erase --file` can misread a number with an unknown label](bug-lists-labeled-number-is-misread.md)
 - [`erase --file` can take an unusual id above the header for a title](bug-lists-unusual-id-above-header.md)
+- [A receipt omits the records on disks that have been absent since a restore](bug-receipts-absent-disks.md)
 - [An erasure loses `requested_at` with the metadata store](bug-restore-loses-requested-at.md)
 - [Without an archive, a restore can change the times of a purged erasure](bug-restore-purge-without-an-archive.md)
 - [Without an archive, a second restore of one backup repeats versions](bug-restore-twice-repeats-versions.md)
