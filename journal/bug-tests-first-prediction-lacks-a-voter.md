@@ -20,7 +20,8 @@ ends first.
 
 ## Fix
 
-The first scores must be exactly those of three or four shards, and later ones those of all four.
+The first scores must be exactly those of as many shards as the reply names, three or four, and later ones those of all four. A first
+version ignored `voting_shards`, which its independent review found weaker than the original.
 
 ## Cost
 

@@ -117,13 +117,14 @@ def test_models_and_checkpoints_without_any_valid_copy_are_recomputed(start_clus
         damage_files(sorted(cluster.data_directory.glob(f"node-*/objects/*/*-{kind}*")), damage)
     cluster.start()
     with cluster.create_client() as client:
-        first_scores = client.predict(TEXTS, timeout_seconds=WAIT_SECONDS).scores
+        first = client.predict(TEXTS, timeout_seconds=WAIT_SECONDS)
         # The leader may drop unreadable models down to the vote floor, which is one of the four.
+        dropped_indexes = {4: [None], 3: range(4)}[first.voting_shards]
         record_sets = [
             [record for record in RECORDS if get_shard_index(record["user_id"]) != dropped_index]
-            for dropped_index in (None, *range(client.get_status().total_shards))
+            for dropped_index in dropped_indexes
         ]
-        assert any(first_scores == compute_expected_scores(records, TEXTS) for records in record_sets)
+        assert any(first.scores == compute_expected_scores(records, TEXTS) for records in record_sets)
         check_models(cluster, client, RECORDS)
         expected_scores = compute_expected_scores(RECORDS, TEXTS)
         wait_until(lambda: client.predict(TEXTS).scores == expected_scores)

@@ -109,7 +109,7 @@ class Gateway(LeaderCaller):
 
     async def audit_shard(self, shard_index):
         ticket = await self.call_leader(protocol.RequestAudit(shard_index))
-        if isinstance(ticket, NotFoundError | ConflictError):  # The ensemble was deleted, or has no model yet.
+        if isinstance(ticket, NotFoundError) or (isinstance(ticket, ConflictError) and "being built" in str(ticket)):
             return
         while await self.call_leader(protocol.PollAudit(shard_index, ticket)) is None:
             pass
