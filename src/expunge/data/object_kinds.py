@@ -25,6 +25,10 @@ class ObjectKind(enum.Enum):
         return self in (ObjectKind.BATCH, ObjectKind.SEGMENT, ObjectKind.MARKERS)
 
 
+def is_copied_batch_key(key: str) -> bool:
+    return key.startswith(f"{BATCH_GROUP}/") and f"-{COPIED_BATCH_PREFIX}" in key
+
+
 def get_object_kind(key: str) -> ObjectKind:
     """An unknown name counts as a segment, so that a restore keeps such an object if it cannot decode it."""
     group, _ = parse_object_key(key)

@@ -48,3 +48,14 @@ async def test_shard_larger_than_the_fixed_reserve_can_be_rewritten(objects):
     assert batch_count > 0
     await write_until_full(objects, "shard-1/3-segment", batch_count)
     assert await write_until_full(objects, "shard-0/4-segment", 18) == 18
+
+
+async def test_copied_batches_of_a_build_neither_need_nor_raise_the_reserve_for_compaction(objects):
+    assert await write_until_full(objects, "batches/1-copy", 30) == 30
+    assert await write_until_full(objects, "batches/2-batch", 5) == 5
+
+
+async def test_copied_batches_leave_the_space_to_compact_ingested_ones(objects):
+    assert await write_until_full(objects, "batches/1-batch", 15) == 15
+    await write_until_full(objects, "batches/2-copy")
+    assert await write_until_full(objects, "shard-0/3-segment", 15) == 15

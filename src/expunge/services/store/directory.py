@@ -21,6 +21,7 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from expunge.data.checksums import matches_digest
+from expunge.data.object_kinds import is_copied_batch_key
 from expunge.errors import AttemptClosedError, DiskFullError, InvalidInputError, UnavailableError
 from expunge.formats import BATCH_GROUP, ObjectReference
 from expunge.services.store.buffer_pool import Buffer, BufferPool
@@ -58,7 +59,7 @@ class ObjectDirectory:
         # Object sizes by group and key, and the number of changes to each group.
         self.sizes: dict[str, dict[str, int]] = defaultdict(dict)
         self.change_counts: Counter[str] = Counter()
-        # The sum of each group's valid sizes.
+        # The sum of each group's valid sizes, without the batches of copy jobs.
         self._group_bytes: Counter[str] = Counter()
         # The surplus copies for which the repairer is asking their owners, or which it is deleting.
         self.dropping_keys: set[str] = set()
@@ -78,7 +79,7 @@ class ObjectDirectory:
         """Build the index, and delete the temporary files of earlier processes."""
         self.sizes.update(await asyncio.to_thread(self.disk.scan_files))
         for group, sizes in self.sizes.items():
-            self._group_bytes[group] = sum(max(0, size) for size in sizes.values())
+            self._group_bytes[group] = sum(max(0, size) for key, size in sizes.items() if not is_copied_batch_key(key))
         self.is_indexed.set()
 
     async def close(self) -> None:
@@ -141,7 +142,10 @@ class ObjectDirectory:
             reserve_bytes = max(reserve_bytes, shard_bytes + reserve_bytes // 8)
         if get_group(reference.key) == BATCH_GROUP:
             # An erasure's job must first compact its shard's batches, and a batch stays until all its shards have.
-            reserve_bytes += self._group_bytes[BATCH_GROUP] + self._pending_write_bytes + reference.size
+            reserve_bytes += self._group_bytes[BATCH_GROUP]
+            # A build compacts its batches only after the last copy, so refusing one of them would free no space.
+            if not is_copied_batch_key(reference.key):
+                reserve_bytes += self._pending_write_bytes + reference.size
         free_bytes = usage.free - self._pending_write_bytes
         if free_bytes - reference.size < reserve_bytes:
             raise DiskFullError(f"no room for size={reference.size} with {free_bytes=} and {reserve_bytes=}")
@@ -322,7 +326,8 @@ class ObjectDirectory:
 
     def _set_size(self, key: str, size: int) -> None:
         group = get_group(key)
-        self._group_bytes[group] += max(0, size) - max(0, self.sizes[group].get(key, 0))
+        if not is_copied_batch_key(key):
+            self._group_bytes[group] += max(0, size) - max(0, self.sizes[group].get(key, 0))
         self.sizes[group][key] = size
         self.change_counts[group] += 1
 
