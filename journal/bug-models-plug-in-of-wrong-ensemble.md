@@ -30,6 +30,8 @@ Never refusing a start was rejected, because a forgotten `PYTHONPATH` would give
 ## Cost
 
 The refusal of a node now comes after its processes have started. If no leader answers within 30 s, the node keeps running, and the status names it.
+Two regressions followed from that, and were fixed: [a refused node had joined](bug-nodes-refused-node-blocks-purges.md),
+and [backups failed](bug-nodes-wrong-plug-in-fails-backups.md).
 A worker's start checks each plug-in ensemble, which takes a few seconds each.
 
 ## Tests

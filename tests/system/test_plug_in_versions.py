@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 
+from expunge.cluster.deployment import STORED_CLUSTER_FILE_NAME
 from expunge.errors import ExpungeError
 from tests.support import model_plugins
 from tests.support.commands import get_json_output
@@ -176,3 +177,31 @@ def test_empty_node_joins_with_another_version_of_a_deleted_plug_in(plug_in_dire
             url, body = f"{cluster.get_url('d', 'predictor')}/v1/predict", {"texts": TEXTS}
             wait_until(lambda: cluster.send_request(url, cluster.secrets.token, body).status == 200)
             wait_until(lambda: [node.trainer_count for node in client.get_status().nodes] == [1] * 4)
+
+
+def test_empty_node_without_the_promoted_plug_in_is_refused_before_it_joins(plug_in_directory, tmp_path, monkeypatch):
+    monkeypatch.setattr(MachineCluster, "_get_environment", lambda cluster: {})
+    with MachineCluster(tmp_path, extra_tables=PLUG_IN_TABLE) as cluster:
+        cluster.start_nodes()
+        with cluster.create_client() as client:
+            client.ingest(RECORDS)
+            client.wait_until_settled(WAIT_SECONDS)
+            cluster.install_node("d")
+            monkeypatch.setenv("PYTHONPATH", os.environ["PYTHONPATH"].replace(str(plug_in_directory), str(tmp_path)))
+            for start_count in (1, 2):  # A service manager repeats the start.
+                cluster.launch_nodes("d")
+                assert cluster.supervisors["d"].wait(WAIT_SECONDS) == 1
+                assert cluster.get_journal_path("d").read_text().count("imported") >= start_count
+                assert not (cluster.get_data_directory("d") / STORED_CLUSTER_FILE_NAME).exists()
+            assert sorted(node.name for node in client.get_status().nodes) == ["a", "b", "c"]
+
+
+def test_start_is_refused_without_the_plug_in_of_the_unpromoted_founding_ensemble(start_cluster, plug_in_directory):
+    cluster = start_cluster(create_config(extra=PLUG_IN_TABLE), node_count=1)
+    with cluster.create_client() as client:
+        client.ingest(RECORDS)
+        build_ensemble(client, "second")
+        client.promote_ensemble("second")
+    install_plug_in(plug_in_directory, "2")
+    with pytest.raises(ExpungeError, match=r"model\s+version\s+'1'"):
+        cluster.start()

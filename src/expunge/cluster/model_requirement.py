@@ -1,11 +1,15 @@
 """The model that a node needs to start.
 
 A node's configuration names the founding ensemble's model. A new cluster needs it. An existing one may have replaced
-that ensemble, which only its leader knows, so the node starts without the plug-in and then asks.
+that ensemble, which only its leader knows, so the node starts without the plug-in and then asks. A node that joins
+a running cluster asks first, because every purge waits for a store that has once started.
 """
 
+import asyncio
 import dataclasses
 import logging
+
+from msgspec.structs import replace
 
 from expunge.catalog import FOUNDING_ENSEMBLE_ID, create_built_in_specification
 from expunge.cluster.deployment import Deployment, check_stored_model_version, read_model_version, store_deployment
@@ -20,7 +24,7 @@ logger = logging.getLogger(__name__)
 LEADER_TIMEOUT_SECONDS = 30
 
 
-def prepare_deployment(deployment: Deployment, is_new_cluster: bool) -> Deployment:
+def prepare_deployment(deployment: Deployment, is_new_cluster: bool, is_joining: bool) -> Deployment:
     """Check the model, fill the kernel cache and store `deployment`. Return it with the results of the checks."""
     specification = deployment.config.get_specification()
     try:
@@ -29,10 +33,13 @@ def prepare_deployment(deployment: Deployment, is_new_cluster: bool) -> Deployme
     except InvalidInputError as error:
         if ":" not in specification.model.name or (is_new_cluster and not deployment.is_restoring):
             raise
+        deployment = dataclasses.replace(deployment, model_error="", missing_model_error=str(error))
+        if is_joining:
+            asyncio.run(check_promoted_model(deployment))
         logger.warning("starting without the configuration's plug-in, whose ensemble may be deleted: %s", error)
         prepare_model(create_built_in_specification(specification))
         store_deployment(deployment, read_model_version(deployment))
-        return dataclasses.replace(deployment, model_error="", missing_model_error=str(error))
+        return deployment
     if model.error and is_new_cluster and not deployment.config.serving.allow_nonconforming_model:
         raise InvalidInputError(f"{model.error}. To try it anyway, set [serving] allow_nonconforming_model = true")
     if model.error:
@@ -42,19 +49,22 @@ def prepare_deployment(deployment: Deployment, is_new_cluster: bool) -> Deployme
     return dataclasses.replace(deployment, model_error=model.error, missing_model_error="")
 
 
-async def check_promoted_model(deployment: Deployment) -> None:
-    """Raise InvalidInputError if the model that this machine lacks is the promoted ensemble's.
+async def check_promoted_model(deployment: Deployment) -> bool:
+    """Raise InvalidInputError if the model that this machine lacks is promoted, or a rollback can promote it.
 
-    Without a leader's answer the node keeps running. No process uses a model in another version than its ensemble's,
-    and the status names each predictor that lacks one.
+    Return False if no leader answers. The node then keeps running until one does. No process uses a model in another
+    version than its ensemble's, and the status names each predictor that lacks one.
     """
     if not deployment.missing_model_error or deployment.is_restoring:
-        return
-    settings = deployment.list_processes()[0]
+        return True
+    # A joining node has not stored the cluster's `model_version` yet.
+    settings = replace(deployment.list_processes()[0], model_version=read_model_version(deployment))
     async with RpcPool(settings.secrets.internal_token, settings.config.cluster.tls) as pool:
         try:
             catalog = await LeaderClient(pool, settings).call(GetCatalog(), LEADER_TIMEOUT_SECONDS)
         except ExpungeError:
-            return
-    if catalog.promoted_id == FOUNDING_ENSEMBLE_ID:
+            return False
+    ensemble = catalog.find_ensemble(FOUNDING_ENSEMBLE_ID)
+    if catalog.promoted_id == FOUNDING_ENSEMBLE_ID or (ensemble and not ensemble.was_deleted):
         raise InvalidInputError(deployment.missing_model_error)
+    return True

@@ -238,7 +238,7 @@ def run_deployment(deployment: Deployment, on_ready: Callable[[ClusterDescriptio
         deployment = dataclasses.replace(deployment, config=config)
     next_deployment: Deployment | None = deployment
     while next_deployment:
-        next_deployment = prepare_deployment(next_deployment, is_new_cluster)
+        next_deployment = prepare_deployment(next_deployment, is_new_cluster, is_new_directory and not is_new_cluster)
         next_deployment = asyncio.run(_supervise_until_signal(next_deployment, on_ready))
 
 
