@@ -62,3 +62,13 @@ def test_no_reply_calls_a_version_served_while_the_predictors_are_paused(start_c
             cluster.signal_processes(signal.SIGCONT, role="predictor")
         promotion.result()
         assert client.predict(TEXTS).ensemble == "next"
+
+
+def test_creation_of_an_existing_name_takes_omitted_keys_from_the_promoted_ensemble(start_cluster):
+    cluster = start_cluster(create_config(), node_count=1)
+    config = {"ensemble": {"seed": 5, "shard_count": SHARD_COUNT + 1}}
+    with cluster.create_client() as client:
+        for _ in range(2):
+            client.create_ensemble("next", config)
+        with pytest.raises(ConflictError, match="another specification"):
+            client.create_ensemble("next", {"ensemble": {"seed": 5}})
