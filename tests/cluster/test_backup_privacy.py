@@ -1,5 +1,7 @@
 """What a backup reveals about purged users to a reader without the secrets."""
 
+import pytest
+
 from expunge.cluster.backup.directory import Backup
 from expunge.errors import InvalidInputError
 from expunge.training.manifests import decode_manifest
@@ -12,9 +14,13 @@ from tests.support.waiting import WAIT_SECONDS
 ENSEMBLE_NAMES = ["default", "second"]
 
 
-def read_job_counters(backup, shard):
+def read_shard_manifest(backup, shard):
     with backup.open_shard(shard.shard_index) as archive:
-        manifest = decode_manifest(archive.start_get(shard.manifest).result(), shard.manifest.key, InvalidInputError)
+        return decode_manifest(archive.start_get(shard.manifest).result(), shard.manifest.key, InvalidInputError)
+
+
+def read_job_counters(backup, shard):
+    manifest = read_shard_manifest(backup, shard)
     return shard.trained_sequence, manifest.erasure_sequence, shard.model.erasure_sequence, shard.model.batch_number
 
 
@@ -41,3 +47,21 @@ def test_counters_in_a_backup_do_not_link_the_shards_of_a_purged_user(start_clus
         for ensemble in client.list_ensembles():
             for index in range(ensemble.total_shards):
                 assert client.audit_shard(index, ensemble=ensemble.name).is_match
+
+
+@pytest.mark.xfail(
+    strict=False, raises=AssertionError, reason="journal/bug-backup-delta-segments-identify-purged-user.md"
+)
+def test_delta_segments_in_a_backup_do_not_identify_the_shard_of_a_purged_user(start_cluster, tmp_path):
+    """Not strict: the timing of the train jobs decides which shards have a delta segment."""
+    cluster = start_cluster(create_config(), node_count=1)
+    with cluster.create_client() as client:
+        for indexes in (range(2000), range(2000, 2080)):
+            client.ingest([create_record(f"u{index}", 0) for index in indexes])
+            client.wait_until_settled(WAIT_SECONDS)
+        client.erase(["u0"]).wait_until("purged", WAIT_SECONDS)
+        run_backup(cluster, tmp_path / "backup")
+    backup, delta_counts = Backup(tmp_path / "backup"), []
+    for shard in backup.shards:
+        delta_counts.append(sum(item.delta is not None for item in read_shard_manifest(backup, shard).partitions))
+    assert len(set(delta_counts)) == 1, delta_counts
