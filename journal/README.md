@@ -154,6 +154,7 @@ iteration, individual erasure and ingest job.
 - [A backup from before the archive gets the erasures of a copied directory](bug-archive-old-backup-reads-copy.md)
 - [Disks from before the archive miss later erasures at another location](bug-archive-older-disks-elsewhere.md)
 - [A second rehearsal at one path has the first one's erasures](bug-archive-second-rehearsal.md)
+- [The segments in a backup can identify a purged user](bug-backup-delta-segments-identify-purged-user.md)
 - [A copy of a 0.1.0 directory on the same ports takes the original's bucket prefix](bug-bucket-released-copy-on-same-ports.md)
 - [Two failed S3 listings in a row hide files of the archive or owner records](bug-disks-repeated-listing-errors.md)
 - [UUID bytes in the order of .NET can be stored as another id](bug-ids-dotnet-uuid-bytes-are-misread.md)
@@ -162,7 +163,11 @@ iteration, individual erasure and ingest job.
 - [A text export with an undated correction needs `--keep-undated`](bug-import-some-exports-need-a-flag.md)
 - [A compact date of ten digits is read as a Unix time](bug-import-ten-digit-date-is-misread.md)
 - [One or two rounded id strings in a request are accepted](bug-ingest-accepts-few-rounded-ids.md)
+- [An unpromoted plug-in that crashes its trainer delays erasures](bug-jobs-crashing-unpromoted-plug-in.md)
+- [Retrains that keep failing can take every slot](bug-jobs-failing-retrains-take-every-slot.md)
 - [A slow build that holds the GIL delays the promoted ensemble](bug-jobs-gil-blocks-other-ensembles.md)
+- [Steady erasures starve the audit of an unpromoted ensemble](bug-jobs-steady-erasures-starve-unpromoted-audit.md)
+- [A leader that accepts no new connections keeps leading](bug-leader-accepts-no-new-connections.md)
 - [`erase --file` refuses an ordinary list that has the form of a faulty one](bug-lists-ambiguous-ordinary-list-is-refused.md)
 - [`erase --file` can misread a number with an unknown label](bug-lists-labeled-number-is-misread.md)
 - [`erase --file` can take an unusual id above the header for a title](bug-lists-unusual-id-above-header.md)
@@ -198,11 +203,14 @@ iteration, individual erasure and ingest job.
 - [A node that had started with two entries in `nodes` refused a third](bug-disks-two-listed-nodes-cannot-grow.md)
 - [Erasures were `purged` while an unmounted disk held the text](bug-disks-unmounted-disk-counted-as-destroyed.md)
 - [`audit --ensemble` passes a build that has no model](bug-ensembles-audit-passes-empty-build.md)
+- [`ensemble create` accepts a changed file for an existing name](bug-ensembles-create-accepts-changed-file.md)
 - [`ensemble create` builds another model without a word](bug-ensembles-create-builds-another-model.md)
 - [An erasure during a build gets no counts](bug-ensembles-deletion-loses-counts.md)
+- [A promoted model whose training fails cannot be replaced](bug-ensembles-failing-promoted-model-blocks-build.md)
 - [An unpromoted plug-in that fails stops every purge](bug-ensembles-failing-training-blocks-purges.md)
 - [An abandoned request undoes a later change](bug-ensembles-late-request-undoes-change.md)
 - [`inf` and dates in `[model.options]` are changed without a word](bug-ensembles-options-change-in-json.md)
+- [A pending promotion stops predictions](bug-ensembles-pending-promotion-stops-predictions.md)
 - [A preview or an old version is read in the wrong ensemble](bug-ensembles-preview-and-version-after-promotion.md)
 - [A promotion succeeds although no predictor serves it](bug-ensembles-promotion-returns-unserved-version.md)
 - [Steady erasures block a rollback and a build](bug-ensembles-steady-erasures-block-rollback.md)
@@ -245,6 +253,7 @@ iteration, individual erasure and ingest job.
 - [Ingest refuses values that data frames and common tools write](bug-ingest-refuses-ordinary-values.md)
 - [Rounded ids are stored, so an erasure of the real id misses them](bug-ingest-stores-rounded-ids.md)
 - [Fractions are rounded, and extreme values raise internal errors](bug-inputs-unconvertible-values.md)
+- [The disk reserve stops a build that fits](bug-jobs-disk-reserve-stops-build.md)
 - [Erasures during a slow wave empty the vote at its deadline](bug-jobs-early-fences-empty-vote.md)
 - [A requested audit never runs under steady erasures](bug-jobs-erasures-starve-audit.md)
 - [A failing node with many slots gets every retry](bug-jobs-failing-node-gets-every-retry.md)
@@ -270,7 +279,9 @@ iteration, individual erasure and ingest job.
 - [A restarted process uses another version of the founding plug-in](bug-models-restarted-process-other-version.md)
 - [Behind nginx, erasures hang on a frozen node, and one client's 503s fail the others](bug-nginx-frozen-node-and-503.md)
 - [nginx keeps trying a silent node](bug-nginx-silent-node-not-avoided.md)
+- [A node that is refused for its plug-in blocks every purge](bug-nodes-refused-node-blocks-purges.md)
 - [A repeated `remove-node` gets 404 after a failover](bug-nodes-repeated-removal-fails.md)
+- [A node with a wrong version of the unpromoted founding plug-in fails backups](bug-nodes-wrong-plug-in-fails-backups.md)
 - [With one link cut, `quorum add` stopped a predictor that was serving](bug-quorum-change-stops-cut-predictor.md)
 - [With your own etcd, one node's configuration replaced the quorum on every node](bug-quorum-configuration-moves-members.md)
 - [`quorum remove` could remove the majority of etcd or of the grantors](bug-quorum-removal-ignores-stopped-services.md)

@@ -230,3 +230,80 @@ def test_purge_finishes_under_a_steady_stream_of_erasures(slot_count):
             run_erasure_stream(driver, 2)
             driver.sweep_nodes()
     assert driver.get_state(erasure_id) == "purged"
+
+
+@pytest.mark.parametrize("slot_count", [1, 2, 3])
+def test_pending_promotion_leaves_slots_to_the_retrains_of_the_promoted_ensemble(slot_count):
+    driver = create_driver(trainer_count=slot_count)
+    drop_all_voters(driver)
+    with pytest.raises(EnsembleBusyError, match="only 0 of the 4 shards"):
+        driver.run_iteration(protocol.PromoteEnsemble("second"))
+    for _ in range(10):
+        finish_jobs(driver, ensemble_ids=[0])
+    assert [get_ensemble_id(job.snapshot.shard_index) for job in driver.list_jobs()] == [1] * slot_count
+    for index in range(8):
+        erase_user(driver, index, 3)
+    for _ in range(30):
+        finish_jobs(driver, ensemble_ids=[0])
+    assert all(shard.is_promotion_pending for shard in driver.machine.shards.by_ensemble[1])
+    assert all(shard.is_voting and not shard.untrained for shard in driver.machine.shards.promoted)
+
+
+def fail_promoted_training(driver, failing_count):
+    """For 120 s, each job ends after 0.5 s. The train jobs of the first `failing_count` shards fail."""
+    for _ in range(240):
+        for job in driver.list_jobs():
+            if job.kind == "train" and job.snapshot.shard_index < failing_count:
+                driver.run_iteration(protocol.FailJob(job.attempt_id, "ValueError in train_slice"))
+            else:
+                driver.run_iteration((create_copy_result if job.kind == "copy" else driver.create_result)(job))
+        driver.advance_time(0.5)
+
+
+def test_build_copies_a_promoted_shard_whose_retrains_keep_failing():
+    driver = ControlDriver()
+    driver.erase(0)
+    create_ensemble(driver)
+    fail_promoted_training(driver, 1)
+    assert driver.machine.shards.catalog.get_ensemble("second").is_ready
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-jobs-failing-retrains-take-every-slot.md")
+def test_shard_is_retrained_although_the_retries_of_others_could_fill_every_slot():
+    driver = ControlDriver(trainer_count=2)
+    driver.erase(*range(7))
+    fail_promoted_training(driver, 7)
+    driver.erase(7)
+    fail_promoted_training(driver, 7)
+    assert not driver.machine.shards.find_shard(7).untrained
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-jobs-steady-erasures-starve-unpromoted-audit.md"
+)
+def test_audit_of_an_unpromoted_shard_starts_under_a_steady_stream_of_erasures():
+    driver = create_driver(trainer_count=16, training_seconds=4)
+    run_erasure_stream(driver, 2)
+    (ticket,) = driver.run_iteration(protocol.RequestAudit(MAX_SHARD_COUNT))
+    for _ in range(60):
+        driver.run_iteration(protocol.PollAudit(MAX_SHARD_COUNT, ticket))
+        run_erasure_stream(driver, 1)
+    shard = driver.machine.shards.find_shard(MAX_SHARD_COUNT)
+    assert shard.audited_attempt_id >= ticket or shard in driver.machine.trainers.audited_shards
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-jobs-crashing-unpromoted-plug-in.md")
+def test_candidate_that_crashes_its_trainers_is_not_retried_without_delay(driver):
+    """A trainer that gets a train job of the candidate exits, and its supervisor starts another."""
+    drop_all_voters(driver)
+    crash_times = []
+    for _ in range(600):
+        for index, trainer_id in enumerate(driver.trainer_ids):
+            jobs = list(driver.machine.trainers.trainers[trainer_id].slots.values())
+            if any(job.kind == "train" and get_ensemble_id(job.snapshot.shard_index) == 1 for job in jobs):
+                crash_times.append(driver.now)
+                driver.trainer_ids[index] = f"restarted-{len(crash_times)}"
+            elif jobs:
+                driver.run_iteration(driver.create_result(jobs[0]))
+        driver.advance_time(0.5)
+    assert sum(crash_time > driver.now - 60 for crash_time in crash_times) <= 2 * SHARD_COUNT

@@ -235,7 +235,9 @@ class BackgroundDispatcher:
             bool(shard.record.copy_target_ids)
             # Erasures that never stop would starve the copy of an unpromoted shard, whose retrains get few slots.
             and (shard.is_copy_overdue or not (shard.untrained and shard.is_promoted))
-            and scheduler.can_start_job(shard, self._now)
+            and shard.attempt is None
+            # A shard whose training keeps failing is free only before its `retry_time`.
+            and (self._now >= shard.retry_time or shard.record.has_failed_training)
             and self._now >= shard.copy_retry_time
             and len(self._ingest.batches) < MAX_COPY_BATCH_COUNT
         )

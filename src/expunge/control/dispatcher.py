@@ -38,6 +38,8 @@ MAX_SCANNED_SHARDS = 256
 INGEST_SLOT_SHARE = 1 / 64
 # Overdue audits get up to this share of the slots' time, one at a time.
 AUDIT_SLOT_SHARE = 1 / 8
+# While retrains of the promoted ensemble wait, those of a pending promotion hold this share of the slots, rounded down.
+PROMOTION_SLOT_SHARE = 1 / 2
 # A short wave ends before new data has earned this much slot time.
 INITIAL_INGEST_TOKEN_SECONDS = -0.25
 
@@ -85,6 +87,8 @@ class Dispatcher:
         # A heap of the erasure jobs that wait for their `retry_time`.
         self._delayed_jobs: list[_DelayedJob] = []
         self._erasure_jobs = JobQueue(trainers)
+        # The erasure jobs of the ensembles whose promotion is pending.
+        self._promotion_jobs = JobQueue(trainers)
         # These are in the order in which the jobs became due.
         self._ingest_jobs = JobQueue(trainers)
         self._audit_jobs = JobQueue(trainers)
@@ -124,7 +128,7 @@ class Dispatcher:
         self._scan_shards()
         if self._background is not None:
             has_other_jobs = bool(self._ingest_jobs or self._audit_jobs)
-            self._background.release_slots(self._conditions, len(self._erasure_jobs), has_other_jobs)
+            self._background.release_slots(self._conditions, self._count_waiting_retrains(), has_other_jobs)
         self._start_jobs()
         if is_review_due:
             self._start_speculative_attempts()
@@ -151,12 +155,15 @@ class Dispatcher:
         if scheduler.should_cancel_job(shard, self._now):
             self._transitions.cancel_job(shard, self._now)
 
+    def _count_waiting_retrains(self) -> int:
+        return len(self._erasure_jobs) + len(self._promotion_jobs)
+
     def _estimate_remaining_seconds(self) -> float:
         """Return the expected time until every pending erasure is retrained, taking one of their shards as typical."""
         shard = next(iter(self._erasures.untrained_shards.values()), None)
         if shard is None or not self._trainers.trainers:
             return math.inf
-        round_count = 1 + len(self._erasure_jobs) / len(self._trainers.trainers)
+        round_count = 1 + self._count_waiting_retrains() / len(self._trainers.trainers)
         return round_count * self._trainers.estimate_job_seconds(shard)
 
     # Queues
@@ -180,7 +187,7 @@ class Dispatcher:
 
     def _refill_ingest_tokens(self, elapsed_seconds: float) -> None:
         """A token bucket of slot-seconds: waiting ingest jobs fill it at their share, and running ones drain it."""
-        if not self._erasure_jobs or math.isinf(elapsed_seconds):
+        if not self._count_waiting_retrains() or math.isinf(elapsed_seconds):
             self._ingest_token_seconds = INITIAL_INGEST_TOKEN_SECONDS
             return
         slot_count = len(self._trainers.trainers) * INGEST_SLOT_SHARE if self._ingest_jobs else 0
@@ -250,7 +257,8 @@ class Dispatcher:
     def _queue_erasure_job(self, shard: Shard) -> None:
         if shard.untrained and shard.attempt is None:
             self._ingest_jobs.remove_shard(shard)
-            self._erasure_jobs.add_shard(shard, scheduler.get_job_priority(shard), self._now)
+            queue = self._erasure_jobs if shard.is_promoted else self._promotion_jobs
+            queue.add_shard(shard, scheduler.get_job_priority(shard), self._now)
 
     # Starting jobs
 
@@ -263,7 +271,7 @@ class Dispatcher:
             self._start_queued_jobs("rewrite", self._wave_rewrite_jobs, self._is_wave_rewrite_due, max_count)
         if self._overdue_audit_jobs and self._can_start_overdue_audit():
             self._overdue_audit_jobs.start_jobs("audit", self._is_audit_due, self._start_protected_audit, 1, self._now)
-        if self._erasure_jobs:
+        if self._count_waiting_retrains():
             self._spend_ingest_tokens()
             self._start_erasure_jobs()
         self._start_queued_jobs("audit", self._audit_jobs, self._is_audit_due)
@@ -310,11 +318,39 @@ class Dispatcher:
         self._start_queued_jobs("train", self._ingest_jobs, self._is_ingest_job_due, min(token_count, slot_count))
 
     def _start_erasure_jobs(self) -> None:
-        while self._erasure_jobs and (self._trainers.count_free_slots("train") or self._find_preemptible_audit()):
+        """P4: the backlog of a pending promotion must not keep the promoted shards waiting until their deadline."""
+        reserved_count = int(self._trainers.count_slots("train") * PROMOTION_SLOT_SHARE)
+        if self._promotion_jobs:
+            self._start_retrains(self._promotion_jobs, reserved_count - len(self._list_promotion_shards()))
+        self._start_retrains(self._erasure_jobs)
+        # The job that started last loses the least work.
+        for shard in reversed(self._list_promotion_shards()[reserved_count:]):
+            if self._erasure_jobs and not self._trainers.count_free_slots("train"):
+                self._transitions.close_attempt(shard)
+                self._start_retrains(self._erasure_jobs)
+        if not self._erasure_jobs:
+            self._start_retrains(self._promotion_jobs)
+
+    def _list_promotion_shards(self) -> list[Shard]:
+        """Return the shards of pending promotions whose retrain holds a slot, oldest job first."""
+        if self._background is None:
+            return []
+        return [
+            shard
+            for shard in self._trainers.open_shards.values()
+            if shard.is_promotion_pending
+            and shard.untrained
+            and (attempt := scheduler.get_train_attempt(shard))
+            and attempt.result is None
+            and self._trainers.holds_training_slot(attempt)
+        ]
+
+    def _start_retrains(self, queue: JobQueue, max_count: float = math.inf) -> None:
+        while queue and max_count > 0 and (self._trainers.count_free_slots("train") or self._find_preemptible_audit()):
             if not self._trainers.count_free_slots("train"):
-                shard = self._erasure_jobs.get_first_shard()
-                self._erasure_jobs.remove_shard(shard)
-            elif local_shard := self._erasure_jobs.take_shard(self._trainers.get_node_loads("train"), self._now):
+                shard = queue.get_first_shard()
+                queue.remove_shard(shard)
+            elif local_shard := queue.take_shard(self._trainers.get_node_loads("train"), self._now):
                 shard = local_shard
             else:
                 return
@@ -329,6 +365,7 @@ class Dispatcher:
                     self._transitions.close_attempt(audited_shard)
                 if self._trainers.count_free_slots("train"):
                     self._start_job(shard, "train")
+                    max_count -= 1
                 else:  # The audit's trainer is suspended.
                     self._queue_erasure_job(shard)
 

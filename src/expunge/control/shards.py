@@ -431,6 +431,7 @@ class ShardTransitions:
             and now >= shard.first_failure_time + MIN_FAILED_TRAINING_SECONDS
         )
         shard.needs_reset = shard.record.has_failed_training and not shard.is_promoted and bool(shard.untrained)
+        shard.is_copy_overdue |= shard.record.has_failed_training and bool(shard.record.copy_target_ids)
 
     def fail_hung_jobs(self, now: float) -> None:
         """P7: a trainer whose job thread hangs keeps polling, so its silence cannot end the attempt."""

@@ -179,7 +179,7 @@ class Shard:
     last_wave_sequence: int = 0
     # When the last train job was published, erasures were waiting that had come too late to restart it.
     has_backlog: bool = False
-    # A whole retrain has ended with further erasures pending, so a copy job need not wait for those.
+    # A whole retrain has ended with further erasures pending, or retrains keep failing, so a copy job need not wait.
     is_copy_overdue: bool = False
     is_model_lost: bool = False
     # Since when the shard has had records that no model has seen, and erased records in its segments.

@@ -1,0 +1,27 @@
+# An unpromoted plug-in that crashes its trainer delays erasures
+
+An unpromoted plug-in that ends its process keeps killing trainers, which delays retrains and purges by minutes or more.
+
+Status: open.
+
+## Found by
+
+The independent check of the fixes of training, scheduling and ensemble changes.
+
+## How it showed
+
+With 3 slots and 8 shards whose plug-in calls `os._exit`, an erasure was still `acknowledged` after 110 s. A second run showed the
+same. Neither ran long enough to see whether it ends.
+
+## Cause
+
+By reading: a shard is reset only after five lost trainers, and its retries have no backoff. They kill the trainers that run the
+resets and the promoted ensemble's rewrites. In simulated time, four shards killed 53 trainers in the fifth minute.
+
+## Fix
+
+None was attempted. It needs a backoff for train jobs alone, because `retry_time` also delays the reset.
+
+## Tests
+
+- `tests/control/test_unpromoted_ensembles.py::test_candidate_that_crashes_its_trainers_is_not_retried_without_delay`
