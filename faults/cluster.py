@@ -154,8 +154,9 @@ class Node:
 
     def record_destroyed_disk(self) -> None:
         if disk_id := self.read_disk_id():
-            record = MemberRecord(self.config, disk_id, str(self.node_directory.resolve()))
-            self.destroyed_directory_ids.add(record.get_directory_id())
+            # A restore records a disk without its `directory`.
+            for directory in (str(self.node_directory.resolve()), ""):
+                self.destroyed_directory_ids.add(MemberRecord(self.config, disk_id, directory).get_directory_id())
 
     def wipe_disk(self) -> None:
         self.record_destroyed_disk()

@@ -156,6 +156,7 @@ iteration, individual erasure and ingest job.
 - [A second rehearsal at one path has the first one's erasures](bug-archive-second-rehearsal.md)
 - [The segments in a backup can identify a purged user](bug-backup-delta-segments-identify-purged-user.md)
 - [A copy of a 0.1.0 directory on the same ports takes the original's bucket prefix](bug-bucket-released-copy-on-same-ports.md)
+- [Text stays below the mount points after every node has run without its disk](bug-disks-every-node-ran-unmounted.md)
 - [Two failed S3 listings in a row hide files of the archive or owner records](bug-disks-repeated-listing-errors.md)
 - [UUID bytes in the order of .NET can be stored as another id](bug-ids-dotnet-uuid-bytes-are-misread.md)
 - [An erasure over HTTP does not report records under a damaged spelling of its id](bug-ids-http-erasure-misses-damaged-spelling.md)
@@ -200,6 +201,7 @@ iteration, individual erasure and ingest job.
 - [One disk confirmed a write twice](bug-disks-one-disk-confirmed-twice.md)
 - [A replacement that shared a name or an address misled `quorum add`](bug-disks-replacement-shares-name-or-address.md)
 - [A restore forgot the old disk of a node with a new address](bug-disks-restore-forgot-moved-node.md)
+- [A restore did not record the disks that it wrote to](bug-disks-restore-records-no-disk.md)
 - [A node that had started with two entries in `nodes` refused a third](bug-disks-two-listed-nodes-cannot-grow.md)
 - [Erasures were `purged` while an unmounted disk held the text](bug-disks-unmounted-disk-counted-as-destroyed.md)
 - [`audit --ensemble` passes a build that has no model](bug-ensembles-audit-passes-empty-build.md)
@@ -309,6 +311,7 @@ iteration, individual erasure and ingest job.
 - [An export directly after `confirm-retention` has expired records](bug-retention-export-after-confirmation.md)
 - [Paused retention raises no alert](bug-retention-pause-raises-no-alert.md)
 - [A new retention limit expires records without a confirmation](bug-retention-removed-limit-stays-accepted.md)
+- [One start without the data disk applied an unconfirmed retention limit](bug-retention-unmounted-start-confirms-limit.md)
 - [Thousands of concurrent `erase` calls deliver no erasure](bug-sdk-concurrent-erasures.md)
 - [`Client.erase` of a data frame erased its column labels](bug-sdk-data-frame-erases-column-labels.md)
 - [A forked child dies of SIGSEGV at exit](bug-sdk-forked-child-crashes.md)

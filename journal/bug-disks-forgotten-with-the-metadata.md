@@ -27,7 +27,7 @@ A cluster that starts with only its archive gives each configured node a previou
 replaces those. Rejected: letting purges wait for `accept-recovery`, which would be a second mechanism, and says nothing about disks.
 
 Not covered: a restore onto empty disks only, for which `--allow-lost-ledger` is taken as the operator's word. And if every node has run on its mount
-point and then returns to its disk, nothing remembers the files below the mount points. The problem's message says to empty them first.
+point and then returns to its disk, [nothing remembers the files below the mount points](bug-disks-every-node-ran-unmounted.md). The problem's message says to empty them first.
 
 ## Cost
 

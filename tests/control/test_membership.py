@@ -114,7 +114,7 @@ def test_previous_directory_of_an_earlier_release_keeps_its_id(driver):
 @pytest.mark.parametrize(("host", "expected_count"), [(NODE.host, 1), ("rehearsal", 0)])
 def test_restore_keeps_the_previous_directories_of_its_own_hosts(driver, host, expected_count):
     driver.run_iteration(MOVED_POLL)
-    save_restored_members(write_batch := WriteBatch(), [replace(node, host=host) for node in NODES], driver.stored)
+    save_restored_members(write_batch := WriteBatch(), [replace(node, host=host) for node in NODES], driver.stored, {})
     driver.stored = write_batch.take_changes().state
     driver.replace_leader()
     assert len(driver.machine.membership.previous_directories) == expected_count
@@ -162,7 +162,7 @@ def test_second_store_with_a_name_joins_only_once_the_first_has_stopped(driver):
 @pytest.mark.parametrize(("disk_id", "expected_count"), [("first-disk", 0), ("second-disk", 1)])
 def test_restore_remembers_the_disk_of_a_node_that_has_a_new_address(driver, disk_id, expected_count):
     node = replace(NODE, host="new-machine")
-    save_restored_members(write_batch := WriteBatch(), [*NODES[:2], node], driver.stored)
+    save_restored_members(write_batch := WriteBatch(), [*NODES[:2], node], driver.stored, {})
     driver.stored = write_batch.take_changes().state
     driver.replace_leader()
     driver.run_iteration(replace(FIRST_POLL, node=node, disk_id=disk_id))

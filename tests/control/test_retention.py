@@ -10,7 +10,7 @@ from expunge.control.retention import RETENTION_KEY, SECONDS_PER_DAY
 from expunge.control.status import create_status
 from expunge.errors import ConflictError
 from expunge.recovery.commit import create_recovery_commit
-from expunge.recovery.evidence import LedgerContents
+from expunge.recovery.evidence import Inventory, LedgerContents
 from expunge.recovery.ledger_merge import compute_head, find_missing_sequence, merge_entries
 from tests.control.test_ensembles import SPECIFICATION, create_ensemble, finish_jobs
 from tests.support.control import TICK_SECONDS, ControlDriver
@@ -93,6 +93,13 @@ def test_limit_that_was_removed_needs_a_new_confirmation(driver):
     assert record_cutoff(driver) == 960
 
 
+def test_lower_limit_that_leaves_the_cutoff_in_place_needs_a_confirmation(driver):
+    configure_retention(driver, 80)
+    for _ in range(29):
+        driver.advance_time(SECONDS_PER_DAY)
+        assert record_cutoff(driver) == 900
+
+
 def test_new_limit_that_leaves_the_cutoff_in_place_needs_a_confirmation(driver):
     del driver.stored[RETENTION_KEY]  # As after a restore without the metadata.
     configure_retention(driver, 80)
@@ -128,6 +135,22 @@ def test_new_cluster_accepts_the_setting_but_not_for_a_restored_backup(driver):
     assert (driver.run_iteration(protocol.OpenIngest())[0].cutoff_day, record_cutoff(driver)) == (990, 0)
     assert RETENTION_KEY not in create_recovery_commit(*plan_restore(collect_evidence(driver))).state
     driver.ingest_batch([0])
+    assert record_cutoff(driver) == 990
+
+
+@pytest.mark.parametrize("has_empty_state", [False, True])
+def test_start_that_has_lost_every_record_does_not_confirm_the_limit(driver, has_empty_state):
+    archive = create_archive(collect_evidence(driver).nodes, version=1000, change_number=1)
+    driver.stored = {}
+    configure_retention(driver, 10)
+    if not has_empty_state:
+        driver.stored = {}
+    execute_plan(driver, collect_evidence(driver, archives=[archive], inventory=Inventory()))
+    driver.ingest_batch([0])
+    assert record_cutoff(driver) == 900
+    assert RETENTION_KEY not in create_recovery_commit(*plan_restore(collect_evidence(driver))).state
+    assert "retention_unconfirmed" in [problem.code for problem in create_status(driver.machine, "", 0).problems]
+    driver.run_iteration(protocol.ConfirmRetention(10))
     assert record_cutoff(driver) == 990
 
 

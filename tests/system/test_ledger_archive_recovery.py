@@ -247,7 +247,8 @@ def test_erasure_is_enforced_without_its_archive_and_acknowledged_once_a_new_one
         wait_until(lambda: client.get_status().oldest_queued_seconds > 3 or not client.get_status().queued_erasures)
         assert client.get_erasure(erasure_id).state == "queued"
         assert client.predict(TEXTS).scores != old_scores
-        assert any("ledger_archive" in problem.message for problem in client.get_status().problems)
+        messages = {problem.code: problem.message for problem in client.get_status().problems}
+        assert "ledger_archive" in messages["archive_lagging"]
     cluster.config_text = create_archive_config(tmp_path / "new-archive")
     cluster.start("--skip-archive-check")
     with cluster.create_client() as client:

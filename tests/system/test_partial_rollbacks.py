@@ -173,7 +173,7 @@ def test_restore_merges_the_unread_data_of_an_ensemble_that_was_replaced_since(s
     replace_directory(survivor, tmp_path / "unmounted")
     cluster.start()
     with cluster.create_client() as client:
-        declare_disks_destroyed(client)
+        declare_disks_destroyed(client, 2)  # The lost disk of node-0, and the mount point of node-1.
         replace_ensemble(client, "second", "third")
     wait_until(
         lambda: not any("second" in path.read_text() for path in cluster.data_directory.glob("*/ensembles.json"))

@@ -74,7 +74,12 @@ def load_previous_directories(stored: Mapping[str, bytes]) -> dict[str, MemberRe
     return dict(zip(directory_ids, load_values(stored, prefix, MemberRecord), strict=True))
 
 
-def save_restored_members(write_batch: WriteBatch, nodes: Iterable[NodeConfig], stored: Mapping[str, bytes]) -> None:
+def save_restored_members(
+    write_batch: WriteBatch,
+    nodes: Iterable[NodeConfig],
+    stored: Mapping[str, bytes],
+    written_disk_ids: Mapping[NodeConfig, str],
+) -> None:
     """Make `nodes` and the members of the old state `stored` the members of a restored cluster."""
     old_records = {record.node: record for record in load_members(stored)}
     nodes = list(nodes)
@@ -83,7 +88,13 @@ def save_restored_members(write_batch: WriteBatch, nodes: Iterable[NodeConfig], 
     nodes = list({node.name: node for node in (*old_records, *nodes)}.values())
     records = [old_records.get(node, MemberRecord(node)) for node in nodes]
     for record in records:
-        write_batch.save(_MEMBER_PREFIX + record.node.name, record)
+        member, written = record, MemberRecord(record.node, written_disk_ids.get(record.node, record.disk_id))
+        if written.disk_id != record.disk_id:
+            # A member without a `disk_id` gets none, so that its first poll merges its disk list. A poll from the
+            # written disk resolves the previous directory.
+            member, previous = (written, record) if record.disk_id else (record, written)
+            write_batch.save(_PREVIOUS_DIRECTORY_PREFIX + previous.get_directory_id(), previous)
+        write_batch.save(_MEMBER_PREFIX + member.node.name, member)
     moved_records = [record for node, record in old_records.items() if node not in nodes and record.disk_id]
     previous_directories = {record.get_directory_id(): record for record in moved_records}
     for directory_id, record in (previous_directories | load_previous_directories(stored)).items():

@@ -42,12 +42,18 @@ def create_recovery_commit(evidence: Evidence, plan: RecoveryPlan) -> Changes:
         kept_keys = [RETENTION_KEY] if old_state.header.last_batch_number else []
         header = HeaderRecord(last_batch_number=plan.first_number, change_number=plan.first_number)
         shards = _create_restored_shards(evidence, plan)
-        save_restored_members(write_batch, evidence.config.cluster.nodes, old_state.stored)
+        disk_ids = evidence.inventory.written_disk_ids
+        save_restored_members(write_batch, evidence.config.cluster.nodes, old_state.stored, disk_ids)
     else:
         kept_keys = [key for key in old_state.stored if not key.startswith((ERASURE_PREFIX, RESULT_PREFIX))]
         # The report covers the lost changes, so a later rollback to this commit has not lost them again.
         change_number = max([old_state.header.change_number, *(item.change_number or 0 for item in evidence.archives)])
         header = replace(old_state.header, change_number=change_number)
+        if not header.last_batch_number:
+            # At 0, retention accepts any limit and clock. The cutoff would reach the archive, and from there the
+            # records of the lost history, on an unmounted disk or in a backup.
+            header.last_batch_number = 1
+            kept_keys = [key for key in kept_keys if key != RETENTION_KEY]
         shards = _fence_old_shards(evidence, plan, records)
         if not old_state.stored:
             save_unknown_disks(write_batch, evidence.config.cluster.nodes)

@@ -6,7 +6,7 @@ from functools import cached_property
 from typing import NamedTuple
 
 from expunge.catalog import Catalog, EnsembleDefinition
-from expunge.config import Config
+from expunge.config import Config, NodeConfig
 from expunge.control.recovery_report import RECOVERY_KEY, RecoveryRecord
 from expunge.control.shard_table import ShardTable
 from expunge.control.shards import load_shards
@@ -120,6 +120,8 @@ class Inventory:
     # The members whose stores do not answer, and the disks of those that do.
     absent_names: Sequence[str] = ()
     disk_ids: frozenset[str] = frozenset()
+    # By node, the disk to which a restore writes.
+    written_disk_ids: Mapping[NodeConfig, str] = field(default_factory=dict)
     # By shard index and key, the readable manifests of each shard that has any object.
     manifests: Mapping[int, Mapping[str, StoredManifest]] = field(default_factory=dict)
     catalogs: Sequence[Catalog] = ()

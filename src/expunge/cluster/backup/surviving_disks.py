@@ -161,6 +161,7 @@ class SurvivingDisks:
             last_attempt_id=max(map(get_attempt_id, keys), default=0),
             readable_keys=readable_keys.union(*manifests.values()),
             disk_ids=frozenset(description.disk_id for description in self.descriptions.values()),
+            written_disk_ids={node: description.disk_id for node, description in self.descriptions.items()},
             manifests=manifests,
             catalogs=self.catalogs,
             deleted_ensembles=[item for disk in self.descriptions.values() for item in disk.deleted_ensembles],
