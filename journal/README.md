@@ -172,6 +172,8 @@ iteration, individual erasure and ingest job.
 - [`erase --file` refuses an ordinary list that has the form of a faulty one](bug-lists-ambiguous-ordinary-list-is-refused.md)
 - [`erase --file` can misread a number with an unknown label](bug-lists-labeled-number-is-misread.md)
 - [`erase --file` can take an unusual id above the header for a title](bug-lists-unusual-id-above-header.md)
+- [A cluster that moves as a whole starts a second archive](bug-quorum-moved-cluster-splits-archive.md)
+- [A wrong address in a move stays in that node's quorum record](bug-quorum-wrong-address-in-move.md)
 - [A receipt omits the records on disks that have been absent since a restore](bug-receipts-absent-disks.md)
 - [An erasure loses `requested_at` with the metadata store](bug-restore-loses-requested-at.md)
 - [Without an archive, a restore can change the times of a purged erasure](bug-restore-purge-without-an-archive.md)
@@ -288,6 +290,7 @@ iteration, individual erasure and ingest job.
 - [With your own etcd, one node's configuration replaced the quorum on every node](bug-quorum-configuration-moves-members.md)
 - [`quorum remove` could remove the majority of etcd or of the grantors](bug-quorum-removal-ignores-stopped-services.md)
 - [A machine that was lost during a removal blocked every later quorum change](bug-quorum-second-loss-blocks-changes.md)
+- [One of two nodes cannot change its address](bug-quorum-two-nodes-cannot-move.md)
 - [A receipt calls a full shard empty, and the index calls a remaining user purged](bug-receipts-empty-shard-and-purged-user.md)
 - [A receipt promises counts that are lost, and the report omits them silently](bug-receipts-lost-counts.md)
 - [Concurrent erasures count one record several times](bug-receipts-records-counted-twice.md)

@@ -28,11 +28,11 @@ async def test_restore_founds_no_quorum_before_every_node_has_answered(tmp_path,
     assert keeper.quorum.is_founded() != is_restoring
 
 
-def start_keeper(directory, name, moved_names=""):
-    """Start node `name` of four on an existing etcd, with other addresses for `moved_names` in its configuration."""
+def start_keeper(directory, name, moved_names="", node_names="abcd"):
+    """Start node `name` on an existing etcd, with other addresses for `moved_names` in its configuration."""
     nodes = ", ".join(
         f'{{name = {json.dumps(item)}, host = "127.0.{int(item in moved_names)}.{index + 1}"}}'
-        for index, item in enumerate("abcd")
+        for index, item in enumerate(node_names)
     )
     (config_path := directory / "config.toml").write_text(
         f'[cluster]\nnodes = [{nodes}]\nsecrets_file = "secrets.json"\nmetadata = "etcd"\n'
@@ -66,3 +66,23 @@ async def test_moved_copy_takes_nothing_from_its_original(tmp_path):
     with pytest.raises(ForbiddenError):
         await original.receive_quorum(Quorum(2, moved_quorum.members))
     assert original.quorum.generation == 1
+
+
+@pytest.mark.parametrize("name", ["a", "b"])
+async def test_configuration_moves_one_of_two_nodes(tmp_path, name):
+    start_keeper(tmp_path, name, node_names="ab")
+    quorum = start_keeper(tmp_path, name, "b", node_names="ab").quorum
+    assert (quorum.generation, [node.host for node in quorum.members]) == (2, ["127.0.0.1", "127.0.1.2"])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-quorum-moved-cluster-splits-archive.md")
+async def test_cluster_that_moves_as_a_whole_keeps_its_archive(tmp_path):
+    recorded = create_hosts_location(start_keeper(tmp_path, "a").quorum, ()).owner
+    assert is_archive_owner(create_hosts_location(start_keeper(tmp_path, "a", "abcd").quorum, ()), recorded)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-quorum-wrong-address-in-move.md")
+async def test_wrong_address_in_a_move_can_be_corrected(tmp_path):
+    start_keeper(tmp_path, "a")
+    start_keeper(tmp_path, "a", "abcd", node_names="abdc")
+    assert start_keeper(tmp_path, "a", "abcd").quorum.members[2].host == "127.0.1.3"

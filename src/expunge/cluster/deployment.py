@@ -137,15 +137,18 @@ class Deployment:
             # One machine of several cannot tell a new cluster from a lost disk, so it must ask its peers.
             is_only_machine = self.node_name is None or len(cluster.nodes) == 1
             return Quorum(FIRST_QUORUM_GENERATION if is_only_machine else 0, cluster.list_founding_members())
-        # The configuration moves only a whole quorum, and none of managed etcd, which stores the addresses.
-        if stored is None or cluster.has_managed_etcd() or set(quorum.members) & set(cluster.nodes):
+        if stored is None or cluster.has_managed_etcd():  # Managed etcd stores the addresses.
             return quorum
+        is_whole_move = set(quorum.members).isdisjoint(cluster.nodes)
+        if not is_whole_move and len(stored.config.cluster.nodes) >= MIN_QUORUM_SIZE:
+            return quorum  # `quorum add` moves a single member, but needs a majority without it.
         edited_nodes = {node.name: node for node in cluster.nodes if node not in stored.config.cluster.nodes}
         moved = replace(quorum, members=tuple(edited_nodes.get(node.name, node) for node in quorum.members))
         if change := quorum.change:
             moved = replace(moved, change=replace(change, node=edited_nodes.get(change.node.name, change.node)))
         # A higher generation would impose one machine's edit on its peers, and give a copy its original's storage.
-        return moved if self.node_name or moved == quorum else replace(moved, generation=quorum.generation + 1)
+        may_be_copy = self.node_name and is_whole_move
+        return moved if may_be_copy or moved == quorum else replace(moved, generation=quorum.generation + 1)
 
     def list_processes(self, quorum: Quorum | None = None) -> list[ProcessSettings]:
         quorum = quorum or self.read_quorum()

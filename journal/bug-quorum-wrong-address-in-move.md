@@ -1,0 +1,31 @@
+# A wrong address in a move stays in that node's quorum record
+
+With your own etcd, if one node has a wrong address for a member at its first start after a move of the whole cluster, correcting its configuration has no
+effect.
+
+Status: open.
+
+## Found by
+
+The independent test of [the fix for edited addresses](bug-quorum-configuration-moves-members.md).
+
+## How it showed
+
+After the correction and a restart, the cluster did not become healthy. That fix caused this: before it, any edit replaced the record on every node, which was
+worse.
+
+## Cause
+
+The move keeps the record's generation, so no peer's record replaces it. The correction changes a single member, which the configuration may not do.
+
+## Fix
+
+None yet. Applying such an edit on one node would give two records with one generation during an ordinary replacement.
+
+## Cost
+
+None yet.
+
+## Tests
+
+tests/cluster/test_quorum_keeper.py::test_wrong_address_in_a_move_can_be_corrected is expected to fail.
