@@ -15,7 +15,7 @@ from expunge.cluster.ports import reserve_ports
 from expunge.cluster.process_group import ProcessGroup
 from expunge.cluster.temporary import EXPUNGE_COMMAND, TEMPORARY_ARCHIVE_NAME
 from expunge.config import BucketPrefix, S3Config
-from expunge.errors import ExpungeError, UnavailableError
+from expunge.errors import ExpungeError, InvariantError, UnavailableError
 from expunge.protocol import GetLedgerHead
 from expunge.services.leader_client import LeaderClient
 from expunge.storage.restore_files import RESTORE_MARKER_FILE_NAME
@@ -314,6 +314,24 @@ def test_cluster_with_empty_disks_takes_the_shard_layout_from_the_archive(start_
     cluster.config_text = config_text.replace(f"shard_count = {SHARD_COUNT}", "shard_count = 7")
     with pytest.raises(ExpungeError, match=f"shard_count = {SHARD_COUNT}"):
         cluster.start()
+
+
+async def test_process_with_another_specification_model_version_or_key_cannot_call_the_leader(start_cluster):
+    settings = resolve_local_deployment(start_cluster(create_config(), node_count=1).data_directory).list_processes()[0]
+    config = settings.config
+    changed_settings = {
+        "specification": replace(settings, config=replace(config, ensemble=replace(config.ensemble, seed=1))),
+        "model_version": replace(settings, model_version="other"),
+        "key_fingerprint": replace(settings, secrets=replace(settings.secrets, tombstone_key="00" * 32)),
+    }
+    pool = RpcPool(settings.secrets.internal_token, None)
+    try:
+        assert (await LeaderClient(pool, settings).call(GetLedgerHead(), WAIT_SECONDS)).sequence == 0
+        for field, other_settings in changed_settings.items():
+            with pytest.raises(InvariantError, match=field):
+                await LeaderClient(pool, other_settings).call(GetLedgerHead(), WAIT_SECONDS)
+    finally:
+        await pool.close()
 
 
 async def test_process_with_another_object_store_finds_no_leader(start_cluster):
