@@ -5,7 +5,9 @@ import dataclasses
 import pytest
 
 from expunge import protocol
+from expunge.config import ClusterConfig, Config, S3Config
 from expunge.control import events
+from expunge.control.machine import ControlMachine
 from expunge.control.skipped_attempts import MAX_SKIPPED_RANGE_COUNT
 from expunge.errors import NotLeaderError
 from expunge.formats import EPOCH_SHIFT, BatchObject
@@ -125,3 +127,27 @@ def test_change_is_confirmed_only_once_the_ledger_knows_its_commit(change, is_wa
         driver.send_event(events.Tick())
     (reply,) = driver.take_commands(events.SendReply) + driver.leader.end_term()
     assert isinstance(reply.result, NotLeaderError) != is_watermark_written
+
+
+@pytest.mark.parametrize(
+    "s3",
+    [
+        pytest.param(S3Config("http://127.0.0.1:1", "bucket"), id="bucket"),
+        pytest.param(
+            None,
+            id="replicated",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="journal/bug-sweep-late-disk-after-lost-archive.md"
+            ),
+        ),
+    ],
+)
+def test_empty_state_with_a_new_archive_does_not_issue_the_ids_of_a_lost_cluster(s3):
+    config, attempt_ids = Config(cluster=ClusterConfig(NODES, s3=s3)), []
+    for unix_time in (1.8e9, 1.8e9 + 10):
+        machine = ControlMachine(config, {}, 1, 0, unix_time, has_archive=True)
+        attempt_ids.append(machine.handle_request(protocol.OpenIngest()).attempt_id)
+    lost_id, new_id = attempt_ids
+    ranges = machine.unread_data.list_attempt_ranges(None if s3 else "disk") if machine.unread_data else []
+    # A cluster of release 0.3.0 started with the id 1.
+    assert [any(attempt_id in item for item in ranges) for attempt_id in (1, lost_id, new_id)] == [True, True, False]
