@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import secrets
 from collections.abc import Collection
 from pathlib import Path
 
@@ -11,6 +12,7 @@ from expunge.cluster.files import create_private_directory
 from expunge.cluster.ports import is_listening
 from expunge.config import Config, ProcessSettings
 from expunge.errors import InvalidInputError, UnavailableError
+from expunge.storage.archive_ownership import is_archive_superseded, supersede_archives
 from expunge.storage.archive_search import (
     UNKNOWN_ID_RULES_MESSAGE,
     create_archive_record,
@@ -20,6 +22,7 @@ from expunge.storage.archive_search import (
     find_nonempty_archives,
     get_id_rules,
     get_shard_layout,
+    open_location,
 )
 from expunge.storage.ledger_archive import IdRules, ShardLayout
 from expunge.storage.owner import ClusterLocation, Owner, read_cluster_location
@@ -109,8 +112,13 @@ async def adopt_archive(settings: ProcessSettings, prefix_owner: Owner) -> bool:
     )
     if archives:
         # The other parts of a split archive are found through this one.
-        _, archive = max(archives, key=lambda item: previous.compute_overlap(item[1].owner))
+        ranks = [(previous.compute_overlap(item.owner), not await is_archive_superseded(item)) for _, item in archives]
+        layout, archive = archives[ranks.index(max(ranks))]
         await archive.write_owner(replace(cluster.owner, legacy_locations=archive.owner.get_legacy_locations()))
+        if settings.is_local_cluster:  # Its ledger may name the archive that its first start has created.
+            record = replace(create_archive_record(settings), marker=secrets.token_hex(16))
+            await archive.write_marker(record.marker)
+            await supersede_archives(open_location(settings, record, layout), archive.id, record)
     return bool(archives)
 
 

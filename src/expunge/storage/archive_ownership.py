@@ -6,13 +6,14 @@
 | Names none that it owns | The one whose recorded quorum ran mostly at this cluster's addresses, or else a new one.  |
 
 A new archive has a new marker, which only its creator's ledger names. An original therefore never reads a copy's.
+An archive that moves to a directory of `expunge up` supersedes the earlier archives of that path.
 """
 
 import os
 
 from expunge.errors import UnavailableError
 from expunge.formats import EPOCH_SHIFT
-from expunge.storage.ledger_archive import ArchiveLocation, LedgerArchive, get_block_index
+from expunge.storage.ledger_archive import ArchiveLocation, ArchiveRecord, LedgerArchive, get_block_index
 from expunge.storage.owner import ClusterLocation, Owner
 from expunge.storage.quorum_view import QUORUM_FILE_NAME
 
@@ -25,7 +26,10 @@ def is_archive_owner(cluster: ClusterLocation, recorded: Owner) -> bool:
     if cluster.compute_overlap(recorded):
         return True
     if cluster.owner.host_name:
-        return cluster.owner.host_name == recorded.host_name and _is_directory_absent(recorded.locations[0])
+        if cluster.owner.host_name != recorded.host_name:
+            return False
+        recorded_path = recorded.locations[0]
+        return os.path.realpath(recorded_path) in cluster.owner.locations or _is_directory_absent(recorded_path)
     # The data directories of `expunge node` refuse to start at other addresses, so only the record is out of date.
     return not recorded.host_name and cluster.owner.generation > recorded.generation
 
@@ -48,6 +52,9 @@ async def find_archive_by_location(location: ArchiveLocation, cluster: ClusterLo
     }
     if not (archive_ids := [archive_id for archive_id, rank in ranks.items() if rank == max(ranks.values())]):
         return None
+    if len(archive_ids) > 1 and cluster.owner.host_name:
+        archives = [await location.open_archive(archive_id, owners[archive_id]) for archive_id in archive_ids]
+        archive_ids = [archive.id for archive in archives if not await is_archive_superseded(archive)] or archive_ids
     if len(archive_ids) > 1:
         raise UnavailableError(
             f"the archives {archive_ids} all name this cluster's location: delete the directory ID and the file"
@@ -57,6 +64,24 @@ async def find_archive_by_location(location: ArchiveLocation, cluster: ClusterLo
     # The abandoned part of a split archive names machines that have left its cluster, which still reads it.
     parts = [] if archive.owner.generation else await find_split_archives(location, archive)
     return None if any(part.owner.generation or part.version > archive.version for part in parts) else archive
+
+
+async def is_archive_superseded(archive: LedgerArchive) -> bool:
+    """Return whether the successor of `archive` is another archive."""
+    successor = await archive.read_successor()
+    return successor is not None and not await archive.has_marker(successor.marker)
+
+
+async def supersede_archives(location: ArchiveLocation, archive_id: str, record: ArchiveRecord) -> None:
+    """Make `record`, which names `archive_id`, the successor of the other archives of its `expunge up` directory."""
+    for other_id, owner in (await location.read_owners()).items():
+        is_same_directory = (owner.host_name, owner.locations) == (record.owner.host_name, record.owner.locations)
+        if other_id != archive_id and is_same_directory:
+            other = await location.open_archive(other_id, owner)
+            successor = await other.read_successor()
+            # A pointer to another archive or location may be the only reference to later erasures.
+            if successor is None or (successor.location == record.location and not await is_archive_superseded(other)):
+                await other.write_successor(record)
 
 
 def _has_same_location(cluster: ClusterLocation, recorded: Owner) -> bool:

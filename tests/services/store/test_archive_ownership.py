@@ -3,16 +3,19 @@
 import asyncio
 import shutil
 import socket
+from unittest.mock import AsyncMock
 
 import pytest
 from msgspec.structs import replace
 
+from expunge.cluster import archive_location
 from expunge.config import NodeConfig, Quorum
 from expunge.formats import EPOCH_SHIFT
 from expunge.recovery.history import SKIPPED_EPOCH_COUNT
 from expunge.storage.archive_search import find_archives, get_id_rules, open_location
 from expunge.storage.ledger_archive import ArchiveRecord
 from expunge.storage.owner import Owner
+from expunge.storage.quorum_view import QUORUM_FILE_NAME
 from tests.services.store.test_archive_moves import adopt_archive, create_client
 from tests.storage.test_ledger_archive import create_chain
 
@@ -28,6 +31,18 @@ def create_hosts_client(cluster, tmp_path):
         return create_client(cluster, None, **changes)
 
     return create_client_on_hosts
+
+
+@pytest.fixture
+def create_directory_client(cluster, tmp_path):
+    def create_client_in_directory(name, record=None, **changes):
+        """The clients share one ledger, so `record` stands for the archive record in the directory `name`."""
+        changes |= {"is_local_cluster": True, "node_directory": str(tmp_path / name / "node-0")}
+        client = create_client(cluster, str(tmp_path / "archive"), **changes)
+        client.read_record = AsyncMock(return_value=(record, 0))
+        return client
+
+    return create_client_in_directory
 
 
 async def create_released_archive(client, hosts, items, version):
@@ -152,3 +167,52 @@ async def test_backup_is_refused_after_its_cluster_was_founded_again_with_other_
     search = await find_archives(create_hosts_client("xyz", is_restoring=True).settings, [backup_record])
     assert f"{next(iter(changes))} = " in (search.error or "")
     assert not any(archive.last_sequence for archive in search.archives)
+
+
+async def test_directory_that_is_renamed_to_a_lost_path_supersedes_its_archive(create_directory_client):
+    lost_archive, lost_record = await adopt_archive(create_directory_client("data"))
+    await lost_archive.append_entries(create_chain(1), 3)
+    _, record = await adopt_archive(create_directory_client("restored"))
+    archive, record = await adopt_archive(create_directory_client("data", record))
+    await archive.append_entries(create_chain(2), RESTORED_VERSION)
+    empty_client = create_directory_client("data")
+    assert await list_head_sequences(empty_client, []) == [2]
+    assert (await empty_client.open_archive()).id == archive.id != lost_archive.id
+    assert await list_head_sequences(empty_client, [record]) == [2]
+    assert await list_head_sequences(create_directory_client("data", is_restoring=True), [lost_record]) == [1, 2]
+    # A snapshot of the lost directory returns to its path, and continues its own archive.
+    lost_archive, _ = await adopt_archive(create_directory_client("data", lost_record))
+    await lost_archive.append_entries(create_chain(3)[1:], RESTORED_VERSION + 1)
+    assert await list_head_sequences(empty_client, []) == [3]
+    assert await list_head_sequences(empty_client, [record]) == [2, 3]
+
+
+async def test_cluster_that_moves_to_the_path_of_a_rehearsal_ignores_its_archive(create_directory_client):
+    _, record = await adopt_archive(create_directory_client("data"))
+    copy_archive, _ = await adopt_archive(create_directory_client("rehearsal"))
+    await copy_archive.append_entries(create_chain(1), RESTORED_VERSION)
+    client = create_directory_client("rehearsal", record)
+    await adopt_archive(client)
+    assert await list_head_sequences(client, [record]) == await list_head_sequences(client, []) == [0]
+
+
+async def test_directory_behind_a_symbolic_link_at_its_old_path_keeps_the_archive(create_directory_client, tmp_path):
+    archive, record = await adopt_archive(create_directory_client("data"))
+    (tmp_path / "moved").mkdir()
+    (tmp_path / "data").symlink_to(tmp_path / "moved")
+    client, copy = create_directory_client("data", record), create_directory_client("copy", record)
+    (tmp_path / "moved" / QUORUM_FILE_NAME).touch()
+    assert (await client.open_archive()).id == archive.id
+    assert (await copy.open_archive()).id != archive.id
+
+
+async def test_directory_that_has_its_own_archive_reads_an_adopted_one(create_directory_client, tmp_path):
+    lost_archive, _ = await adopt_archive(create_directory_client("data"))
+    await lost_archive.append_entries(create_chain(2), 3)
+    client = create_directory_client("new")
+    _, record = await adopt_archive(client)
+    for owner_name in ("data", "new"):  # The second call repeats the command.
+        prefix_owner = Owner((f"{socket.gethostname()}:{tmp_path / owner_name}",))
+        assert await archive_location.adopt_archive(client.settings, prefix_owner)
+        assert await list_head_sequences(client, [record]) == [0, 2]
+        assert await list_head_sequences(client, []) == [2]

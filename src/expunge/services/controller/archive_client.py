@@ -12,7 +12,12 @@ from expunge.config import ProcessSettings
 from expunge.control import events
 from expunge.errors import ArchiveForkedError, UnavailableError
 from expunge.formats import EPOCH_SHIFT, LedgerHead
-from expunge.storage.archive_ownership import find_archive_by_location, is_archive_owner
+from expunge.storage.archive_ownership import (
+    find_archive_by_location,
+    is_archive_owner,
+    is_archive_superseded,
+    supersede_archives,
+)
 from expunge.storage.archive_search import (
     ABSENT_ARCHIVE_MESSAGE,
     NO_LOCATION,
@@ -151,6 +156,10 @@ class ArchiveClient:
         pending = [item for item in predecessors_by_location.values() if not await self._write_pointer(item, record)]
         if archive and has_returned:
             await archive.write_successor(record)
+        if archive and self.settings.is_local_cluster:
+            await supersede_archives(open_location(self.settings, record), archive.id, record)
+            if await is_archive_superseded(archive):  # The start has merged the entries of the successor.
+                await archive.write_successor(record)
         record = replace(record, predecessors=tuple(pending))
         if record != previous and (previous or archive):
             await self.ledger.merge_items([create_item(ARCHIVE_KEY, rank + 1, msgpack.encode(record))])
