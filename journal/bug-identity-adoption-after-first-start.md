@@ -32,3 +32,5 @@ was not tried there.
 ## Tests
 
 - tests/services/store/test_archive_ownership.py::test_directory_that_has_its_own_archive_reads_an_adopted_one
+
+This test starts no cluster. The finder's script, which does, passed in one run.

@@ -39,3 +39,6 @@ that other directory if it returns. If the directory is lost between the writes 
 
 The commit that caused this bug also deleted a test by overwriting its file. It is back, unchanged:
 tests/system/test_cluster_identity.py::test_process_with_another_specification_model_version_or_key_cannot_call_the_leader
+
+The finder's script passes on real processes with either backup. Its first run with the new backup failed on an overloaded machine: the
+cluster had started without an archive problem, but had not settled within the script's 20 s.

@@ -29,3 +29,5 @@ None. An archive that was already split in this way is not merged, so only a bac
 ## Tests
 
 - tests/services/store/test_archive_ownership.py::test_directory_behind_a_symbolic_link_at_its_old_path_keeps_the_archive
+
+This test starts no cluster. The finder's script, which does, passed in one run.

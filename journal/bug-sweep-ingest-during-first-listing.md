@@ -31,3 +31,5 @@ and that the lost cluster used fewer than 1,000 ids a second on average. [The re
 ## Tests
 
 - tests/control/test_skipped_attempts.py::test_empty_state_with_a_new_archive_does_not_issue_the_ids_of_a_lost_cluster
+
+This test starts no cluster. The finder's script, which does, passed in one run.
