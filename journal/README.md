@@ -183,6 +183,7 @@ iteration, individual erasure and ingest job.
 - [Without a leader, a restarted predictor may not start serving](bug-serving-start-without-leader.md)
 - [Bulk writes almost stop on a disk whose syncs vary](bug-stores-rate-decay.md)
 - [An automatic recovery deletes the batch of an ingest that was in progress at the snapshot](bug-sweep-ingest-in-progress-at-snapshot.md)
+- [A cluster that has lost its state and its archive may delete the records of a node that starts late](bug-sweep-late-disk-after-lost-archive.md)
 
 ## Fixed bugs
 
@@ -228,6 +229,7 @@ iteration, individual erasure and ingest job.
 - [A failed backup counts as recent, a corrected clock stops audits, and a failed audit raises no alert](bug-health-backups-audits-and-clock-errors.md)
 - [A predictor that reached no grantors was not reported](bug-health-refusing-predictor.md)
 - [A start or a restore ignored the absence of its ledger archive](bug-identity-absent-archive-ignored.md)
+- [Under `up`, `adopt-prefix` for a lost cluster brought erased users back](bug-identity-adoption-after-first-start.md)
 - [`adopt-prefix` transferred the records, and not their erasures](bug-identity-adoption-leaves-archive.md)
 - [A cluster that was founded again with the same secrets served a purged user](bug-identity-cluster-founded-again.md)
 - [A copied data directory took over the running original](bug-identity-copy-takes-over-original.md)
@@ -235,8 +237,10 @@ iteration, individual erasure and ingest job.
 - [A moved data directory, or an omitted `shard_count`, hid archived erasures](bug-identity-moved-directory-or-layout.md)
 - [A new node joined the cluster with another bucket prefix](bug-identity-new-node-other-prefix.md)
 - [A rehearsal on removed machines took over production's bucket prefix and archive](bug-identity-rehearsal-on-removed-machines.md)
+- [A replacement that was renamed to the lost directory's path did not start after its next restore](bug-identity-replacement-renamed-to-lost-path.md)
 - [After two machine replacements, the third node was locked out of the bucket](bug-identity-replacements-lock-out-store.md)
 - [After two machine replacements, the ledger archive was not found or had split](bug-identity-replacements-lose-archive.md)
+- [A symbolic link at a moved directory's old path split the archive](bug-identity-symbolic-link-splits-archive.md)
 - [A byte order mark in a cell merges several users' rows](bug-import-byte-order-mark-merges-rows.md)
 - [`import` ignores a partition above a plain subdirectory](bug-import-ignores-partition-above-subdirectory.md)
 - [`import --keep-undated` ignores an original in another file](bug-import-keep-undated-ignores-originals.md)
@@ -337,6 +341,7 @@ iteration, individual erasure and ingest job.
 - [The status page stays green with a frozen gateway, and its estimates ignore other ensembles](bug-status-page-green-and-wrong-estimates.md)
 - [`wait_until_trained` returns before any predictor has the version](bug-status-unloaded-version-is-served.md)
 - [One flipped bit in one etcd member's file made every store delete a shard](bug-sweep-flipped-bit-in-control-log.md)
+- [An empty cluster deleted every record in the bucket if clients ingested during its first listing](bug-sweep-ingest-during-first-listing.md)
 - [A recovery deleted the later records of a node that was not rolled back](bug-sweep-later-records-of-one-node.md)
 - [A node that started after a recovery from empty disks deleted all its records](bug-sweep-node-that-starts-after-a-recovery.md)
 - [A start after a rollback of the nodes deleted every record of a replaced ensemble](bug-sweep-replaced-ensemble-on-old-disks.md)
