@@ -66,7 +66,7 @@ class Catalog(Struct, frozen=True, array_like=True):
     last_id: int
     promoted_id: int
     ensembles: tuple[EnsembleDefinition, ...]
-    # The `revision` that a restore has replaced. None once an ensemble has been created, promoted or deleted since.
+    # The `revision` of the last creation, promotion or deletion, if a restore or the end of a build has replaced it.
     original_revision: int | None = None
 
     def get_precedence(self) -> tuple[int, int]:

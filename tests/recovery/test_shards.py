@@ -11,6 +11,7 @@ from expunge.errors import EnsembleBusyError
 from expunge.protocol import AcceptRecovery, DeleteEnsemble, PinShard, PromoteEnsemble, UnreadData
 from expunge.recovery.evidence import Inventory, LedgerContents, OldState
 from expunge.recovery.shards import ShardCondition
+from tests.control.test_ensembles import create_ensemble, finish_jobs
 from tests.control.test_restored_ensembles import create_driver
 from tests.support.control import ControlDriver
 from tests.support.recovery import collect_evidence, create_archive, create_backup, execute_plan, plan_restore
@@ -201,3 +202,25 @@ def test_later_backup_replaces_the_restored_ensembles_unless_they_have_changed(
         driver.run_iteration(DeleteEnsemble(1))
     _, plan = plan_restore(collect_evidence(driver, backup=second_backup), put_records_in_first_shards(100, 100))
     assert plan.record.report.ensemble == expected_name
+
+
+def test_build_that_resumes_after_a_rollback_does_not_supersede_a_later_backup():
+    driver = ControlDriver()
+
+    def finish_build():
+        assert not driver.machine.shards.catalog.get_ensemble("second").is_ready
+        for _ in range(100):
+            finish_jobs(driver)
+        assert driver.machine.shards.catalog.get_ensemble("second").is_ready
+
+    create_ensemble(driver)
+    snapshot = collect_evidence(driver, metadata=OldState(driver.config, dict(driver.stored), driver.commit_number))
+    finish_build()
+    driver.run_iteration(PromoteEnsemble("second"))
+    driver.run_iteration(DeleteEnsemble(0))
+    backup = create_backup(driver)
+    archive = create_archive(backup.ledger, driver.machine.versions.header.version, change_number=10**6)
+    execute_plan(driver, dataclasses.replace(snapshot, archives=[archive]))
+    finish_build()
+    _, plan = plan_restore(collect_evidence(driver, backup=backup), put_records_in_first_shards(100, 100))
+    assert plan.record.report.ensemble == "second"

@@ -236,7 +236,9 @@ class EnsembleManager:
     def _finish_build(self, ensemble: EnsembleDefinition) -> None:
         catalog, ready = self._shards.catalog, replace(ensemble, ready_sequence=self._header.ledger_head.sequence)
         ensembles = tuple(ready if item.id == ensemble.id else item for item in catalog.ensembles)
-        self._change_catalog(replace(catalog, ensembles=ensembles), catalog.original_revision)
+        # A build that resumes after a rollback must not supersede the promotions and deletions of a later backup.
+        original_revision, _ = catalog.get_precedence()
+        self._change_catalog(replace(catalog, ensembles=ensembles), original_revision)
         del self._copied_batch_numbers[ensemble.id]
         for shard in self._shards.by_ensemble[ensemble.id]:
             if shard.record.model is not None:
