@@ -309,8 +309,11 @@ iteration, individual erasure and ingest job.
 - [An old disk keeps a purged user's checkpoint after a restore](bug-restore-old-disk-keeps-checkpoint.md)
 - [A restore promotes a deleted ensemble](bug-restore-promotes-deleted-ensemble.md)
 - [A restore's report omits lost records](bug-restore-report-omits-lost-records.md)
+- [A build that resumes after a rollback keeps a deleted ensemble promoted](bug-restore-resumed-build-supersedes-backup.md)
 - [A restore merges two ensembles that have one id](bug-restore-reused-ensemble-id.md)
 - [A restore without a ledger or an archive does not warn of lost erasures](bug-restore-silent-about-unknown-erasures.md)
+- [A restore of two ensembles passes its space check and runs out of space](bug-restore-space-check-omits-ensemble-copy.md)
+- [The repetition of an interrupted restore is refused although there is room](bug-restore-stale-free-space.md)
 - [Two restores at once lose records](bug-restore-two-at-once.md)
 - [The merge of unread data deleted it if its ensemble had been replaced](bug-restore-unread-data-of-replaced-ensemble.md)
 - [A clock that jumps ahead expires records early](bug-retention-clock-jump.md)

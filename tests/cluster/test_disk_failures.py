@@ -1,13 +1,9 @@
 """Real clusters with damaged, old, removed, new and full disks."""
 
-import contextlib
 import shutil
-import subprocess
-import sys
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import pytest
 
@@ -37,6 +33,7 @@ from tests.support.system import (
     remove_users,
     send_request,
 )
+from tests.support.tmpfs import fill_disk, run_on_tmpfs
 from tests.support.waiting import WAIT_SECONDS, wait_until
 
 TEXTS = ["word1 word2 word3", "word150 word7"]
@@ -204,13 +201,6 @@ def test_node_with_an_old_or_empty_disk_catches_up(start_cluster, metadata, disk
             assert get_settled_digests(client) == compute_expected_digests(remove_users(records, ["u0", "u1"]))
 
 
-def fill_disk(path, free_bytes):
-    assert shutil.disk_usage(path.parent).total <= 2**30, f"{path} is not on the private tmpfs"
-    with path.open("ab", buffering=0) as file, contextlib.suppress(OSError):
-        while (byte_count := shutil.disk_usage(path).free - free_bytes) > 0 or free_bytes == 0:
-            file.write(bytes(min(max(byte_count, 4096), 2**20)))
-
-
 def run_on_full_disk(directory, metadata):
     """Runs in a mount namespace in which `directory` is a small file system."""
     filler, records = directory / "filler", list(RECORDS)
@@ -255,16 +245,4 @@ def run_on_full_disk(directory, metadata):
 
 
 def test_full_disk_refuses_writes_and_recovers(metadata, tmp_path):
-    mount = [
-        "unshare",
-        "--map-root-user",
-        "--mount",
-        "sh",
-        "-c",
-        'mount -t tmpfs -o size=1g tmpfs "$0" && exec "$@"',
-        tmp_path,
-    ]
-    if shutil.which("unshare") is None or subprocess.run([*mount, "true"], capture_output=True).returncode != 0:
-        pytest.skip("this machine does not permit a private tmpfs")
-    script = f"from tests.cluster.test_disk_failures import *; run_on_full_disk(Path({str(tmp_path)!r}), {metadata!r})"
-    subprocess.run([*mount, sys.executable, "-c", script], cwd=Path(__file__).parents[2], check=True, timeout=400)
+    run_on_tmpfs(run_on_full_disk, tmp_path, metadata)

@@ -64,11 +64,14 @@ class ShardPlan:
             return ()
         return tuple(sorted(incomplete_ids - {ensemble_id}))
 
+    def list_fill_ensembles(self) -> list[EnsembleDefinition]:
+        """Return the ensembles whose records the restore copies to the promoted one."""
+        catalog = self.catalog
+        return [item for item in catalog.ensembles if catalog.promoted_id in self.list_copy_target_ids(item.id)]
+
     def list_fill_sources(self, copies: Mapping[int, ShardCopy]) -> list[ShardCopy]:
         """Return those of the restored `copies` whose records or markers the promoted ensemble may still lack."""
-        catalog = self.catalog
-        sources = (item for item in catalog.ensembles if catalog.promoted_id in self.list_copy_target_ids(item.id))
-        source_copies = (copies[index] for ensemble in sources for index in ensemble.shard_indexes)
+        source_copies = (copies[index] for ensemble in self.list_fill_ensembles() for index in ensemble.shard_indexes)
         return [copy for copy in source_copies if copy.record_count or copy.has_markers]
 
 

@@ -110,6 +110,8 @@ class DiskDescription(Message, frozen=True):
     free_bytes: int = 0
     # Identifies the file system among those of its machine.
     device_id: int = 0
+    # The part of `free_bytes` that no write may use.
+    reserve_bytes: int = 0
 
 
 class DescribeDisk(Request[DiskDescription], frozen=True):

@@ -43,6 +43,7 @@ from expunge.recovery.history import SKIPPED_EPOCH_COUNT, get_attempt_id
 from expunge.recovery.ledger_copies import LedgerCopies
 from expunge.recovery.nodes import call_available_nodes
 from expunge.recovery.plan import RecoveryPlan, plan_recovery
+from expunge.recovery.shards import ShardPlan
 from expunge.services.ensemble_models import load_ensemble_model
 from expunge.services.identity import IDENTITY_KEY
 from expunge.storage.archive_search import find_archives
@@ -191,8 +192,9 @@ class Restoration:
             evidence = dataclasses.replace(evidence, inventory=inventory)
             plan = _create_plan(evidence)
         if not self._cluster.s3:
-            sizes = {index: self._estimate_replica_size(index) for index in plan.shards.conditions}
-            check_free_space(disks.descriptions, sizes)
+            # `disks.descriptions` predates the deletion of `redundant_keys`.
+            descriptions = {**disks.descriptions, **await describe_disks(self._pool, list(disks.descriptions))}
+            check_free_space(descriptions, *self._estimate_write_sizes(plan.shards))
         source_digest = disks.compute_source_digest(plan.first_number)
         attempt = RestoreAttempt(self._identity.specification, plan.first_number, source_digest, marker_key)
         await disks.save_attempt(attempt)
@@ -211,14 +213,28 @@ class Restoration:
         except UnavailableError as error:
             logger.warning("the restore is committed, but a store has not recorded that: %s", error)
 
-    def _estimate_replica_size(self, shard_index: int) -> int:
+    def _estimate_write_sizes(self, shards: ShardPlan) -> tuple[dict[int, int], int]:
+        """Return the `replica_sizes` and the `batch_bytes` of `check_free_space`."""
+        sizes = {index: self._estimate_replica_size(index) for index in shards.conditions}
+        source_sizes = [
+            sum(self._estimate_replica_size(index, includes_checkpoints=False) for index in ensemble.shard_indexes)
+            for ensemble in shards.list_fill_ensembles()
+        ]
+        if any(source_sizes):
+            # `RecordMerge.fill_ensemble` writes each source as batches, and then the promoted shards a second time.
+            target_indexes = shards.catalog.get_ensemble(None).shard_indexes
+            for index in target_indexes:
+                sizes[index] += max(sizes[index], max(source_sizes) // len(target_indexes))
+        return sizes, sum(source_sizes)
+
+    def _estimate_replica_size(self, shard_index: int, includes_checkpoints: bool = True) -> int:
         """Return the bytes of the records and the durable checkpoints of the shard's largest source."""
         manifests = [self._backup.manifests.get(shard_index)] if self._backup else []
         if not self._options.discards_newer_records and (stored := self._disks.manifests.get(shard_index)):
             manifests.append(stored[max(stored, key=get_attempt_id)])
         sizes = (
             sum(item.size for item in manifest.list_irreplaceable_objects())
-            + sum(entry.size for entry in manifest.checkpoints if entry.is_durable)
+            + sum(entry.size for entry in manifest.checkpoints if entry.is_durable and includes_checkpoints)
             for manifest in filter(None, manifests)
         )
         return max(sizes, default=0)

@@ -40,6 +40,8 @@ logger = logging.getLogger(__name__)
 INVALID_SIZE = -1
 # Batches alone never take the free space below the reserve, so a disk counts as full slightly above it.
 _SMALL_BATCH_BYTES = 1024**2
+# The writes of an erasure or a restore may use all of the reserve except the reserve divided by this.
+_MIN_RESERVE_DIVISOR = 16
 
 
 @dataclass(slots=True)
@@ -70,6 +72,7 @@ class ObjectDirectory:
         self.buffered: dict[str, BufferedObject] = {}
         self._references = references
         self._reserve_bytes = options.reserve_bytes
+        self._is_restoring = options.is_restoring
         self._pending_write_bytes = 0
         self._operations: dict[str, asyncio.Future[None]] = {}
         # These threads never wait for the disk.
@@ -107,6 +110,12 @@ class ObjectDirectory:
     def get_free_bytes(self) -> int:
         return shutil.disk_usage(self.disk.path).free
 
+    def get_min_reserve_bytes(self) -> int:
+        return self._compute_reserve_bytes(shutil.disk_usage(self.disk.path).total) // _MIN_RESERVE_DIVISOR
+
+    def _compute_reserve_bytes(self, total_bytes: int) -> int:
+        return min(self._reserve_bytes, total_bytes // 10)
+
     def get_oldest_buffered_seconds(self) -> float:
         oldest = next(iter(self.buffered.values()), None)
         return 0 if oldest is None else round(time.monotonic() - oldest.creation_time, 1)
@@ -133,14 +142,16 @@ class ObjectDirectory:
 
     def check_free_space(self, reference: ObjectReference) -> None:
         usage = shutil.disk_usage(self.disk.path)
-        reserve_bytes = min(self._reserve_bytes, usage.total // 10)
-        if get_group(reference.key) != BATCH_GROUP and not reference.node:
-            reserve_bytes //= 16
+        reserve_bytes = self._compute_reserve_bytes(usage.total)
+        # No job compacts the batches of a restore, which has checked the free space for merging them itself.
+        needs_compaction = get_group(reference.key) == BATCH_GROUP and not self._is_restoring
+        if not needs_compaction and not reference.node:
+            reserve_bytes //= _MIN_RESERVE_DIVISOR
         else:
             # A rewrite keeps all old segments of its shard until it commits.
             shard_bytes = max((size for group, size in self._group_bytes.items() if group != BATCH_GROUP), default=0)
             reserve_bytes = max(reserve_bytes, shard_bytes + reserve_bytes // 8)
-        if get_group(reference.key) == BATCH_GROUP:
+        if needs_compaction:
             # An erasure's job must first compact its shard's batches, and a batch stays until all its shards have.
             reserve_bytes += self._group_bytes[BATCH_GROUP]
             # A build compacts its batches only after the last copy, so refusing one of them would free no space.

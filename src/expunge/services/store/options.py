@@ -13,6 +13,8 @@ class StoreOptions:
     # retraining and purging still work. Other objects are refused below a sixteenth of it, which the ledger keeps.
     # `ObjectDirectory.check_free_space` raises it for a large shard and for the batches that await compaction.
     reserve_bytes: int = 2 * 1024**3
+    # If true, batches may use the reserve too.
+    is_restoring: bool = False
     # The memory for checkpoints and models that are not yet on the disk. Without it, they are written at once.
     buffer_bytes: int = 0
     # They are written after this long. New records replace a shard's model and last checkpoint sooner, and an object

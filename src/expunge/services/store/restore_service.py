@@ -41,6 +41,7 @@ def create_restore_handlers(
             attempt,
             directory.get_free_bytes(),
             Path(directory.disk.path).stat().st_dev,
+            directory.get_min_reserve_bytes(),
         )
 
     async def list_objects(request: ListObjects) -> list[str]:

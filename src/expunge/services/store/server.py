@@ -289,7 +289,8 @@ async def run_store(settings: ProcessSettings, stop: asyncio.Event) -> None:
     pool = RpcPool(settings.secrets.internal_token, cluster.tls)
     # A restore's checkpoints have no later job to replace them, so they go to the disk at once.
     buffer_bytes = 0 if settings.is_restoring else int(settings.memory_bytes * BUFFER_MEMORY_SHARE)
-    options = StoreOptions(buffer_bytes=buffer_bytes, cache_bytes=int(settings.memory_bytes * CACHE_MEMORY_SHARE))
+    cache_bytes = int(settings.memory_bytes * CACHE_MEMORY_SHARE)
+    options = StoreOptions(buffer_bytes=buffer_bytes, cache_bytes=cache_bytes, is_restoring=settings.is_restoring)
     store = Store(settings, pool, LeaderClient(pool, settings).call, options)
     try:
         await store.run(stop)

@@ -1,0 +1,82 @@
+"""A restore on a nearly full disk either finishes, or refuses before it invalidates the old state."""
+
+import random
+import shutil
+
+from expunge.cluster.temporary import TemporaryCluster
+from tests.cluster.test_interrupted_restores import COMMIT_POINT, interrupt_restore, list_objects
+from tests.support.commands import get_json_output
+from tests.support.ensembles import build_ensemble
+from tests.support.in_memory_shard import create_record
+from tests.support.restores import TEXTS, run_backup, run_restore
+from tests.support.system import create_config
+from tests.support.tmpfs import fill_disk, run_on_tmpfs
+from tests.support.waiting import WAIT_SECONDS
+
+RECORD_COUNT = 2000
+TEXT_BYTES = 4000
+ENSEMBLE_BYTES = RECORD_COUNT * TEXT_BYTES
+
+
+def load_records(client):
+    generator = random.Random(0)
+    texts = (generator.randbytes(TEXT_BYTES // 2).hex() for _ in range(RECORD_COUNT))
+    client.ingest([{**create_record(f"u{index}", 0), "text": text} for index, text in enumerate(texts)])
+    client.wait_until_settled(WAIT_SECONDS)
+
+
+def set_usable_bytes(directory, usable_bytes):
+    """Leave `usable_bytes` free in addition to the store's minimum reserve."""
+    (directory / "filler").unlink(missing_ok=True)
+    fill_disk(directory / "filler", int(usable_bytes) + shutil.disk_usage(directory).total // 160)
+
+
+def restore_two_ensembles(directory):
+    with TemporaryCluster(directory / "cluster", create_config(), node_count=1) as cluster:
+        with cluster.create_client() as client:
+            build_ensemble(client, "next", {"ensemble": {"shard_count": 2}, "model": {"name": "logistic"}})
+            load_records(client)
+            client.wait_until_settled(WAIT_SECONDS, ensemble="next")
+            expected_scores = client.predict(TEXTS).scores
+        run_backup(cluster, directory / "backup")
+        cluster.stop()
+        arguments = [cluster, directory / "backup", "--discard-newer-records"]
+
+        def check_predictions():
+            (directory / "filler").unlink()
+            cluster.start()
+            with cluster.create_client() as client:
+                client.wait_until_settled(WAIT_SECONDS)
+                assert client.predict(TEXTS).scores == expected_scores
+            cluster.stop()
+
+        # The restore writes the records four times: each ensemble, the batches, and the promoted ensemble again.
+        set_usable_bytes(directory, 3.3 * ENSEMBLE_BYTES)
+        assert "no room" in run_restore(*arguments, expected_status=1)["error"]
+        assert not list_objects(cluster, epoch=1)
+        check_predictions()
+        set_usable_bytes(directory, 7 * ENSEMBLE_BYTES)
+        assert run_restore(*arguments)["record_count"] == RECORD_COUNT
+        check_predictions()
+
+
+def repeat_interrupted_restore(directory):
+    with TemporaryCluster(directory / "cluster", create_config(), node_count=1) as cluster:
+        with cluster.create_client() as client:
+            load_records(client)
+        cluster.stop()
+        arguments = ["restore", "--from-disks", "--data-directory", cluster.data_directory]
+        interrupt_restore(COMMIT_POINT, arguments)
+        # The interrupted attempt frees more than the repetition writes, because a store counts pending writes twice.
+        segment_path = next(path for path in list_objects(cluster, epoch=1) if "segment" in path.name)
+        segment_path.write_bytes(bytes(3 * ENSEMBLE_BYTES))
+        set_usable_bytes(directory, 0)
+        assert get_json_output(*arguments)["record_count"] == RECORD_COUNT
+
+
+def test_restore_of_two_ensembles_counts_the_copy_to_the_promoted_one(tmp_path):
+    run_on_tmpfs(restore_two_ensembles, tmp_path)
+
+
+def test_repeated_restore_counts_the_space_that_it_has_freed(tmp_path):
+    run_on_tmpfs(repeat_interrupted_restore, tmp_path)
