@@ -92,3 +92,17 @@ async def test_download_ends_when_its_client_stops_reading(monkeypatch):
     gateway.should_exit = True
     await serving
     assert ended_downloads
+
+
+async def test_complete_body_waits_until_the_reservation_of_a_later_upload_expires(monkeypatch):
+    monkeypatch.setattr(ingest_budget, "MAX_WAIT_SECONDS", 2)
+    monkeypatch.setattr(ingest_budget, "UPLOAD_RESERVATION_SECONDS", 0)
+    budget = ingest_budget.IngestBudget(1)
+    first_upload, second_upload = ingest_budget.Reservation(budget), ingest_budget.Reservation(budget)
+    await first_upload.start_upload(100)
+    await wait_until_async(lambda: budget._reserved_bytes == 0)
+    monkeypatch.setattr(ingest_budget, "UPLOAD_RESERVATION_SECONDS", 3)
+    await second_upload.start_upload(200)
+    results = await asyncio.gather(first_upload.finish_upload(100), return_exceptions=True)
+    assert (results, budget._reserved_bytes) == ([None], 100)
+    await first_upload.aclose()

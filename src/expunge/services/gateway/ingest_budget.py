@@ -24,10 +24,10 @@ class IngestBudget:
         self._released = asyncio.Event()
 
     @asynccontextmanager
-    async def reserve_bytes(self, byte_count: int) -> AsyncIterator[None]:
-        """Raises OverloadedError after MAX_WAIT_SECONDS."""
+    async def reserve_bytes(self, byte_count: int, extra_wait_seconds: float = 0) -> AsyncIterator[None]:
+        """Raises OverloadedError after MAX_WAIT_SECONDS plus `extra_wait_seconds`."""
         try:
-            async with asyncio.timeout(MAX_WAIT_SECONDS), self._first_waiter_lock:
+            async with asyncio.timeout(MAX_WAIT_SECONDS + extra_wait_seconds), self._first_waiter_lock:
                 while self._reserved_bytes and self._reserved_bytes + byte_count > self._max_bytes:
                     self._released.clear()
                     await self._released.wait()
@@ -52,7 +52,10 @@ class Reservation:
     async def reserve_bytes(self, byte_count: int) -> None:
         # Requests that kept an earlier reservation while they wait would block each other.
         await self.aclose()
-        await self._exit_stack.enter_async_context(self._budget.reserve_bytes(byte_count))
+        # A complete upload waits until each preceding waiter could be admitted and its reservation could expire.
+        # With a shorter timeout, slow uploads would refuse each other on every retry.
+        extra_wait_seconds = 0 if self._expiry is None else MAX_WAIT_SECONDS + UPLOAD_RESERVATION_SECONDS
+        await self._exit_stack.enter_async_context(self._budget.reserve_bytes(byte_count, extra_wait_seconds))
 
     async def start_upload(self, byte_count: int) -> None:
         """Reserve `byte_count` for UPLOAD_RESERVATION_SECONDS, unless `finish_upload` follows in that time."""
