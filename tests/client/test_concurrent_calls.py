@@ -5,6 +5,8 @@ import asyncio
 import pytest
 
 from expunge import AsyncClient
+from expunge.api import Prediction
+from expunge.client.predictors import MAX_CONCURRENT_PREDICTIONS
 from expunge.errors import UnavailableError
 from tests.support.fake_cluster import TOKEN, create_erasure_reply, create_prediction_reply
 from tests.support.waiting import wait_until_async
@@ -77,3 +79,41 @@ async def test_concurrent_predictions_use_bounded_connections_and_keep_their_tim
         may_answer.set()
         assert {prediction.version for prediction in await calls} == {cluster.version}
     assert open_count < CALL_COUNT / 2
+
+
+async def test_pending_predictions_of_one_ensemble_do_not_block_another(cluster, client):
+    predictor, may_answer = cluster.predictors[0], asyncio.Event()
+
+    async def answer_request(request):
+        if request.decode_body().get("ensemble") == "next":
+            await may_answer.wait()
+        return create_prediction_reply(cluster.version)
+
+    predictor.handler = answer_request
+    shadow_calls = asyncio.gather(
+        *(client.predict(["a"], ensemble="next", timeout_seconds=120) for _ in range(CALL_COUNT))
+    )
+    await wait_until_async(lambda: len(predictor.requests) >= MAX_CONCURRENT_PREDICTIONS)
+    (result,) = await asyncio.gather(client.predict(["a"], timeout_seconds=15), return_exceptions=True)
+    may_answer.set()
+    await shadow_calls
+    assert isinstance(result, Prediction)
+
+
+async def test_replies_of_another_route_do_not_defer_the_timeout_of_queued_calls(cluster, monkeypatch):
+    monkeypatch.setattr("expunge.client.gateways.MAX_CONCURRENT_CALLS", 1)
+    monkeypatch.setattr("expunge.client.predictors.REFRESH_INTERVAL_SECONDS", 0.05)
+    gateway, default_handler = cluster.gateways[0], cluster.gateways[0].handler
+
+    async def answer_only_discovery(request):
+        if request.path != "/v1/predictors":
+            await asyncio.Event().wait()
+        return await default_handler(request)
+
+    gateway.handler = answer_only_discovery
+    async with AsyncClient(cluster.get_gateway_urls(), TOKEN) as client:
+        await client.predict(["a"])
+        client._gateways.timeout_seconds = 0.5
+        calls = (client.erase([f"u{index}"], wait="queued") for index in range(10))
+        assert {type(error) for error in await asyncio.gather(*calls, return_exceptions=True)} == {UnavailableError}
+    assert len(cluster.list_requests("/v1/erasures")) <= 2

@@ -199,14 +199,13 @@ class AsyncClient:
         ensemble: str | None = None,
     ) -> Prediction:
         """Score up to 1,024 `texts` or `features` vectors, at a version no older than any that was returned before."""
-        return await self._predict_encoded(
-            encode_prediction_body(texts, features, self._select_ensemble(ensemble)), timeout_seconds
-        )
+        ensemble = self._select_ensemble(ensemble)
+        return await self._predict_encoded(encode_prediction_body(texts, features, ensemble), ensemble, timeout_seconds)
 
-    async def _predict_encoded(self, body: bytes, timeout_seconds: float | None) -> Prediction:
+    async def _predict_encoded(self, body: bytes, ensemble: str | None, timeout_seconds: float | None) -> Prediction:
         if timeout_seconds is None:
             timeout_seconds = self._gateways.timeout_seconds
-        request_prediction = functools.partial(self._predictors.request_prediction, body, timeout_seconds)
+        request_prediction = functools.partial(self._predictors.request_prediction, body, ensemble, timeout_seconds)
         return await self._version_order.get_prediction(request_prediction)
 
     async def ingest(self, records: Iterable[Record], *, verbatim_ids: bool = False) -> IngestResult:

@@ -34,8 +34,8 @@ class Gateways:
         self._route_semaphores: defaultdict[tuple[str, str], asyncio.Semaphore] = defaultdict(
             lambda: asyncio.Semaphore(MAX_CONCURRENT_CALLS)
         )
-        # The time of the last final reply or 429 to any call.
-        self._progress_time = -math.inf
+        # The time of the last final reply or 429 to a call that held each semaphore.
+        self._progress_times: defaultdict[asyncio.Semaphore, float] = defaultdict(lambda: -math.inf)
 
     @property
     def can_start_long_poll(self) -> bool:
@@ -68,20 +68,23 @@ class Gateways:
         return await self._run_call(request, policy, is_long_poll=False)
 
     async def _run_call(self, request: HttpRequest, policy: RetryPolicy, *, is_long_poll: bool) -> bytes:
-        """Time in the queue counts towards the timeout only while no other call makes progress."""
+        """Time in the queue counts towards the timeout only while no other call of that queue makes progress."""
         route, start_time = (request.method, request.path.partition("?")[0].split("/")[2]), time.monotonic()
-        async with self._long_poll_semaphore if is_long_poll else self._route_semaphores[route]:
-            if time.monotonic() > max(start_time, self._progress_time) + policy.timeout_seconds:
+        semaphore = self._long_poll_semaphore if is_long_poll else self._route_semaphores[route]
+        async with semaphore:
+            if time.monotonic() > max(start_time, self._progress_times[semaphore]) + policy.timeout_seconds:
                 raise UnavailableError(f"no gateway answered the preceding calls within {policy.timeout_seconds:.3g} s")
-            send = functools.partial(self._send_attempt, request, policy.is_long_running)
+            send = functools.partial(self._send_attempt, semaphore, request, policy.is_long_running)
             return await FailoverCall(self._pool, send, policy).run()
 
-    async def _send_attempt(self, request: HttpRequest, is_long_running: bool, base_url: str) -> bytes:
+    async def _send_attempt(
+        self, semaphore: asyncio.Semaphore, request: HttpRequest, is_long_running: bool, base_url: str
+    ) -> bytes:
         try:
             reply = await (self._session.send_monitored if is_long_running else self._session.send)(request, base_url)
         except (ExpungeError, RetryableError) as error:
             if isinstance(error, ExpungeError) or isinstance(error.reply_error, OverloadedError):
-                self._progress_time = time.monotonic()
+                self._progress_times[semaphore] = time.monotonic()
             raise
-        self._progress_time = time.monotonic()
+        self._progress_times[semaphore] = time.monotonic()
         return reply

@@ -5,6 +5,7 @@ import contextlib
 import functools
 import random
 import time
+from collections import defaultdict
 from collections.abc import Sequence
 
 from expunge.api import Prediction, PredictorList
@@ -23,7 +24,7 @@ LATENCY_SMOOTHING = 0.1
 # The assumed latency until a body of a similar size has been answered.
 INITIAL_SECONDS_PER_BYTE = 1e-5
 MAX_CONCURRENT_ATTEMPTS = 3
-# Further predictions queue, or their connections would starve the event loop. Their timeouts include that time.
+# For each ensemble. Further predictions queue within their timeouts, or their connections would starve the event loop.
 MAX_CONCURRENT_PREDICTIONS = 256
 
 
@@ -38,23 +39,27 @@ class Predictors:
         self._node_urls: set[str] = set()
         # By the bit length of the body's size: a large batch is slow on every predictor, and must not be sent to three.
         self._mean_latency_seconds: dict[int, float] = {}
-        self._semaphore = asyncio.Semaphore(MAX_CONCURRENT_PREDICTIONS)
+        self._ensemble_semaphores: defaultdict[str | None, asyncio.Semaphore] = defaultdict(
+            lambda: asyncio.Semaphore(MAX_CONCURRENT_PREDICTIONS)
+        )
         self._discovery_lock = asyncio.Lock()
         self._refresh_task: asyncio.Task[None] | None = None
 
-    async def request_prediction(self, body: bytes, timeout_seconds: float, min_version: int | None) -> Prediction:
+    async def request_prediction(
+        self, body: bytes, ensemble: str | None, timeout_seconds: float, min_version: int | None
+    ) -> Prediction:
         if not self._pool.endpoints:
             await self._discover_predictors(timeout_seconds)
-        start_time = time.monotonic()
+        semaphore, start_time = self._ensemble_semaphores[ensemble], time.monotonic()
         try:
-            async with asyncio.timeout(timeout_seconds if self._semaphore.locked() else None):
-                await self._semaphore.acquire()
+            async with asyncio.timeout(timeout_seconds if semaphore.locked() else None):
+                await semaphore.acquire()
         except TimeoutError:
             raise UnavailableError(f"the preceding predictions did not end within {timeout_seconds:.3g} s") from None
         try:
             return await self._run_call(body, timeout_seconds, min_version, time.monotonic() - start_time)
         finally:
-            self._semaphore.release()
+            semaphore.release()
 
     async def _run_call(
         self, body: bytes, timeout_seconds: float, min_version: int | None, queued_seconds: float

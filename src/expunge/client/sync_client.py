@@ -176,8 +176,8 @@ class Client:
         ensemble: str | None = None,
     ) -> Prediction:
         """Score up to 1,024 `texts` or `features` vectors, at a version no older than any that was returned before."""
-        body = encode_prediction_body(texts, features, self.ensemble if ensemble is None else ensemble)
-        return self._predict_encoded(body, timeout_seconds)
+        ensemble = self.ensemble if ensemble is None else ensemble
+        return self._predict_encoded(encode_prediction_body(texts, features, ensemble), ensemble, timeout_seconds)
 
     def ingest(self, records: Iterable[Record], *, verbatim_ids: bool = False) -> IngestResult:
         """Store any number of `records` durably, in chunks. After an error, it is safe to send all of them again."""
