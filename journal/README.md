@@ -179,6 +179,7 @@ iteration, individual erasure and ingest job.
 - [Without an archive, a restore can change the times of a purged erasure](bug-restore-purge-without-an-archive.md)
 - [Without an archive, a second restore of one backup repeats versions](bug-restore-twice-repeats-versions.md)
 - [An old record that was corrected before retention was enabled never expires](bug-retention-earlier-undated-correction.md)
+- [One client's failing inputs delay other predictions by seconds](bug-serving-failing-inputs-overload.md)
 - [Predictions stop if grantors restart while no leader can commit](bug-serving-restarted-grantors.md)
 - [Without a leader, a restarted predictor may not start serving](bug-serving-start-without-leader.md)
 - [Bulk writes almost stop on a disk whose syncs vary](bug-stores-rate-decay.md)
@@ -225,6 +226,7 @@ iteration, individual erasure and ingest job.
 - [Managed etcd follows `HTTPS_PROXY`](bug-etcd-proxy-variable.md)
 - [An empty node that starts without a leader answers 500](bug-gateway-empty-node-error.md)
 - [A slow upload or stalled downloads block a gateway's ingests or backups](bug-gateway-slow-clients.md)
+- [Slow large uploads refuse each other on every retry](bug-gateway-uploads-refuse-each-other.md)
 - [Waiting erasures fill a gateway, even after their clients have left](bug-gateway-waiting-erasures.md)
 - [A failed backup counts as recent, a corrected clock stops audits, and a failed audit raises no alert](bug-health-backups-audits-and-clock-errors.md)
 - [A predictor that reached no grantors was not reported](bug-health-refusing-predictor.md)
@@ -324,11 +326,13 @@ iteration, individual erasure and ingest job.
 - [One start without the data disk applied an unconfirmed retention limit](bug-retention-unmounted-start-confirms-limit.md)
 - [Thousands of concurrent `erase` calls deliver no erasure](bug-sdk-concurrent-erasures.md)
 - [`Client.erase` of a data frame erased its column labels](bug-sdk-data-frame-erases-column-labels.md)
+- [Predictor discovery keeps queued SDK calls from timing out](bug-sdk-discovery-defers-timeouts.md)
 - [A forked child dies of SIGSEGV at exit](bug-sdk-forked-child-crashes.md)
 - [`erase --file` hangs after a gateway's machine resets](bug-sdk-lost-connection-hangs.md)
 - [A client fails on a new field of the training specification](bug-sdk-new-reply-field.md)
 - [A client returns a prediction below a version that it has already returned](bug-sdk-prediction-older-than-erasure.md)
 - [The SDK retries a refused change for 30 s](bug-sdk-retries-conflict.md)
+- [Slow shadow predictions stop a client's promoted predictions](bug-sdk-shadow-predictions-block-promoted.md)
 - [The SDK fails with three frozen servers, although others answer](bug-sdk-three-silent-attempts.md)
 - [`rotate-secrets retire` reports success without a rotation](bug-secrets-retire-without-rotation.md)
 - [A predictor abandoned the active version for a later one](bug-serving-active-version-abandoned.md)

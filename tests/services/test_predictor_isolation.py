@@ -21,7 +21,7 @@ from expunge.services.clock import LEASE_CLOCK, read_clock
 from expunge.services.predictor import rounds, scoring, versions
 from expunge.services.predictor.batcher import WaitLimits
 from expunge.services.predictor.connections import HttpLimits
-from expunge.services.predictor.scoring_queue import MAX_RESTART_COUNT
+from expunge.services.predictor.scoring_queue import BURST_SECONDS, MAX_RESTART_COUNT, ScoringQueue
 from expunge.services.predictor.server import RESERVED_FILE_COUNT
 from expunge.services.predictor.weight_sharing import DESCRIPTORS_PER_SHARED_MODEL
 from tests.services.test_predictor_versions import UNFUSED, isolate_shared_models  # noqa: F401
@@ -245,3 +245,79 @@ async def test_predictor_starts_without_a_leader_while_the_committed_version_is_
         round_count = len(plane.rounds)
         await wait_until_async(lambda: len(plane.rounds) > round_count + 20 or running.predictor.is_serving())
         assert (await running.predict_texts()).status == 200
+
+
+async def test_requests_are_refused_while_a_bisection_exceeds_the_burst_time(tmp_path, monkeypatch):
+    pack_inputs, started_batches, submitted_inputs = scoring.pack_inputs, [], []
+    queue_requests = ScoringQueue._queue_short_requests
+    gates = {"first": threading.Event(), "invalid": threading.Event()}
+
+    def queue_and_record(queue, group, *arguments):
+        queue_requests(queue, group, *arguments)
+        submitted_inputs.extend(group.inputs)
+
+    def pack_or_raise(inputs):
+        started_batches.append(list(inputs))
+        if len(inputs) == 1 and inputs[0] in gates:
+            gates[inputs[0]].wait(30)
+        if "invalid" in inputs:
+            raise ValueError
+        return pack_inputs(inputs)
+
+    monkeypatch.setattr(scoring, "pack_inputs", pack_or_raise)
+    monkeypatch.setattr(scoring.Scorer, "can_run_inline", lambda *_: False)
+    monkeypatch.setattr(scoring.Scorer, "estimate_seconds", lambda *_: 1e-6)
+    monkeypatch.setattr(ScoringQueue, "_queue_short_requests", queue_and_record)
+    async with start_predictor(tmp_path) as running:
+        calls = []
+
+        async def submit_text(text):
+            calls.append(asyncio.create_task(running.predict_texts([text])))
+            await wait_until_async(lambda: text in submitted_inputs)
+
+        # The two requests that queue behind the first share a batch.
+        await submit_text("first")
+        await wait_until_async(lambda: ["first"] in started_batches)
+        await submit_text("invalid")
+        await submit_text("hello")
+        gates["first"].set()
+        await wait_until_async(lambda: ["invalid"] in started_batches)
+        await asyncio.sleep(2 * BURST_SECONDS)
+        await submit_text("free")
+        await submit_text("money")
+        gates["invalid"].set()
+        statuses = [response.status for response in await asyncio.gather(*calls)]
+        assert statuses == [200, 500, 200, 200, 429]
+        assert (await running.predict_texts()).status == 200
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-serving-failing-inputs-overload.md")
+async def test_batch_with_many_failing_inputs_is_answered_or_refused_within_few_calls(tmp_path, monkeypatch):
+    pack_inputs, failed_batches, may_start = scoring.pack_inputs, [], asyncio.Event()
+    serve_requests, queues, texts = ScoringQueue._serve_short_requests, [], ["invalid", "hello"] * 16
+
+    async def wait_and_serve(queue):
+        queues.append(queue)
+        await may_start.wait()
+        await serve_requests(queue)
+
+    def pack_or_raise(inputs):
+        if "invalid" in inputs:
+            failed_batches.append(inputs)
+            time.sleep(BURST_SECONDS / 10)
+            raise ValueError
+        return pack_inputs(inputs)
+
+    monkeypatch.setattr(scoring, "pack_inputs", pack_or_raise)
+    monkeypatch.setattr(scoring.Scorer, "can_run_inline", lambda *_: False)
+    monkeypatch.setattr(scoring.Scorer, "estimate_seconds", lambda *_: 1e-6)
+    monkeypatch.setattr(ScoringQueue, "_serve_short_requests", wait_and_serve)
+    async with start_predictor(tmp_path) as running:
+        calls = asyncio.gather(*(running.predict_texts([text]) for text in texts))
+        await wait_until_async(
+            lambda: sum(len(group.inputs) for queue in queues for group, _ in queue._short_requests) == len(texts)
+        )
+        may_start.set()
+        await calls
+    # 30 calls take three times BURST_SECONDS.
+    assert len(failed_batches) <= 30

@@ -108,6 +108,8 @@ class ScoringQueue:
         # None while no task serves the short queue.
         self._short_busy_since: float | None = None
         self._last_short_time = -math.inf
+        # Infinite unless a failed batch is being bisected. `_short_queue_seconds` has no estimate of that work.
+        self._bisection_start_time = math.inf
         # The long requests that have not started, each with its estimated seconds, and those that have.
         self._long_requests: deque[tuple[RequestGroup, float]] = deque()
         self._started_requests: deque[LongRequest] = deque()
@@ -213,7 +215,8 @@ class ScoringQueue:
             self._short_busy_since = now
             self._tasks.create_task(self._serve_short_requests())
         max_seconds = BURST_SECONDS if now < self._short_busy_since + BURST_SECONDS else STANDING_SECONDS
-        if self._short_queue_seconds >= max(max_seconds, STANDING_BATCH_COUNT * self._get_batch_seconds()):
+        is_full = self._short_queue_seconds >= max(max_seconds, STANDING_BATCH_COUNT * self._get_batch_seconds())
+        if is_full or (self._short_requests and now > self._bisection_start_time + BURST_SECONDS):
             self._refusals.refuse_requests(group)
         else:
             self._short_requests.append((group, seconds))
@@ -222,6 +225,7 @@ class ScoringQueue:
     async def _serve_short_requests(self) -> None:
         while self._short_requests:
             await self._answer_short_batch(self._take_short_batch())
+            self._bisection_start_time = math.inf
         self._short_busy_since = None
 
     async def _answer_short_batch(self, groups: list[RequestGroup]) -> None:
@@ -230,6 +234,7 @@ class ScoringQueue:
         for _ in range(ITERATIONS_BETWEEN_BATCHES):
             await asyncio.sleep(0)
         if not is_answered:
+            self._bisection_start_time = min(self._bisection_start_time, read_lease_clock())
             parts = [part for group in groups for part in group.split_requests(1)]
             await self._answer_short_batch(parts[: len(parts) // 2])
             await self._answer_short_batch(parts[len(parts) // 2 :])
