@@ -85,6 +85,7 @@ class History:
                     matched_records = sum(is_matched(record, list(targets)) for record in records)
                     unmatched_count = sum(not any(is_matched(record, [item]) for record in records) for item in targets)
                     results[erasure_id] = (matched_records, unmatched_count)
+                    records = [record for record in records if not is_matched(record, list(targets))]
         return results
 
     def abandon_training(self) -> None:
