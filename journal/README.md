@@ -357,6 +357,7 @@ iteration, individual erasure and ingest job.
 - [Two tests of `erase` depended on a fallback for old gateways](bug-tests-fake-gateway-lacks-routes.md)
 - [A test expects every shard in the first prediction after all models are lost](bug-tests-first-prediction-lacks-a-voter.md)
 - [A restore test fails when its erasure finishes early](bug-tests-restore-race.md)
+- [The rolling restart's test counts errors from before the cluster existed](bug-tests-staggered-founding.md)
 - [A wave after corrections deadlocks the trainers](bug-trainers-deadlock-after-corrections.md)
 - [Erasing many records of one user freezes every trainer](bug-trainers-quadratic-record-lookup.md)
 - [A worker serves without TLS beyond loopback](bug-workers-plaintext-beyond-loopback.md)
