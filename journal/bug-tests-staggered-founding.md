@@ -19,6 +19,7 @@ The test requires logs without errors, and a predictor logs its refusal once it 
 ## Fix
 
 The test omits only the refusals of a node's first predictor before it first answers, and only if no grantor had answered it yet.
+The independent review found that too broad, so each omitted line must also be of that process, and name no version after the founding one.
 
 ## Cost
 

@@ -164,7 +164,9 @@ def list_logged_errors(path):
     errors = [entry for entry in entries if entry["level"] == "error"]
     if errors and errors[0]["pid"] == entries[0]["pid"] and errors[0].get("required_version") == -1:
         end_time = next(entry["time"] for entry in entries if entry["message"] == "answering predictions")
-        return [entry for entry in errors if entry["time"] > end_time or "refusing predictions" not in entry["message"]]
+        early_errors = [entry for entry in errors if entry["time"] < end_time and entry["pid"] == entries[0]["pid"]]
+        # Version 1 is that of the founding.
+        return [entry for entry in errors if entry not in early_errors or entry.get("required_version") not in (-1, 1)]
     return errors
 
 
