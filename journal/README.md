@@ -154,10 +154,13 @@ iteration, individual erasure and ingest job.
 - [A backup from before the archive gets the erasures of a copied directory](bug-archive-old-backup-reads-copy.md)
 - [Disks from before the archive miss later erasures at another location](bug-archive-older-disks-elsewhere.md)
 - [A second rehearsal at one path has the first one's erasures](bug-archive-second-rehearsal.md)
+- [The last voter keeps voting after a failed audit](bug-audit-failed-last-voter.md)
 - [The segments in a backup can identify a purged user](bug-backup-delta-segments-identify-purged-user.md)
 - [A copy of a 0.1.0 directory on the same ports takes the original's bucket prefix](bug-bucket-released-copy-on-same-ports.md)
+- [Most integer flags round a fraction](bug-cli-other-flags-round.md)
 - [Text stays below the mount points after every node has run without its disk](bug-disks-every-node-ran-unmounted.md)
 - [Two failed S3 listings in a row hide files of the archive or owner records](bug-disks-repeated-listing-errors.md)
+- [After a promotion, a changed file for an existing ensemble counts as a repeat](bug-ensembles-repeat-after-promotion.md)
 - [UUID bytes in the order of .NET can be stored as another id](bug-ids-dotnet-uuid-bytes-are-misread.md)
 - [An erasure over HTTP does not report records under a damaged spelling of its id](bug-ids-http-erasure-misses-damaged-spelling.md)
 - [A data file that was copied out of a Delta table imports with its deleted rows](bug-import-copied-delta-file.md)

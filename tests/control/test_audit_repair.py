@@ -75,3 +75,12 @@ def test_failed_last_voter_is_dropped_once_another_shard_votes(replaces_leader):
     driver.run_iteration(driver.create_result(driver.machine.shards[dropped_index].attempt.job))
     driver.advance_time(TICK_SECONDS)
     assert driver.list_dropped_shards() == [1 - dropped_index]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-audit-failed-last-voter.md")
+def test_only_voter_is_dropped_after_a_failed_audit():
+    driver = ControlDriver(1, trainer_count=1)
+    driver.run_iteration(protocol.RequestAudit(0))
+    driver.advance_time(TICK_SECONDS)
+    finish_jobs(driver, is_audit_match=False)
+    assert not (driver.machine.shards[0].record.has_failed_audit and driver.machine.shards[0].is_voting)
