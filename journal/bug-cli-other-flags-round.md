@@ -1,12 +1,12 @@
-# Most integer flags round a fraction
+# Most integer flags rounded a fraction
 
-A flag such as `generate --seed 2.6` is read as 3.
+A flag such as `generate --seed 2.6` was read as 3.
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
-The fix of `confirm-retention` and `--check-version`, which covers only those two.
+The fix of `confirm-retention` and `--check-version`, which covered only those two.
 
 ## How it showed
 
@@ -18,12 +18,13 @@ The argument parser rounds a decimal for an integer parameter.
 
 ## Fix
 
-None yet.
+One hook of the parser checks every integer argument before its conversion, and replaces the converter of those two. That converter was not
+reused, because it also refuses `plan --records 3e8`.
 
 ## Cost
 
-None yet.
+A script that passes a fraction now gets a usage error.
 
 ## Tests
 
-tests/cli/test_integers.py::test_fractional_seed_is_refused is expected to fail.
+tests/cli/test_integers.py::test_fraction_is_refused_for_any_integer_flag

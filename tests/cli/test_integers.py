@@ -1,4 +1,4 @@
-"""A fraction is not rounded to a retention limit or to a version."""
+"""A fraction is not rounded to an integer argument."""
 
 import pytest
 from cyclopts import CycloptsError
@@ -13,8 +13,15 @@ def test_fraction_is_refused(arguments):
         create_app(arguments).parse_args([*arguments, "36.5"])
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bug-cli-other-flags-round.md")
-def test_fractional_seed_is_refused():
-    arguments = ["generate", "--output", "records.parquet", "--seed", "2.6"]
-    with pytest.raises(CycloptsError):
-        create_app(arguments).parse_args(arguments)
+@pytest.mark.parametrize(
+    "arguments",
+    [["generate", "--output", "records.parquet", "--seed"], ["audit", "--shard", "1", "--shard"], ["up", "--nodes"]],
+)
+def test_fraction_is_refused_for_any_integer_flag(arguments):
+    with pytest.raises(CycloptsError, match=f"{arguments[-1]}.*must be an integer"):
+        create_app(arguments).parse_args([*arguments, "2.6"])
+
+
+def test_integer_in_scientific_notation_is_accepted():
+    arguments = ["generate", "--output", "records.parquet", "--seed", "1.5e6"]
+    assert create_app(arguments).parse_args(arguments)[1].arguments["seed"] == 1_500_000

@@ -1,15 +1,17 @@
-"""An integer argument that is never rounded. Cyclopts converts `36.5` to the `int` 36."""
+"""Refuses a fraction for an integer argument. Cyclopts would convert `36.5` to the `int` 36."""
 
-from collections.abc import Sequence
+from contextlib import suppress
+from typing import get_args
 
-from cyclopts import Parameter, Token
-
-
-def _parse_integer(_: type, tokens: Sequence[Token]) -> int:
-    try:
-        return int(tokens[0].value)
-    except ValueError:
-        raise ValueError("must be an integer") from None
+from cyclopts import App, ArgumentCollection, ValidationError
 
 
-EXACT_INTEGER = Parameter(converter=_parse_integer)
+def check_integer_arguments(_app: App, _commands: tuple[str, ...], arguments: ArgumentCollection) -> None:
+    """Cyclopts calls this before it converts `arguments`. An integer such as `1.5e6` is valid."""
+    for argument in arguments:
+        if int not in (argument.hint, *get_args(argument.hint)):
+            continue
+        for token in argument.tokens:
+            with suppress(ValueError):  # The conversion reports a value that is no number.
+                if not float(token.value).is_integer():
+                    raise ValidationError(argument=argument, value=token.value, exception_message="must be an integer")

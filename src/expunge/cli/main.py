@@ -9,6 +9,7 @@ from collections.abc import Sequence
 
 from cyclopts import App, CycloptsError, Parameter, UnknownCommandError
 
+from expunge.cli.integers import check_integer_arguments
 from expunge.cli.output import print_error
 from expunge.cluster.kernel_cache import select_kernel_cache
 from expunge.cluster.processes import THREAD_COUNT_VARIABLES
@@ -61,6 +62,7 @@ def create_app(arguments: Sequence[str]) -> App:
         help="Train and serve classifiers that forget a user's records exactly, without stopping predictions.",
         version=get_package_version,
         default_parameter=Parameter(negative=()),
+        config=check_integer_arguments,
         print_error=False,
         exit_on_error=False,
         suppress_keyboard_interrupt=False,

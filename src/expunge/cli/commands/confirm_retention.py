@@ -1,15 +1,12 @@
 """`expunge confirm-retention`."""
 
-from typing import Annotated
-
 from expunge.cli.confirmation import confirm_on_terminal
 from expunge.cli.connection import DEFAULT_CONNECTION, ConnectionOptions, open_client
-from expunge.cli.integers import EXACT_INTEGER
 from expunge.cli.output import print_result
 
 
 def run_confirm_retention(
-    max_age_days: Annotated[int, EXACT_INTEGER],
+    max_age_days: int,
     /,
     *,
     yes: bool = False,

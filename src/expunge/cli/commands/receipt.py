@@ -8,7 +8,6 @@ from typing import Annotated, Literal
 from cyclopts import Parameter
 
 from expunge.cli.connection import DEFAULT_CONNECTION, ConnectionOptions, open_client
-from expunge.cli.integers import EXACT_INTEGER
 from expunge.cli.list_checks import check_ambiguities
 from expunge.cli.output import print_result
 from expunge.cli.private_file import create_private_file
@@ -41,7 +40,7 @@ def run_receipt(
     /,
     *,
     user_id: Annotated[str | None, Parameter(allow_leading_hyphen=True)] = None,
-    check_version: Annotated[int | None, EXACT_INTEGER] = None,
+    check_version: int | None = None,
     file: Annotated[Sequence[Path], Parameter(allow_leading_hyphen=True)] = (),
     output: Sequence[Path] = (),
     output_format: Literal["html", "json"] = "html",
