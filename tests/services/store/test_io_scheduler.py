@@ -103,10 +103,12 @@ def test_rate_recovers_from_a_slow_period_although_congestion_recurs():
     assert controller.bytes_per_second > 40e6
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-stores-rate-decay.md")
-def test_probes_that_are_late_at_any_rate_do_not_stop_bulk_writes():
+@pytest.mark.parametrize("stall_count", [0, 5])
+def test_probes_that_are_late_at_any_rate_do_not_stop_bulk_writes(stall_count):
     controller = RateController()
     simulate_disk(controller, 125e6, 100)
+    for _ in range(stall_count):
+        controller.record_window(1e4, 60, is_congested=True)
     for _ in range(1000):
         controller.record_window(min(controller.bytes_per_second, 125e6), WINDOW_SECONDS, is_congested=True)
     assert controller.bytes_per_second > 35e6

@@ -57,6 +57,11 @@ class RateController:
     # Another program may be the cause of the congestion, so the rate keeps this share of the best recent throughput.
     MIN_PEAK_SHARE = 0.5
     PEAK_HALF_LIFE_SECONDS = 30
+    # That throughput decays only to the capacity: the throughput of the last window that got less than this share of
+    # its rate. A disk whose latency varies is congested at any rate, and would otherwise be slowed to the minimum.
+    SATURATION_SHARE = 0.9
+    # After this long a congestion without saturation, the capacity grows, because it may have been measured in a stall.
+    UNSATURATED_CONGESTION_SECONDS = 10
     # A window that contains a stall has almost no throughput. At that rate, the next step would last as long again.
     MIN_CONGESTION_THROUGHPUT = 1024**2
     # Below half of the best throughput so far, the rate grows by at least this factor in a second. Congestion every few
@@ -69,6 +74,7 @@ class RateController:
         self._congestion_throughput = math.inf
         self._uncongested_seconds = 0.0
         self._peak_throughput = self._best_throughput = 0.0
+        self._capacity = self._unsaturated_congestion_seconds = 0.0
         self._recent_throughputs: deque[float] = deque(maxlen=self.SPEED_WINDOW_COUNT)
 
     def estimate_disk_speed(self) -> float | None:
@@ -78,8 +84,10 @@ class RateController:
     def record_window(self, throughput: float, seconds: float, is_congested: bool) -> None:
         """`throughput` is in bytes per second, over `seconds` in which bulk I/O was waiting or running."""
         self._recent_throughputs.append(throughput)
-        self._peak_throughput = max(throughput, self._peak_throughput * 0.5 ** (seconds / self.PEAK_HALF_LIFE_SECONDS))
         self._best_throughput = max(self._best_throughput, throughput)
+        self._update_capacity(throughput, seconds, is_congested)
+        decayed_throughput = self._peak_throughput * 0.5 ** (seconds / self.PEAK_HALF_LIFE_SECONDS)
+        self._peak_throughput = max(throughput, decayed_throughput, self._capacity)
         if is_congested:
             self._congestion_throughput, self._uncongested_seconds = max(throughput, self.MIN_CONGESTION_THROUGHPUT), 0
         elif self.bytes_per_second < 2 * throughput:  # A rate that limits nothing has not been tested.
@@ -89,6 +97,17 @@ class RateController:
             lowest_share = self.PLATEAU_SHARE - self.BACKOFF_SHARE
             growth = max(growth, lowest_share * self.MIN_GROWTH_FACTOR ** min(self._uncongested_seconds, 60))
         self.bytes_per_second = max(self._congestion_throughput * growth, self.MIN_PEAK_SHARE * self._peak_throughput)
+
+    def _update_capacity(self, throughput: float, seconds: float, is_congested: bool) -> None:
+        is_saturated = throughput < self.SATURATION_SHARE * self.bytes_per_second
+        if is_saturated:
+            self._capacity = throughput
+        if is_saturated or not is_congested:
+            self._unsaturated_congestion_seconds = 0
+            return
+        self._unsaturated_congestion_seconds += seconds
+        if self._unsaturated_congestion_seconds > self.UNSATURATED_CONGESTION_SECONDS:
+            self._capacity = min(self._best_throughput, max(self._capacity, throughput) * self.MIN_GROWTH_FACTOR)
 
 
 class IoScheduler:
