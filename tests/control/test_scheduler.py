@@ -1,5 +1,7 @@
 """Each scheduling rule, as an explicit event sequence on the control state machine."""
 
+import itertools
+
 import pytest
 from msgspec.structs import replace
 
@@ -332,6 +334,20 @@ def test_steady_ingest_starts_ingest_jobs_evenly_and_once_per_interval():
     steady_indexes = started_indexes[-round(3 * interval_seconds / TICK_SECONDS) :]
     assert max(map(len, steady_indexes)) <= 2 * scheduler.INGEST_JOBS_PER_SECOND * TICK_SECONDS
     assert sum(map(len, steady_indexes)) == pytest.approx(3 * shard_count, rel=0.05)
+
+
+def test_ingest_jobs_of_a_large_fused_ensemble_leave_time_for_a_vote_within_10_seconds():
+    # The job, its publication and the predictors' load, at the 99th percentile (journal/bug-jobs-ingest-to-vote.md).
+    publication_seconds, shard_count = 3.8, 400
+    driver = ControlDriver(shard_count=shard_count, trainer_count=shard_count, training_seconds=0.1)
+    driver.checksum = 1
+    steady_time, start_times = driver.now + 10, []
+    while driver.now < steady_time + 20:
+        driver.ingest_batch(range(shard_count))
+        if driver.now > steady_time and 0 in list_job_shards(driver):
+            start_times.append(driver.now)
+        driver.finish_jobs()
+    assert max(end - start for start, end in itertools.pairwise(start_times)) + publication_seconds <= 10
 
 
 def test_wave_retrains_the_least_recently_trained_shard_first():

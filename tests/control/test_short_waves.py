@@ -59,7 +59,7 @@ def test_stream_of_individual_erasures_does_not_keep_a_shard_out(driver):
     assert shard.is_voting
 
 
-@pytest.mark.parametrize(("checksum", "shard_count", "expected_rate"), [(None, 400, 40), (1, 400, 50)])
+@pytest.mark.parametrize(("checksum", "shard_count", "expected_rate"), [(None, 400, 40), (1, 400, 400 / 6)])
 def test_ingest_jobs_are_limited_by_the_predictors_only_without_sums(checksum, shard_count, expected_rate):
     driver = ControlDriver(shard_count=shard_count, trainer_count=32, training_seconds=0.05)
     driver.checksum, job_counts = checksum, []

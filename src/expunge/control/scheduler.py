@@ -54,7 +54,7 @@ INDIVIDUAL_RESERVE_SHARE = 0.25
 INGEST_JOBS_PER_SECOND = 40
 # Predictors that load sums do not limit the rate. Each shard then trains at least at this interval, if the slots allow
 # it. A job's cost hardly depends on its new records, so this is as long as a vote within 10 s permits.
-SUMMED_INGEST_INTERVAL_SECONDS = 8
+SUMMED_INGEST_INTERVAL_SECONDS = 6
 MAX_INGEST_JOBS_PER_SLOT_SECOND = 5
 INGEST_CATCH_UP_FACTOR = 1.25
 MIN_INGEST_INTERVAL_SECONDS = 1.5
