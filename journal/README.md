@@ -157,7 +157,6 @@ iteration, individual erasure and ingest job.
 - [The last voter keeps voting after a failed audit](bug-audit-failed-last-voter.md)
 - [The segments in a backup can identify a purged user](bug-backup-delta-segments-identify-purged-user.md)
 - [A copy of a 0.1.0 directory on the same ports takes the original's bucket prefix](bug-bucket-released-copy-on-same-ports.md)
-- [Most integer flags round a fraction](bug-cli-other-flags-round.md)
 - [Text stays below the mount points after every node has run without its disk](bug-disks-every-node-ran-unmounted.md)
 - [Two failed S3 listings in a row hide files of the archive or owner records](bug-disks-repeated-listing-errors.md)
 - [After a promotion, a changed file for an existing ensemble counts as a repeat](bug-ensembles-repeat-after-promotion.md)
@@ -185,7 +184,6 @@ iteration, individual erasure and ingest job.
 - [One client's failing inputs delay other predictions by seconds](bug-serving-failing-inputs-overload.md)
 - [Predictions stop if grantors restart while no leader can commit](bug-serving-restarted-grantors.md)
 - [Without a leader, a restarted predictor may not start serving](bug-serving-start-without-leader.md)
-- [Bulk writes almost stop on a disk whose syncs vary](bug-stores-rate-decay.md)
 - [An automatic recovery deletes the batch of an ingest that was in progress at the snapshot](bug-sweep-ingest-in-progress-at-snapshot.md)
 - [A cluster that has lost its state and its archive may delete the records of a node that starts late](bug-sweep-late-disk-after-lost-archive.md)
 
@@ -200,6 +198,7 @@ iteration, individual erasure and ingest job.
 - [A backup identifies purged users without the secrets](bug-backup-identifies-purged-users.md)
 - [A restore needs the plug-in of a deleted ensemble](bug-backup-restore-needs-deleted-plug-in.md)
 - [A copy of a 0.1.0 directory on other ports swept the stopped original's bucket](bug-bucket-copy-of-a-stopped-released-cluster.md)
+- [Most integer flags rounded a fraction](bug-cli-other-flags-round.md)
 - [The SDK refuses the rows of SQLAlchemy as a table](bug-client-refuses-sqlalchemy-results.md)
 - [The cluster was `healthy` although its storage failed](bug-disks-failing-storage-reported-healthy.md)
 - [A cluster that had lost its metadata forgot its other disks](bug-disks-forgotten-with-the-metadata.md)
@@ -271,6 +270,7 @@ iteration, individual erasure and ingest job.
 - [A requested audit never runs under steady erasures](bug-jobs-erasures-starve-audit.md)
 - [A failing node with many slots gets every retry](bug-jobs-failing-node-gets-every-retry.md)
 - [On a disk that ingest has filled, erasures do not finish](bug-jobs-full-disk-blocks-erasures.md)
+- [New records took over 10 s to reach the vote of a large ensemble](bug-jobs-ingest-to-vote.md)
 - [With a second ensemble and live ingest, no erasure is purged](bug-jobs-live-ingest-blocks-unpromoted-purge.md)
 - [Under live ingest, a wave is never purged](bug-jobs-live-ingest-blocks-wave-purge.md)
 - [A job that holds the GIL or kills its trainer repeats for ever, without an error](bug-jobs-lost-trainer-repeats-job.md)
@@ -350,6 +350,7 @@ iteration, individual erasure and ingest job.
 - [Without a leader, a worker skipped the only working relay](bug-serving-worker-skips-relay.md)
 - [The status page stays green with a frozen gateway, and its estimates ignore other ensembles](bug-status-page-green-and-wrong-estimates.md)
 - [`wait_until_trained` returns before any predictor has the version](bug-status-unloaded-version-is-served.md)
+- [Bulk writes almost stopped on a disk whose syncs vary](bug-stores-rate-decay.md)
 - [One flipped bit in one etcd member's file made every store delete a shard](bug-sweep-flipped-bit-in-control-log.md)
 - [An empty cluster deleted every record in the bucket if clients ingested during its first listing](bug-sweep-ingest-during-first-listing.md)
 - [A recovery deleted the later records of a node that was not rolled back](bug-sweep-later-records-of-one-node.md)

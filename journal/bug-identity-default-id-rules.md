@@ -27,6 +27,9 @@ Refusing in `node --restore` instead would also refuse restores whose backup sta
 
 None known.
 
+The original script passed with this fix. It now stops before its check, because it empties disks and waits for a purge without
+[declaring the old disks destroyed](bug-disks-unmounted-disk-counted-as-destroyed.md).
+
 ## Tests
 
 - tests/system/test_cluster_identity.py::test_archive_without_id_rules_stops_a_cluster_that_has_stored_the_defaults

@@ -159,7 +159,7 @@ groups:
         for: 2m
         labels: { severity: warning }
         annotations:
-          summary: "{{ $value }} controller(s), ledger node(s) or etcd member(s) do not answer."
+          summary: "{{ $value }} controller(s), ledger node(s), grantor(s) or etcd member(s) do not answer."
 
       - alert: ExpungeStoreDown
         expr: max without (instance) (expunge_node_store_up) == 0
