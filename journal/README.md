@@ -156,7 +156,6 @@ iteration, individual erasure and ingest job.
 - [A second rehearsal at one path has the first one's erasures](bug-archive-second-rehearsal.md)
 - [The last voter keeps voting after a failed audit](bug-audit-failed-last-voter.md)
 - [The segments in a backup can identify a purged user](bug-backup-delta-segments-identify-purged-user.md)
-- [A copy of a 0.1.0 directory on the same ports takes the original's bucket prefix](bug-bucket-released-copy-on-same-ports.md)
 - [Text stays below the mount points after every node has run without its disk](bug-disks-every-node-ran-unmounted.md)
 - [Two failed S3 listings in a row hide files of the archive or owner records](bug-disks-repeated-listing-errors.md)
 - [After a promotion, a changed file for an existing ensemble counts as a repeat](bug-ensembles-repeat-after-promotion.md)
@@ -174,8 +173,6 @@ iteration, individual erasure and ingest job.
 - [`erase --file` refuses an ordinary list that has the form of a faulty one](bug-lists-ambiguous-ordinary-list-is-refused.md)
 - [`erase --file` can misread a number with an unknown label](bug-lists-labeled-number-is-misread.md)
 - [`erase --file` can take an unusual id above the header for a title](bug-lists-unusual-id-above-header.md)
-- [A cluster that moves as a whole starts a second archive](bug-quorum-moved-cluster-splits-archive.md)
-- [A wrong address in a move stays in that node's quorum record](bug-quorum-wrong-address-in-move.md)
 - [A receipt omits the records on disks that have been absent since a restore](bug-receipts-absent-disks.md)
 - [An erasure loses `requested_at` with the metadata store](bug-restore-loses-requested-at.md)
 - [Without an archive, a restore can change the times of a purged erasure](bug-restore-purge-without-an-archive.md)
@@ -198,6 +195,7 @@ iteration, individual erasure and ingest job.
 - [A backup identifies purged users without the secrets](bug-backup-identifies-purged-users.md)
 - [A restore needs the plug-in of a deleted ensemble](bug-backup-restore-needs-deleted-plug-in.md)
 - [A copy of a 0.1.0 directory on other ports swept the stopped original's bucket](bug-bucket-copy-of-a-stopped-released-cluster.md)
+- [A copy of a 0.1.0 directory on the same ports takes the original's bucket prefix](bug-bucket-released-copy-on-same-ports.md)
 - [Most integer flags rounded a fraction](bug-cli-other-flags-round.md)
 - [The SDK refuses the rows of SQLAlchemy as a table](bug-client-refuses-sqlalchemy-results.md)
 - [The cluster was `healthy` although its storage failed](bug-disks-failing-storage-reported-healthy.md)
@@ -297,9 +295,11 @@ iteration, individual erasure and ingest job.
 - [A node with a wrong version of the unpromoted founding plug-in fails backups](bug-nodes-wrong-plug-in-fails-backups.md)
 - [With one link cut, `quorum add` stopped a predictor that was serving](bug-quorum-change-stops-cut-predictor.md)
 - [With your own etcd, one node's configuration replaced the quorum on every node](bug-quorum-configuration-moves-members.md)
+- [A cluster that moves as a whole starts a second archive](bug-quorum-moved-cluster-splits-archive.md)
 - [`quorum remove` could remove the majority of etcd or of the grantors](bug-quorum-removal-ignores-stopped-services.md)
 - [A machine that was lost during a removal blocked every later quorum change](bug-quorum-second-loss-blocks-changes.md)
 - [One of two nodes cannot change its address](bug-quorum-two-nodes-cannot-move.md)
+- [A wrong address in a move stays in that node's quorum record](bug-quorum-wrong-address-in-move.md)
 - [A receipt calls a full shard empty, and the index calls a remaining user purged](bug-receipts-empty-shard-and-purged-user.md)
 - [A receipt promises counts that are lost, and the report omits them silently](bug-receipts-lost-counts.md)
 - [Concurrent erasures count one record several times](bug-receipts-records-counted-twice.md)

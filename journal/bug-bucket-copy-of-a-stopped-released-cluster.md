@@ -21,7 +21,7 @@ Release 0.1.0 recorded no path. A directory on other ports counted as a copy onl
 
 Such a directory is refused whether or not the original runs. The error names `adopt-prefix`, for a cluster that has really moved.
 The reproduction script now ends with a harness error, because its copy gets this refusal.
-[A copy on the same ports](bug-bucket-released-copy-on-same-ports.md) is still open.
+[A copy on the same ports](bug-bucket-released-copy-on-same-ports.md) is refused too.
 
 ## Cost
 
@@ -30,4 +30,4 @@ An upgrade from 0.1.0 with S3 that also changes `--base-port` needs `adopt-prefi
 ## Tests
 
 - `tests/cluster/test_bucket_binding.py::test_copy_of_a_stopped_released_cluster_does_not_take_its_prefix`
-- `tests/cluster/test_bucket_binding.py::test_released_cluster_starts_on_other_ports_after_adopt_prefix`
+- `tests/cluster/test_bucket_binding.py::test_released_directory_starts_after_adopt_prefix`

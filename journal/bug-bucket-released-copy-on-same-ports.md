@@ -3,7 +3,7 @@
 With S3 under `up`, a copy of a directory of 0.1.0 that is upgraded before its original, on the same ports, takes the bucket
 prefix and can delete the original's objects.
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -20,12 +20,14 @@ Release 0.1.0 recorded no path, so this start looks exactly like the original's 
 
 ## Fix
 
-None. Only a refusal of every such upgrade until `adopt-prefix` would stop it, and that breaks the documented upgrade.
+A directory of `up` takes a prefix without an owner record only after `adopt-prefix`, whatever its ports. A restore is refused too, because
+a new prefix would leave out the original's newer records.
 
 ## Cost
 
-Upgrade the original first, or rehearse with a backup.
+The upgrade of a directory of `up` from 0.1.0 with S3 needs one more command. The loss of the original's records ranks worse.
 
 ## Tests
 
 - `tests/cluster/test_bucket_binding.py::test_copy_of_a_stopped_released_cluster_does_not_take_its_prefix`
+- `tests/cluster/test_bucket_binding.py::test_released_directory_starts_after_adopt_prefix`

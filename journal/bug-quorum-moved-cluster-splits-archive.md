@@ -3,7 +3,7 @@
 With your own etcd, a cluster whose members all change their addresses writes a new ledger archive. Snapshots and backups from before the move then bring back
 the users who were erased after it, so replace them.
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -20,13 +20,17 @@ Moved disks look like a copy of a stopped cluster, which must not take its origi
 
 ## Fix
 
-None yet. Raising the quorum's generation keeps the archive, but gives a copy its running original's archive and prefix, which is worse. The move needs an
-explicit step, like `adopt-prefix`.
+The disks cannot tell a move from a copy, so the operator does. A node whose quorum has lost all its addresses refuses to start until
+`node --moved`. That raises the quorum's generation, by which the cluster keeps its archive and its bucket prefix.
+
+Raising the generation without a flag was rejected: it gives a copy its running original's archive and prefix.
 
 ## Cost
 
-None yet.
+A move needs one start with the flag on every node. Copied disks of `expunge node` no longer start at other addresses, as with managed etcd.
+Rehearse with a backup instead.
 
 ## Tests
 
-tests/cluster/test_quorum_keeper.py::test_cluster_that_moves_as_a_whole_keeps_its_archive is expected to fail.
+- `tests/system/test_cluster_identity.py::test_snapshot_from_before_a_move_to_other_addresses_gets_the_later_erasures`
+- `tests/cluster/test_quorum_keeper.py::test_cluster_that_moves_as_a_whole_keeps_its_archive_and_prefix`

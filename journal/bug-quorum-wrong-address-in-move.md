@@ -3,7 +3,7 @@
 With your own etcd, if one node has a wrong address for a member at its first start after a move of the whole cluster, correcting its configuration has no
 effect.
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -20,12 +20,14 @@ The move keeps the record's generation, so no peer's record replaces it. The cor
 
 ## Fix
 
-None yet. Applying such an edit on one node would give two records with one generation during an ordinary replacement.
+[`node --moved`](bug-quorum-moved-cluster-splits-archive.md) applies every configured address to the members, and raises the generation if one
+differs. Another start with the flag therefore corrects the record, and the peers adopt it. Applying the edit without the flag was rejected,
+because one node's outdated configuration would then replace the quorum everywhere.
 
 ## Cost
 
-None yet.
+The flag must not stay in a unit file: with an outdated configuration, it would undo a later `quorum add` of a moved member.
 
 ## Tests
 
-tests/cluster/test_quorum_keeper.py::test_wrong_address_in_a_move_can_be_corrected is expected to fail.
+- `tests/cluster/test_quorum_keeper.py::test_wrong_address_in_a_move_can_be_corrected`

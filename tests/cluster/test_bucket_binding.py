@@ -175,8 +175,12 @@ def test_empty_disks_at_most_of_the_addresses_need_an_adoption(bind_prefix, writ
 
 
 @pytest.mark.parametrize("node_name", [None, "a"])
-def test_released_cluster_keeps_its_prefix_after_a_rehearsal(bind_prefix, node_name):
+def test_released_cluster_keeps_its_prefix_after_a_rehearsal(bind_prefix, mock_s3, nodes, tmp_path, node_name):
     assert bind_prefix("rehearsal", "def", node_name and "d", is_restoring=True) != LEGACY_NAME
+    if node_name is None:
+        cluster = ClusterConfig(nodes=(nodes["a"],), s3=mock_s3.config)
+        binder = BucketBinder(tmp_path / "data", cluster, SECRETS, None, cluster, Quorum(1, cluster.nodes))
+        binder.adopt_prefix(LEGACY_NAME, lambda owner: False)
     assert bind_prefix("data", "abc", node_name, stored_names="abc") == LEGACY_NAME
     with pytest.raises(InvalidInputError, match="belongs to the cluster at"):
         bind_prefix("copy", "def", node_name and "d", stored_names="abc")
@@ -184,35 +188,29 @@ def test_released_cluster_keeps_its_prefix_after_a_rehearsal(bind_prefix, node_n
 
 @pytest.mark.parametrize("node_name", [None, "d"])
 def test_copy_of_a_running_released_cluster_is_refused(bind_prefix, nodes, node_name):
-    with listen_as_store(nodes["a"]), pytest.raises(InvalidInputError, match="belongs to the cluster at"):
+    with listen_as_store(nodes["a"]), pytest.raises(InvalidInputError, match=f"adopt-prefix {LEGACY_NAME}"):
         bind_prefix("copy", "def", node_name, stored_names="abc")
 
 
-@pytest.mark.parametrize(
-    "names",
-    [
-        "def",
-        pytest.param(
-            "abc",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="journal/bug-bucket-released-copy-on-same-ports.md"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("names", ["def", "abc"])
 def test_copy_of_a_stopped_released_cluster_does_not_take_its_prefix(bind_prefix, mock_s3, names):
     with suppress(InvalidInputError):
         bind_prefix("copy", names, stored_names="abc")
     assert LEGACY_NAME not in OwnerRecords(mock_s3.config, SECRETS).read_owners()
 
 
-def test_released_cluster_starts_on_other_ports_after_adopt_prefix(bind_prefix, mock_s3, nodes, tmp_path):
-    with pytest.raises(InvalidInputError, match=f"adopt-prefix {LEGACY_NAME}"):
-        bind_prefix("data", "d", stored_names="a")
-    cluster = ClusterConfig(nodes=(nodes["a"],), s3=mock_s3.config)
-    binder = BucketBinder(tmp_path / "data", cluster, SECRETS, None, cluster, Quorum(1, cluster.nodes))
-    binder.adopt_prefix(LEGACY_NAME, lambda owner: False)
-    assert bind_prefix("data", "d", stored_names="a") == LEGACY_NAME
+@pytest.mark.parametrize("is_restoring", [False, True])
+@pytest.mark.parametrize("base_port", [None, 9700])
+def test_released_directory_starts_after_adopt_prefix(deployment, mock_s3, tmp_path, base_port, is_restoring):
+    # Release 0.1.0 wrote neither a binding nor an owner record.
+    OwnerRecords(mock_s3.config, deployment.secrets).delete_owner(deployment.bucket_prefix.name)
+    (tmp_path / "data" / "bucket.json").unlink()
+    name = deployment.bucket_prefix.name.partition("-")[0]
+    released = resolve_local_deployment(tmp_path / "data", base_port=base_port)
+    with pytest.raises(InvalidInputError, match=f"adopt-prefix {name}"):
+        released.create_bucket_binder().bind_prefix(is_restoring)
+    get_json_output("adopt-prefix", name, "--data-directory", tmp_path / "data")
+    assert released.create_bucket_binder().bind_prefix(is_restoring).name == name
 
 
 def test_wiped_node_that_started_first_does_not_displace_the_released_prefix(bind_prefix, mock_s3):

@@ -28,7 +28,7 @@ async def test_restore_founds_no_quorum_before_every_node_has_answered(tmp_path,
     assert keeper.quorum.is_founded() != is_restoring
 
 
-def start_keeper(directory, name, moved_names="", node_names="abcd"):
+def start_keeper(directory, name, moved_names="", node_names="abcd", is_moved=False):
     """Start node `name` on an existing etcd, with other addresses for `moved_names` in its configuration."""
     nodes = ", ".join(
         f'{{name = {json.dumps(item)}, host = "127.0.{int(item in moved_names)}.{index + 1}"}}'
@@ -40,7 +40,7 @@ def start_keeper(directory, name, moved_names="", node_names="abcd"):
     )
     if is_new := not (directory / "secrets.json").exists():
         write_secrets(directory / "secrets.json", generate_secrets())
-    deployment = resolve_node_deployment(directory / "data", config_path, name)
+    deployment = resolve_node_deployment(directory / "data", config_path, name, is_moved=is_moved)
     store_deployment(deployment, "model-1")
     if is_new:
         write_quorum_file(deployment, Quorum(1, deployment.config.cluster.nodes[:3]))
@@ -57,12 +57,9 @@ async def test_moved_copy_takes_nothing_from_its_original(tmp_path):
     original = start_keeper(tmp_path, "a")
     with pytest.raises(InvalidInputError, match="one member at a time"):
         start_keeper(tmp_path, "a", "ab")
-    moved_quorum = start_keeper(tmp_path, "a", "abcd").quorum
-    assert [node.host for node in moved_quorum.members] == ["127.0.1.1", "127.0.1.2", "127.0.1.3"]
-    recorded = create_hosts_location(original.quorum, ()).owner
-    location = create_hosts_location(moved_quorum, ())
-    assert not is_archive_owner(location, recorded)
-    assert not is_prefix_owner(BucketPrefix("prefix", recorded.locations), location, recorded)
+    with pytest.raises(InvalidInputError, match="--moved"):
+        start_keeper(tmp_path, "a", "abcd")
+    moved_quorum = start_keeper(tmp_path, "a", "abcd", is_moved=True).quorum
     with pytest.raises(ForbiddenError):
         await original.receive_quorum(Quorum(2, moved_quorum.members))
     assert original.quorum.generation == 1
@@ -75,14 +72,23 @@ async def test_configuration_moves_one_of_two_nodes(tmp_path, name):
     assert (quorum.generation, [node.host for node in quorum.members]) == (2, ["127.0.0.1", "127.0.1.2"])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-quorum-moved-cluster-splits-archive.md")
-async def test_cluster_that_moves_as_a_whole_keeps_its_archive(tmp_path):
+async def test_cluster_that_moves_as_a_whole_keeps_its_archive_and_prefix(tmp_path):
     recorded = create_hosts_location(start_keeper(tmp_path, "a").quorum, ()).owner
-    assert is_archive_owner(create_hosts_location(start_keeper(tmp_path, "a", "abcd").quorum, ()), recorded)
+    quorum = start_keeper(tmp_path, "a", "abcd", is_moved=True).quorum
+    assert [node.host for node in quorum.members] == ["127.0.1.1", "127.0.1.2", "127.0.1.3"]
+    location = create_hosts_location(quorum, ())
+    assert is_archive_owner(location, recorded)
+    assert is_prefix_owner(BucketPrefix("prefix", recorded.locations), location, recorded)
+    for is_moved in (True, False):
+        assert start_keeper(tmp_path, "a", "abcd", is_moved=is_moved).quorum == quorum
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-quorum-wrong-address-in-move.md")
-async def test_wrong_address_in_a_move_can_be_corrected(tmp_path):
+@pytest.mark.parametrize("has_plain_restart", [False, True])
+async def test_wrong_address_in_a_move_can_be_corrected(tmp_path, has_plain_restart):
     start_keeper(tmp_path, "a")
-    start_keeper(tmp_path, "a", "abcd", node_names="abdc")
-    assert start_keeper(tmp_path, "a", "abcd").quorum.members[2].host == "127.0.1.3"
+    wrong_quorum = start_keeper(tmp_path, "a", "abcd", node_names="abdc", is_moved=True).quorum
+    if has_plain_restart:
+        start_keeper(tmp_path, "a", "abcd")
+    quorum = start_keeper(tmp_path, "a", "abcd", is_moved=True).quorum
+    assert quorum.members[2].host == "127.0.1.3" and quorum.generation > wrong_quorum.generation
+    assert start_keeper(tmp_path, "a", "abcd").quorum == quorum

@@ -135,6 +135,26 @@ def test_empty_disks_find_the_archive_after_two_replacements(nodes):
     assert count_suppressed_records(nodes, "u1") == 1
 
 
+def test_snapshot_from_before_a_move_to_other_addresses_gets_the_later_erasures(nodes, tmp_path):
+    nodes.cluster_keys += 'metadata = "sqlite"\n'
+    nodes.start_nodes("c", "c")
+    purge_user_without_records(nodes, "u0")
+    nodes.stop_nodes("c")
+    shutil.copytree(tmp_path / "c", tmp_path / "snapshot")
+    old_port, nodes.ports["c"] = nodes.ports["c"], nodes.ports["x"]
+    nodes.launch_nodes("c", "c")
+    wait_until(lambda: nodes.supervisors["c"].poll() or (tmp_path / "c" / "cluster.json").exists())
+    if nodes.supervisors["c"].poll():
+        assert "--moved" in nodes.read_log("c")
+        nodes.start_nodes("c", "c", "--moved")
+    purge_user_without_records(nodes, "u1")
+    nodes.stop_nodes("c")
+    replace_directory(tmp_path / "c", tmp_path / "snapshot")
+    nodes.ports["c"] = old_port
+    nodes.start_nodes("c", "c")
+    assert count_suppressed_records(nodes, "u1") == 1
+
+
 def test_rehearsal_on_two_replaced_machines_gets_its_own_prefix_and_archive(nodes, garage, tmp_path):
     nodes.cluster_keys += garage.format_config().removeprefix("[cluster]\n")
     record = create_canary("u1") | {"text": "originalrecord"}

@@ -82,6 +82,12 @@ class BucketBinder:
 
         owned_name = self._records.find_prefix_by_location(owners, self._location)
         name = self._find_referenced_prefix(binding, owners, owned_name)
+        if name and name not in owners and binding is None and self._node_name is None:
+            raise InvalidInputError(
+                f"{self._data_directory} is from release 0.1.0, which recorded no owner of the bucket prefix {name},"
+                " and a copy of the directory would delete its original's objects. If this is the original, run"
+                f" `expunge adopt-prefix {name}` once. For a copy, restore a backup into a new directory"
+            )
         other_owner = self._find_other_owner(name, owners, binding) if name else None
         if name and not other_owner:
             return self._claim_prefix(name, owners)
@@ -175,10 +181,7 @@ class BucketBinder:
                 return None
             owner = owner or previous_owner
         elif owner is None and self._stored_cluster is not None:
-            # Release 0.1 recorded no path. Under `up`, a copy is detectable only by its other ports.
-            nodes = self._stored_cluster.nodes
-            if self._node_name or set(nodes).isdisjoint(self._cluster.nodes):
-                owner = Owner(list_addresses(nodes))
+            owner = Owner(list_addresses(self._stored_cluster.nodes))  # Release 0.1 recorded no owner.
         prefix = binding.prefix if binding else BucketPrefix(name, ())
         return None if owner is None or is_prefix_owner(prefix, self._location, owner) else owner
 

@@ -78,6 +78,8 @@ class Deployment:
     is_restoring: bool = False
     trusts_disk: bool = False
     skips_archive_check: bool = False
+    # The operator states that this is no copy, and that `[cluster] nodes` has the members' new addresses.
+    is_moved: bool = False
     model_error: str = ""
     # Why this machine lacks the founding ensemble's model in the cluster's version. That ensemble may be deleted.
     missing_model_error: str = ""
@@ -139,16 +141,20 @@ class Deployment:
             return Quorum(FIRST_QUORUM_GENERATION if is_only_machine else 0, cluster.list_founding_members())
         if stored is None or cluster.has_managed_etcd():  # Managed etcd stores the addresses.
             return quorum
-        is_whole_move = set(quorum.members).isdisjoint(cluster.nodes)
-        if not is_whole_move and len(stored.config.cluster.nodes) >= MIN_QUORUM_SIZE:
-            return quorum  # `quorum add` moves a single member, but needs a majority without it.
-        edited_nodes = {node.name: node for node in cluster.nodes if node not in stored.config.cluster.nodes}
+        # The higher generation of a move replaces the peers' records, and owns the archive and the bucket prefix.
+        if set(quorum.members).isdisjoint(cluster.nodes):
+            applies_edits = self.node_name is None  # The location of `expunge up` is its path.
+        else:  # `quorum add` moves a single member, but needs a majority without it.
+            applies_edits = len(stored.config.cluster.nodes) < MIN_QUORUM_SIZE
+        if not applies_edits and not self.is_moved:
+            return quorum
+        edited_nodes = {
+            node.name: node for node in cluster.nodes if self.is_moved or node not in stored.config.cluster.nodes
+        }
         moved = replace(quorum, members=tuple(edited_nodes.get(node.name, node) for node in quorum.members))
         if change := quorum.change:
             moved = replace(moved, change=replace(change, node=edited_nodes.get(change.node.name, change.node)))
-        # A higher generation would impose one machine's edit on its peers, and give a copy its original's storage.
-        may_be_copy = self.node_name and is_whole_move
-        return moved if may_be_copy or moved == quorum else replace(moved, generation=quorum.generation + 1)
+        return moved if moved == quorum else replace(moved, generation=quorum.generation + 1)
 
     def list_processes(self, quorum: Quorum | None = None) -> list[ProcessSettings]:
         quorum = quorum or self.read_quorum()
@@ -266,7 +272,7 @@ def resolve_local_deployment(
 
 
 def resolve_node_deployment(
-    data_directory: Path, config_path: Path, node_name: str, roles: tuple[Role, ...] = ALL_ROLES
+    data_directory: Path, config_path: Path, node_name: str, roles: tuple[Role, ...] = ALL_ROLES, is_moved: bool = False
 ) -> Deployment:
     """Return the deployment of `expunge node`."""
     config = load_cluster_config(config_path)
@@ -280,7 +286,8 @@ def resolve_node_deployment(
     if "store" not in roles:
         raise InvalidInputError("--roles must include store, which owns the node's disk")
     secrets = read_secrets(Path(config.cluster.secrets_file))
-    deployment = Deployment(data_directory.resolve(), config, secrets, node_name, tuple(dict.fromkeys(roles)))
+    roles = tuple(dict.fromkeys(roles))
+    deployment = Deployment(data_directory.resolve(), config, secrets, node_name, roles, is_moved=is_moved)
     return _complete_deployment(deployment, config_path, read_stored_cluster(data_directory))
 
 
@@ -316,7 +323,8 @@ def store_deployment(deployment: Deployment, model_version: str) -> None:
         current = replace(current, config=_remove_s3_keys(deployment.config), config_file=deployment.config_file)
     # The prefix is bound first, because a stored cluster without a binding counts as one of release 0.1.
     _ = deployment.bucket_prefix
-    if msgspec.to_builtins(current) != msgspec.to_builtins(stored):  # The equality of nodes ignores their zones.
+    # The equality of nodes ignores their zones.
+    if deployment.is_moved or msgspec.to_builtins(current) != msgspec.to_builtins(stored):
         # The quorum comes first, because `read_quorum` derives it from the configuration that is replaced next.
         write_quorum_file(deployment, deployment.read_quorum())
         data = msgspec.json.format(msgspec.json.encode(current))
@@ -443,7 +451,13 @@ def _check_node_changes(deployment: Deployment, stored_nodes: tuple[NodeConfig, 
     # A node that keeps its address may only have missed the changes, and learns them from its peers.
     if has_moved and len(set(members) & set(nodes)) < compute_majority_size(len(members)):
         addresses = [f"{node.name} at {node.host}:{node.base_port}" for node in members]
-        raise InvalidInputError(
+        message = (
             f"the cluster in {directory} cannot change the addresses of its quorum, {addresses}, in its"
             " configuration: move one member at a time, with `expunge quorum add`"
         )
+        if not deployment.config.cluster.has_managed_etcd():
+            message += (
+                ". If the whole cluster has moved, start each node once with --moved. For a copy, restore a backup"
+                " into empty directories instead, because --moved takes the original's ledger archive and bucket prefix"
+            )
+        raise InvalidInputError(message)

@@ -50,7 +50,7 @@ def run_adopt_prefix(
     stored = read_stored_cluster(data_directory)
     if config and (nodes := load_cluster_config(config).cluster.nodes):
         node_name = stored.node_name if stored and stored.node_name else nodes[0].name
-        deployment = resolve_node_deployment(data_directory, config, node_name)
+        deployment = resolve_node_deployment(data_directory, config, node_name, is_moved=True)
     elif stored:
         deployment = resolve_local_deployment(data_directory, config)
     else:

@@ -26,6 +26,7 @@ def run_node(
     restore: bool = False,
     trust_disk: bool = False,
     skip_archive_check: bool = False,
+    moved: bool = False,
     compile_only: bool = False,
     json: bool = False,
 ) -> None:
@@ -47,6 +48,8 @@ def run_node(
         Start although too few members of the quorum answer. Use it once, and only if this disk was not rolled back.
     skip_archive_check
         Start although the ledger archive is unreachable or lost. Use it once, and only if no disk was rolled back.
+    moved
+        Without managed etcd: the stopped cluster has moved to the addresses in the file. Use it once, never on a copy.
     compile_only
         Compile this build's kernels and exit. Before an upgrade, run it beside the old node to shorten the stop.
     json
@@ -54,11 +57,11 @@ def run_node(
     """
     if compile_only:
         select_kernel_cache(data_directory)
-        compile_deployment_kernels(resolve_node_deployment(data_directory, config, name, roles))
+        compile_deployment_kernels(resolve_node_deployment(data_directory, config, name, roles, moved))
         print_result({"is_compiled": True}, "The kernels are compiled.", json)
         return
     with lock_data_directory(data_directory):
-        deployment = resolve_node_deployment(data_directory, config, name, roles)
+        deployment = resolve_node_deployment(data_directory, config, name, roles, moved)
         asyncio.run(check_peer_protocols(deployment))
         deployment = dataclasses.replace(deployment, trusts_disk=trust_disk, skips_archive_check=skip_archive_check)
         if restore:
