@@ -1,8 +1,8 @@
-# `erase --file` refuses an ordinary list that has the form of a faulty one
+# `erase --file` refused a title that starts with a year
 
-The title `2026 erasure requests` above four-digit ids stops the list if user 2026 exists. So can a user name without records whose row reads as a header or names another user. Nothing is erased.
+The title `2026 erasure requests` above four-digit ids stopped the list if user 2026 existed. No release has this bug.
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -10,19 +10,22 @@ The independent check of the fixes of lists and imports.
 
 ## How it showed
 
-`erase` exits with 1 and names the line. 0.3.0 accepts the title.
+`erase` exited with 1 and named the line. 0.3.0 accepts the title.
 
 ## Cause
 
-The title has the form of the request `2811 by letter`, and the row `Gus,Ivo` that of the header `Bearbeiter,Kunde`. If a user is named `urgent`,
-the row `eva77,urgent` has the form of `art17,bob`, whose id and note are swapped.
+The title has the form of the request `2811 by letter`.
 
 ## Fix
 
-None was found. Only the meaning of the words differs, and accepting both readings would skip a listed user or erase another one. Delete the line, and
-pass its id, if it has one, as an argument.
+A year before `requests`, `erasures` or `deletions` is no id. `2026 by letter` is still refused.
 
-Accepting `eva77,urgent` if the next row has the header's order was tried and undone: it erased `art17` and left `bob`, with exit status 0.
+Two other refusals were reported with this one, and are correct. Each names the line and the way out.
+
+| Row | Other reading |
+|---|---|
+| `eva77,urgent`, where only `urgent` is a stored user | Id and note are swapped, as in `art17,bob`. Accepting it was tried and undone: it erased `art17` and left `bob`. |
+| `Gus,Ivo` among lower-case ids, where neither is stored | It is the header of a second table, such as `Agent,Kunde`, below which the agents would be erased. |
 
 ## Cost
 
@@ -30,6 +33,5 @@ None.
 
 ## Tests
 
-Expected to fail:
-
-- tests/cli/test_erasure_lists.py::test_ordinary_list_with_the_form_of_a_faulty_one_is_erased
+- tests/cli/test_erasure_lists.py::test_title_needs_no_flag_although_its_numbers_are_users
+- tests/cli/test_erasure_lists.py::test_row_with_two_readings_is_refused_and_its_advice_erases_the_list

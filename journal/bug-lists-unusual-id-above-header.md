@@ -1,29 +1,31 @@
-# `erase --file` can take an unusual id above the header for a title
+# `erase --file` took an unusual id above the header for a title
 
-`Urgent,28` is skipped above ids with at least three more digits. So is `Ann` above ids such as `GusBerg`, if Ann has no records yet.
+`Urgent,28` was skipped above ids with at least three more digits. So was `Ann` above ids such as `GusBerg`, if Ann had no records yet.
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
-Review of the fix for [refused lists](bug-lists-ordinary-lists-are-refused.md), which causes it.
+Review of the fix for [refused lists](bug-lists-ordinary-lists-are-refused.md), which caused it.
 
 ## How it showed
 
-`erase` exits with 0 against an in-memory set of users. It prints which lines it read.
+`erase` exited with 0 against an in-memory set of users.
 
 ## Cause
 
-The lines have the forms of the titles `Year,2026` and `Erasures`.
+Short numbers and capitalized words were exempt, so that the titles `Year,2026` and `Erasures` passed.
 
 ## Fix
 
-None was found. The earlier check refused these lines and those titles alike, and a title must need no flag.
+[Every word above the header is looked up](bug-lists-labeled-number-is-misread.md), whatever its length. A capitalized word in the id column is a
+request if some id is a word with an initial capital, unless it is a month, `Erasures`, `Deletions` or `Requests`.
 
 ## Cost
 
-None.
+Another title of one word is refused above such ids.
 
 ## Tests
 
-tests/cli/test_erasure_lists.py::test_unusual_id_above_the_header_is_read_correctly_or_refused is expected to fail.
+- tests/cli/test_erasure_lists.py::test_unusual_id_above_the_header_is_refused
+- tests/cli/test_erasure_lists.py::test_stored_user_anywhere_above_the_header_is_refused

@@ -226,19 +226,23 @@ def test_stored_id_with_punctuation_above_the_header_is_refused(erase_list, rand
         erase_list(text, [skipped_id])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-lists-ambiguous-ordinary-list-is-refused.md")
 @pytest.mark.parametrize(
-    ("text", "stored_ids", "expected_ids"),
+    ("template", "stored_ids", "ordinary_cells", "faulty_cells"),
     [
-        ("user_id,note\ndora,\neva77,urgent\nfinn,\n", ["dora", "finn", "urgent"], {"dora", "eva77", "finn"}),
-        ("2026 erasure requests\nuser_id\n2811\n", ["2026", "2811"], {"2811"}),
-        ("user_id,agent\nann,kim\nGus,Ivo\ncem,lea\n", ["ann", "cem", "kim", "lea"], {"ann", "Gus", "cem"}),
+        ("user_id,note\ndora,\n{},{}\nfinn,\n", ["dora", "finn"], ("eva77", "urgent"), ("art17", "bob")),
+        ("user_id,agent\nann,kim\n{},{}\ncem,lea\n", ["ann", "cem", "kim", "lea"], ("Gus", "Ivo"), ("Agent", "Kunde")),
     ],
 )
-def test_ordinary_list_with_the_form_of_a_faulty_one_is_erased(client, erase_list, text, stored_ids, expected_ids):
-    with contextlib.suppress(InvalidInputError):
-        erase_list(text, stored_ids)
-    assert client.erased_ids == expected_ids
+def test_row_with_two_readings_is_refused_and_its_advice_erases_the_list(
+    client, erase_list, tmp_path, template, stored_ids, ordinary_cells, faulty_cells
+):
+    for cells in (faulty_cells, ordinary_cells):
+        with pytest.raises(InvalidInputError, match=r"line 3 .* delete it and pass its id as an argument"):
+            erase_list(template.format(*cells), [*stored_ids, "urgent", "bob"])
+        assert client.erased_ids == set()
+    (tmp_path / "list.csv").write_text(template.replace("{},{}\n", ""))
+    assert erase.run_erase(ordinary_cells[0], file=[tmp_path / "list.csv"], yes=True) == 0
+    assert client.erased_ids == {ordinary_cells[0], *stored_ids[:2]}
 
 
 NAMED_REQUESTS = "Ann,31\nBob,7\nCem,105\nDan,58\n"
@@ -384,23 +388,105 @@ def test_invalid_id_in_a_later_chunk_erases_nobody(client, erase_list, id_type, 
     assert len(client.erased_ids) == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-lists-labeled-number-is-misread.md")
+SEQUENTIAL_IDS = list(map(str, range(3000)))
+
+
 @pytest.mark.parametrize(
-    "text", ["name,user_id\nAnn,28\nBob,311\nRequests this year,500\n", "Urgent: 28\nuser_id\n311\n"]
+    "text",
+    [
+        "name,user_id\nAnn,28\nBob,311\nRequests this year,500\n",
+        "name,user_id\nAnn,281\nBob,311\nBisher:,500\n",
+        "name,user_id\nann,281\nbob,311\nOpen since 2025,500\nStill to do,120\n",
+        "name,user_id\nCarried forward,500\nAnn,281\nBob,311\n",
+        "user_id,name\n281,Ann\n311,Bob\n500,requests so far\n",
+        "email,user_id\na@x.org,281\nb@x.org,311\nSamtals,500\n",
+        "ticket,user_id\nT1,281\nT2,311\nRequests in 2026,500\n",
+        "Kunde,user_id\nAnn Lee,281\nBo Ng,311\nCy Orr,105\nDi Roy,958\nBisher,500\n",
+    ],
 )
-def test_labeled_number_is_read_correctly_or_refused(erase_list, text):
-    with contextlib.suppress(InvalidInputError):
-        assert erase_list(text, ["28", "311", "500"]) == {"28", "311"}
+def test_labeled_number_among_the_requests_is_refused(client, erase_list, text):
+    with pytest.raises(InvalidInputError, match="looks like a total"):
+        erase_list(text, SEQUENTIAL_IDS)
+    assert client.erased_ids == set()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-lists-unusual-id-above-header.md")
+@pytest.mark.parametrize(
+    "text",
+    [
+        "name,user_id\nAnn,281\nBob,311\nJan van Dyk,500\n",
+        "name,user_id\nAnn Lee,281\nBob Ng,311\nCem,500\n",
+        "name,user_id\nAnn,281\nBob,311\n,500\n",
+        "name,date,user_id\nAnn,2026-03-01,281\nBob,2026-03-02,311\nnot given,2026-03-02,500\n",
+        "status,user_id\nOpen,281\nClosed,311\nIn progress,500\n",
+        "user_id,date\n281,2026-03-01\n311,2026-03-02\n500,not yet\n",
+    ],
+)
+def test_request_with_an_unusual_cell_is_erased(erase_list, text):
+    assert erase_list(text, SEQUENTIAL_IDS) == {"281", "311", "500"}
+
+
+@pytest.mark.parametrize(
+    "line_format",
+    ["Urgent: {}", "Urgent,{},", "Urgent:,{}", "Urgent:{} today", "Also erase {} please", "See T1 ({}).", "Ann, {}"],
+)
+@pytest.mark.parametrize(
+    ("skipped_id", "listed_id"),
+    [("28", "311"), ("28", "48211907"), ("2811", "2907"), ("bob", "ann7"), ("b@x.org", "a@x.org"), ("auth0|5f", "u1")],
+)
+def test_stored_user_anywhere_above_the_header_is_refused(client, erase_list, line_format, skipped_id, listed_id):
+    with pytest.raises(InvalidInputError, match="line 1 is above the header"):
+        erase_list(f"{line_format.format(skipped_id)}\nnote,ticket,user_id\n,T1,{listed_id}\n", [skipped_id])
+    assert client.erased_ids == set()
+
+
+@pytest.mark.parametrize(
+    ("text", "stored_ids"),
+    [
+        ("Ann,\nuser_id,note\nGusBerg,\n", []),
+        ("Urgent: Ann Lee\nuser_id\nCy Ng\n", ["Ann Lee"]),
+        ("Urgent: 2026\nuser_id\n2811\n", ["2026"]),
+        ("2026 by letter\nuser_id\n2811\n", ["2026"]),
+        ("Requests of March 2026 and 28\nuser_id\n2811\n", ["28"]),
+    ],
+)
+def test_unusual_id_above_the_header_is_refused(erase_list, text, stored_ids):
+    with pytest.raises(InvalidInputError, match="line 1 is above the header"):
+        erase_list(text, stored_ids)
+
+
+@pytest.mark.parametrize(
+    "title",
+    [
+        "2026 erasure requests",
+        "Erasures",
+        "Erasure requests (2026)",
+        "Erasure requests Q1 2026",
+        "Löschanfragen vom 3. März 2026",
+        "Semaine 12, 2026",
+        "Week: 28",
+        "Year:,2026",
+        "GDPR Art. 17, page 1 of 2",
+        "Exported 3/31/2026 18:05",
+        "Exported:,2026-03-31T18:05:00+02:00",
+        "Received 1 to 15 March",
+        "Regulation (EU) 2016/679",
+        "List of 2 users",
+    ],
+)
+@pytest.mark.parametrize("user_ids", [("2811", "2907"), ("GusBerg", "ann7")])
+def test_title_needs_no_flag_although_its_numbers_are_users(erase_list, title, user_ids):
+    assert erase_list(title + "\nuser_id,note\n{},\n{},\n".format(*user_ids), SEQUENTIAL_IDS) == set(user_ids)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-lists-line-has-the-form-of-another-kind.md")
 @pytest.mark.parametrize(
     ("text", "expected_ids"),
     [
-        ("Urgent,28,\nnote,ticket,user_id\n,T1,48211907\n", {"28", "48211907"}),
-        ("Ann,\nuser_id,note\nGusBerg,\n", {"Ann", "GusBerg"}),
+        ("name,user_id\nAnn,281\nBob,311\nSamtals,500\n", {"281", "311"}),
+        ("Also erase 2026\nuser_id\n311\n", {"2026", "311"}),
+        ("Ann,\nuser_id,note\ngus7,\n", {"Ann", "gus7"}),
     ],
 )
-def test_unusual_id_above_the_header_is_read_correctly_or_refused(erase_list, text, expected_ids):
+def test_line_with_the_form_of_another_kind_is_read_correctly_or_refused(erase_list, text, expected_ids):
     with contextlib.suppress(InvalidInputError):
-        assert erase_list(text, ["28"]) == expected_ids
+        assert erase_list(text, SEQUENTIAL_IDS) == expected_ids

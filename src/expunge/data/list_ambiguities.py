@@ -4,22 +4,13 @@ The form of the ids decides where it can, because a listed user need not be stor
 `Ambiguity`, which the cluster's users decide. This module imports no Arrow.
 """
 
-import re
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
-from expunge.data.id_forms import NUMBER_FORM, STRUCTURED_TEXT, compute_coarse_form, compute_form
-from expunge.data.ids import trim_id
-from expunge.errors import InvalidInputError
+from expunge.data.id_forms import STRUCTURED_TEXT, compute_coarse_form
 
 DELIMITERS = ",\t;|"
 REQUEST_ADVICE = "If it is a request, delete it and pass its id as an argument"
-_DELIMITER = re.compile(f"[{DELIMITERS}]")
-_WORD = re.compile(r"""[^\s,;:"'()]+""")
-# The punctuation around an id, and the fraction of an integer that was written as a float.
-_ID_AFFIX = re.compile(r"^\W{1,3}|(?:\.0{1,9})?\W{0,3}$")
-# Of sequential ids, at most 1% have this many digits fewer than another one.
-_MIN_LENGTH_DIFFERENCE = 3
 _MAX_COMPARED_ROWS = 5
 
 
@@ -36,71 +27,6 @@ class Ambiguity(NamedTuple):
     other_ids: Sequence[str] | None
     # The list is accepted if one of these is known.
     confirming_ids: Sequence[str] = ()
-
-
-def check_skipped_rows(rows: Sequence[Row], requests: Sequence[Row], id_index: int) -> list[Ambiguity]:
-    """Refuse to skip one of `rows`, which are above the header, if it has the form of one of `requests`."""
-    if not rows or not requests:
-        return []
-    columns = list(zip(*(row.cells for row in requests), strict=True))
-    id_forms, id_lengths = set(map(compute_form, columns[id_index])), set(map(len, columns[id_index]))
-    other_forms = {compute_form(cell) for index, cell in enumerate(requests[0].cells) if index != id_index}
-    max_short_length = min(id_lengths) - _MIN_LENGTH_DIFFERENCE
-    id_cases = {_get_capitalization(user_id) for user_id in columns[id_index] if user_id.isalpha()}
-
-    def has_id_form(text: str) -> bool:
-        # `compute_form` does not distinguish `Erasures` from `GusBerg`.
-        if text.isalpha() and any(capitalization := _get_capitalization(text)):
-            return capitalization in id_cases
-        return compute_form(text) in id_forms
-
-    ambiguities = []
-    for cells, line_number in rows:
-        message = f"line {line_number} is above the header and may be an id; move it or delete it"
-        filled_cells = [cell for cell in cells if cell.strip()]
-        id_cell = "".join(filled_cells if len(filled_cells) == 1 else cells[id_index : id_index + 1])
-        candidates = [trim_id(id_cell)]
-        short_numbers = {cell for cell in filled_cells[1:] if cell.isdecimal() and len(cell) <= max_short_length}
-        # The value of a label, or the continuation of a sentence after a comma, is no field of a request.
-        for cell in filled_cells[: 1 if filled_cells[0].endswith(":") else None]:
-            if cell is filled_cells[0] or not cell.startswith(" "):
-                candidates += _list_embedded_ids(cell, id_forms, id_lengths) - {str(len(requests))} - short_numbers
-        is_reordered_request = len(filled_cells) > 1 and any(map(has_id_form, set(filled_cells) & set(candidates[1:])))
-        is_request = has_id_form(candidates[0]) or has_id_form(_strip_affixes(candidates[0]))
-        if is_request or (is_reordered_request and compute_form(candidates[0]) in other_forms):
-            raise InvalidInputError(message)
-        ambiguities.append(Ambiguity(message, candidates))
-    return ambiguities
-
-
-def _get_capitalization(word: str) -> tuple[bool, bool]:
-    return word.istitle(), word.isupper()
-
-
-def _strip_affixes(word: str) -> str:
-    """Return `28` for `#28` or `28.0`. An ordinal such as `1.`, and a text of several words, are unchanged."""
-    return word if " " in word or word.removesuffix(".").isdecimal() else _ID_AFFIX.sub("", word) or word
-
-
-def _list_embedded_ids(cell: str, id_forms: set[str], id_lengths: set[int]) -> set[str]:
-    """Return those of `cell`, its fields and its words that have one of `id_forms`."""
-    parts = {cell.strip(), *(field for field in _DELIMITER.split(cell) if not field.startswith(" "))}
-    words = _WORD.findall(cell)
-    is_number = [compute_form(_strip_affixes(word)) == NUMBER_FORM for word in words]
-    for index, word in enumerate(words):
-        # Titles are made of words and numbers, so those count only at the start of a cell.
-        if is_number[index]:
-            is_day = len(word) <= 2 and is_number[:3] == [True, False, True]
-            is_candidate = all(is_number) or (
-                index == 0
-                and not is_day
-                and (len(_strip_affixes(word)) in id_lengths or len(word) in id_lengths or len(words) == 2)
-            )
-        else:
-            is_candidate = index == 0 or bool(STRUCTURED_TEXT.search(word))
-        if is_candidate:
-            parts |= {word, _strip_affixes(word)}
-    return {part for part in parts if compute_form(part) in id_forms}
 
 
 def find_column_changes(requests: Sequence[Row], id_index: int) -> Iterator[Ambiguity]:

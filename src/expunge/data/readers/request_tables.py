@@ -8,7 +8,8 @@ import re
 from collections.abc import Callable, Sequence
 
 from expunge.data.id_forms import STRUCTURED_TEXT, compute_form
-from expunge.data.list_ambiguities import Row
+from expunge.data.id_lists import SUBJECT_PATTERN
+from expunge.data.list_ambiguities import REQUEST_ADVICE, Row
 from expunge.data.readers.columns import SIMILAR_NAMES, normalize_name
 from expunge.errors import InvalidInputError
 
@@ -32,6 +33,12 @@ _MIN_SUMMED_ID_COUNT = 4
 _MIN_SUM_OF_THREE_IDS = 100
 _MAX_SUBTOTAL_CANDIDATES = 8
 _MIN_REPEAT_COUNT = 20
+_MAX_FOOTER_ROWS = 5
+# Fewer distinct capitalized cells may be notes, unless their heading says that they are names.
+_MIN_NAME_COUNT = 4
+_NAME_HEADING = re.compile(rf".*name|{SUBJECT_PATTERN}")
+# A column has a form if at most this share of its cells lacks it.
+_MAX_IRREGULAR_SHARE = 0.01
 
 
 def check_not_records(names: Sequence[str], rows: Sequence[Row], id_index: int) -> None:
@@ -73,6 +80,56 @@ def check_no_total(rows: Sequence[Row], id_index: int) -> None:
                 f"line {rows[index].line_number} looks like a total, not a request; delete it."
                 " If it is a request, also pass its id as an argument"
             )
+
+
+def check_no_labeled_rows(names: Sequence[str], rows: Sequence[Row], id_index: int) -> None:
+    """Refuse a first row or last rows that label a number, whatever its value. `names` are the headings, if any.
+
+    Such a row lacks the name, address, ticket or date that every request has, and has other text in its place.
+    """
+    splits = [(rows[-count:], rows[:-count]) for count in range(1, _MAX_FOOTER_ROWS + 1)] + [(rows[:1], rows[1:])]
+    for edge_rows, requests in splits:
+        numbered_rows = [row for row in edge_rows if _NUMBER.fullmatch(row.cells[id_index].strip())]
+        if len(requests) < max(2, len(edge_rows)) or not numbered_rows:
+            continue
+        forms, label_indexes = {}, []
+        for index in set(range(len(rows[0].cells))) - {id_index}:
+            has_name_heading = bool(names and _NAME_HEADING.fullmatch(normalize_name(names[index])))
+            if has_form := _find_column_form([row.cells[index].strip() for row in requests], has_name_heading):
+                forms[index] = has_form
+                # After the id, a word such as `pending` usually replaces a missing value.
+                label_indexes += [index] * (index < id_index or has_name_heading)
+        if not any(has_form(row.cells[index].strip()) for row in edge_rows for index, has_form in forms.items()):
+            for cells, line_number in numbered_rows:
+                if any(character.isalpha() for index in label_indexes for character in cells[index]):
+                    raise InvalidInputError(
+                        f"line {line_number} looks like a total: its other cells lack the form that they have in the"
+                        f" other rows; delete it. {REQUEST_ADVICE}"
+                    )
+
+
+def _find_column_form(cells: list[str], has_name_heading: bool) -> Callable[[str], bool] | None:
+    """Return a predicate that the `cells` of a column satisfy and a label does not, or None for free text."""
+
+    def is_usual(has_property: Callable[[str], object]) -> bool:
+        return sum(not has_property(cell) for cell in cells) <= _MAX_IRREGULAR_SHARE * len(cells)
+
+    def is_word(cell: str) -> bool:
+        return bool(cell) and " " not in cell and not cell.endswith(":")
+
+    def is_name(cell: str) -> bool:
+        return bool(cell) and cell.split()[-1][0].isupper() and not cell.endswith(":")
+
+    if is_usual(STRUCTURED_TEXT.search):
+        allows_spaces = not is_usual(is_word)
+        return lambda cell: bool(STRUCTURED_TEXT.search(cell)) and (allows_spaces or is_word(cell))
+    if not (has_name_heading or len(set(cells)) == len(cells) >= _MIN_NAME_COUNT):
+        return None
+    if len(cells) >= _MIN_NAME_COUNT and is_usual(lambda cell: is_name(cell) and not is_word(cell)):
+        return lambda cell: is_name(cell) and not is_word(cell)
+    if is_usual(is_name) or (has_name_heading and is_usual(lambda cell: is_name(cell) or is_word(cell))):
+        return lambda cell: is_name(cell) or is_word(cell)
+    return None
 
 
 def _is_total(rows: Sequence[Row], row_index: int, id_index: int) -> bool:

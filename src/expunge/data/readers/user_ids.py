@@ -17,18 +17,12 @@ from typing import NamedTuple
 from expunge.data.id_forms import STRUCTURED_TEXT, compute_coarse_form, sample_by_form
 from expunge.data.id_lists import HEADING, SUBJECT_PATTERN, UserIdEntry, check_listed_ids
 from expunge.data.ids import trim_id
-from expunge.data.list_ambiguities import (
-    DELIMITERS,
-    REQUEST_ADVICE,
-    Ambiguity,
-    Row,
-    check_skipped_rows,
-    find_column_changes,
-)
+from expunge.data.list_ambiguities import DELIMITERS, REQUEST_ADVICE, Ambiguity, Row, find_column_changes
 from expunge.data.readers.columns import match_selector, normalize_name, resolve_numeric_selectors
 from expunge.data.readers.formats import get_format_suffix
-from expunge.data.readers.request_tables import check_no_total, check_not_records
+from expunge.data.readers.request_tables import check_no_labeled_rows, check_no_total, check_not_records
 from expunge.data.readers.text_files import ENCODING_ADVICE, open_text_file
+from expunge.data.skipped_lines import check_skipped_rows
 from expunge.data.user_id_mapping import UserIdMapping
 from expunge.errors import InvalidInputError
 
@@ -162,8 +156,10 @@ def _read_table(text: str, mapping: UserIdMapping, is_required: bool) -> UserIdF
         ambiguities += find_column_changes(request_rows, column_index)
     check_not_records(names, request_rows, column_index)
     _check_requests(entries, request_rows, column_index, mapping, is_table=True)
+    check_no_labeled_rows(names, request_rows, column_index)
     header_text = "no header" if mapping.no_header else f"below the header at line {rows[header_index].line_number}"
-    return UserIdFile(entries, f"column {column_index + 1}, {header_text}", ambiguities)
+    title_text = f"; {header_index} line(s) above it skipped as a title" if header_index else ""
+    return UserIdFile(entries, f"column {column_index + 1}, {header_text}{title_text}", ambiguities)
 
 
 def _check_unnamed_header(header: Row, requests: list[Row], id_index: int, mapping: UserIdMapping) -> list[Ambiguity]:
