@@ -170,9 +170,7 @@ iteration, individual erasure and ingest job.
 - [A slow build that holds the GIL delays the promoted ensemble](bug-jobs-gil-blocks-other-ensembles.md)
 - [Steady erasures starve the audit of an unpromoted ensemble](bug-jobs-steady-erasures-starve-unpromoted-audit.md)
 - [A leader that accepts no new connections keeps leading](bug-leader-accepts-no-new-connections.md)
-- [`erase --file` refuses an ordinary list that has the form of a faulty one](bug-lists-ambiguous-ordinary-list-is-refused.md)
-- [`erase --file` can misread a number with an unknown label](bug-lists-labeled-number-is-misread.md)
-- [`erase --file` can take an unusual id above the header for a title](bug-lists-unusual-id-above-header.md)
+- [`erase --file` misreads a line that has exactly the form of another kind](bug-lists-line-has-the-form-of-another-kind.md)
 - [A receipt omits the records on disks that have been absent since a restore](bug-receipts-absent-disks.md)
 - [An erasure loses `requested_at` with the metadata store](bug-restore-loses-requested-at.md)
 - [Without an archive, a restore can change the times of a purged erasure](bug-restore-purge-without-an-archive.md)
@@ -278,13 +276,16 @@ iteration, individual erasure and ingest job.
 - [Four large ensembles crash every leader](bug-leader-transaction-limit.md)
 - [A leader that nobody can call is never replaced](bug-leader-unreachable.md)
 - [An idle leader that is cut off from the ledger keeps leading](bug-leader-without-ledger.md)
+- [`erase --file` refused a title that starts with a year](bug-lists-ambiguous-ordinary-list-is-refused.md)
 - [An argument with two ids erased neither](bug-lists-argument-with-two-ids.md)
 - [`erase --file` misreads joined tables of user names, punctuated ids and some footers](bug-lists-joined-names-and-footers-are-misread.md)
+- [`erase --file` misread a number with an unknown label](bug-lists-labeled-number-is-misread.md)
 - [`erase --file` skipped listed users](bug-lists-listed-users-are-skipped.md)
 - [`erase --file` refuses ordinary lists](bug-lists-ordinary-lists-are-refused.md)
 - [`erase --file` erased users who were not listed](bug-lists-other-users-are-erased.md)
 - [A valid list with an address in a comment was refused](bug-lists-quoted-address-is-refused.md)
 - [`erase --results` counts two spellings of one user twice](bug-lists-results-count-a-user-twice.md)
+- [`erase --file` took an unusual id above the header for a title](bug-lists-unusual-id-above-header.md)
 - [`audit --records` fails a correct plug-in, and `plan` approves a refused placement](bug-models-audit-threads-and-planned-placement.md)
 - [Nodes and workers check the plug-in of the wrong ensemble](bug-models-plug-in-of-wrong-ensemble.md)
 - [A restarted process uses another version of the founding plug-in](bug-models-restarted-process-other-version.md)
