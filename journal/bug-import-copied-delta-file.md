@@ -1,6 +1,6 @@
 # A data file that was copied out of a Delta table imports with its deleted rows
 
-Outside its table, a Delta data file is plain Parquet, so `import` stores the rows that the table has deleted.
+Outside its table, a Delta data file that `deltalake` did not write is plain Parquet, so `import` stores the rows that the table has deleted.
 
 Status: open.
 
@@ -18,15 +18,17 @@ Only the table's log records the deletion.
 
 ## Fix
 
-None was found. Refusing by the file's name was rejected, because Spark names plain Parquet output in the same way. The test writes its file with
-Arrow, not with `deltalake`.
+`deltalake` 1.8.0 names `delta-rs` as the writer in each file's footer, so such a file is refused anywhere, as those of Iceberg and Hudi are.
+That was checked with a file of `deltalake` itself.
+
+A file whose footer has no such mark cannot be told from plain Parquet. Spark was not run, but is expected to write such files. Refusing by the file's
+name was rejected, because Spark names plain Parquet output in the same way.
 
 ## Cost
 
-None.
+A file of `deltalake` is also refused if its table has deleted nothing.
 
 ## Tests
 
-Expected to fail:
-
-- tests/data/test_undetectable_inputs.py::test_data_file_is_refused_outside_its_delta_table_too
+- tests/data/test_delta_files.py
+- tests/data/test_undetectable_inputs.py::test_data_file_is_refused_outside_its_delta_table_too (expected to fail)

@@ -19,7 +19,8 @@ Only Parquet has metadata that marks an export.
 ## Fix
 
 Recognizing the export by its columns was rejected. Users write corrections by editing such a file, and the correction of an expired message would
-then never expire. A marker in each row would survive that edit too.
+then never expire. A marker in each row would survive that edit too. So the two files can be the same bytes, and need opposite results: no fix is
+possible, and the refusal names the cause and the flag.
 
 ## Cost
 

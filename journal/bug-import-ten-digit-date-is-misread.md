@@ -1,6 +1,6 @@
 # A compact date of ten digits is read as a Unix time
 
-Without `--date-format`, `import` reads `1501081842` as 26 July 2017, even if it means 8 January 2015, 18:42.
+If a file's dates cover fewer than five days, `import` reads `1501081842` as the Unix time of 26 July 2017, even if it means 8 January 2015, 18:42. Give `--date-format`.
 
 Status: open.
 
@@ -18,15 +18,17 @@ The text is valid under both readings, and Unix times need no flag.
 
 ## Fix
 
-Refusing it was rejected, because many real Unix times are also valid compact dates. A test of the whole column was not built; it could not decide a
-small file. Give `--date-format %y%m%d%H%M`.
+A block of rows is refused if all its ten-digit numbers are valid compact dates, and they cover five days. A Unix time is such a date with a
+probability of 0.5%, so five unrelated ones are with 3 in 10^12. A count of values would not do, because 60 consecutive seconds can all be valid.
+
+No fix is possible for fewer days. The file is then byte for byte one of Unix times, which the manual accepts without a flag, and refusing every
+such value would refuse one Unix time in 200. Compact dates from 2018 on lie in the future as Unix times, and are refused for that.
 
 ## Cost
 
-None.
+Unix times at an interval of exactly 10,000 s can be refused. They must then be converted to ISO dates.
 
 ## Tests
 
-Expected to fail:
-
-- tests/data/test_undetectable_inputs.py::test_compact_date_of_ten_digits_is_read_correctly_or_refused
+- tests/data/test_compact_dates.py
+- tests/data/test_undetectable_inputs.py::test_compact_date_of_ten_digits_is_read_correctly_or_refused (expected to fail)

@@ -24,7 +24,8 @@ None. Two were considered, and neither was built:
   `audit --records` on its source files would fail, which breaks programs that follow the manual.
 - Store the original's date beside the correction, for expiry only. That changes the formats of segments, backups and exports.
 
-No fix can date the corrections that are already stored.
+Both would also delete a record that is stored and exported without a date, although the manual promises that undated records never expire.
+No fix keeps that promise, and none can date the corrections that are already stored. `status` counts the undated records.
 
 ## Cost
 

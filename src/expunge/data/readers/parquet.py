@@ -41,7 +41,11 @@ class _Layout(NamedTuple):
 def split_parquet_file(path: Path, finder: ColumnFinder) -> Iterator[BlockParser]:
     with _open_file(path, buffer_size=1024**2) as file:
         # These data files show their table even if they were copied without its log.
-        if _TABLE_FOOTER_KEYS.intersection(file.metadata.metadata or ()) or path.name.startswith("ducklake-"):
+        if (
+            _TABLE_FOOTER_KEYS.intersection(file.metadata.metadata or ())
+            or (file.metadata.created_by or "").startswith("delta-rs ")
+            or path.name.startswith("ducklake-")
+        ):
             raise InvalidInputError(f"the file is {TABLE_REASON}")
         names = file.schema_arrow.names
         _check_range_index(file.schema_arrow, finder)
