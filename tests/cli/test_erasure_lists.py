@@ -6,6 +6,7 @@ import io
 import os
 import uuid
 from datetime import UTC, datetime
+from random import Random
 from types import SimpleNamespace
 
 import pytest
@@ -388,6 +389,33 @@ def test_invalid_id_in_a_later_chunk_erases_nobody(client, erase_list, id_type, 
     assert len(client.erased_ids) == 0
 
 
+@pytest.mark.parametrize("stored_notes", [[], ["phone"], ["app"]])
+def test_joined_tables_whose_cells_all_have_one_form_are_refused(client, erase_list, stored_notes):
+    text = "user_id,channel\nannlee,app\nbenfox,app\nsource,login\nphone,doraroy\nletter,emilcruz\nphone,finndiaz\n"
+    with pytest.raises(InvalidInputError, match="line 4 may start a table"):
+        erase_list(text, ["annlee", "benfox", "doraroy", "emilcruz", "finndiaz", *stored_notes])
+    assert client.erased_ids == set()
+
+
+@pytest.mark.parametrize(
+    "rows", ["a@x.org,2811\n2907,b@x.org\n3054,c@x.org", "2907,ann7\n3054,Bo\ncy_ng,2811", "DE,2811\n2907,FR\n3054,FR"]
+)
+def test_single_swapped_row_of_a_stored_user_is_refused(erase_list, rows):
+    with pytest.raises(InvalidInputError, match="another column order"):
+        erase_list(f"user_id,contact\n{rows}\n", ["2811", "2907"])
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_columns_that_mix_the_same_forms_need_no_flag(erase_list, seed):
+    random = Random(seed)
+    logins = [random.choice(["u{}@x.org", "+49170{}"]).format(number) for number in range(10**6, 10**6 + 160)]
+    for values in (logins, generate_user_names(random, 160)):
+        rows = list(zip(values[:80], values[80:], strict=True))
+        assert erase_list(format_rows(random, [["user_id", "contact"], *map(list, rows)], ","), values[:80:2]) == set(
+            values[:80]
+        )
+
+
 SEQUENTIAL_IDS = list(map(str, range(3000)))
 
 
@@ -483,6 +511,7 @@ def test_title_needs_no_flag_although_its_numbers_are_users(erase_list, title, u
     ("text", "expected_ids"),
     [
         ("name,user_id\nAnn,281\nBob,311\nSamtals,500\n", {"281", "311"}),
+        ("user_id,ticket\n281,501\n502,311\n", {"281", "311"}),
         ("Also erase 2026\nuser_id\n311\n", {"2026", "311"}),
         ("Ann,\nuser_id,note\ngus7,\n", {"Ann", "gus7"}),
     ],

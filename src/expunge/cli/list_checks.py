@@ -61,7 +61,9 @@ def check_ambiguities(client: Client, chunks: Sequence[UserChunk]) -> None:
     UnavailableError means that every id of `chunks` is listed, but that a skipped line may name another user.
     """
     ambiguities = [ambiguity for chunk in chunks for ambiguity in chunk.ambiguities]
-    texts = {text for item in ambiguities for text in (*(item.other_ids or ()), *item.confirming_ids)}
+    texts = {
+        text for item in ambiguities for text in (*(item.other_ids or ()), *item.confirming_ids, *item.competing_ids)
+    }
     try:
         known_ids = find_known_users(client, texts).keys()
     except UnavailableError as error:
@@ -69,8 +71,10 @@ def check_ambiguities(client: Client, chunks: Sequence[UserChunk]) -> None:
             raise InvalidInputError(f"{message} (the records could not be read to decide this: {error})") from None
         raise
     unlisted_ids = known_ids - {user_id for chunk in chunks for user_id in chunk.user_ids}
-    for message, other_ids, confirming_ids in ambiguities:
-        if known_ids.isdisjoint(confirming_ids) and (other_ids is None or not unlisted_ids.isdisjoint(other_ids)):
+    for message, other_ids, confirming_ids, competing_ids in ambiguities:
+        if known_ids.isdisjoint(confirming_ids) and (
+            other_ids is None or len(unlisted_ids.intersection(other_ids)) > len(known_ids & competing_ids)
+        ):
             raise InvalidInputError(message)
 
 

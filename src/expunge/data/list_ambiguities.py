@@ -4,6 +4,7 @@ The form of the ids decides where it can, because a listed user need not be stor
 `Ambiguity`, which the cluster's users decide. This module imports no Arrow.
 """
 
+from collections import Counter
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
@@ -12,6 +13,9 @@ from expunge.data.id_forms import STRUCTURED_TEXT, compute_coarse_form
 DELIMITERS = ",\t;|"
 REQUEST_ADVICE = "If it is a request, delete it and pass its id as an argument"
 _MAX_COMPARED_ROWS = 5
+_MAX_COMPARED_CELLS = 20
+# A column with more distinct values, such as one of display names, names some users by chance.
+_MAX_NOTE_COUNT = 20
 
 
 class Row(NamedTuple):
@@ -27,6 +31,8 @@ class Ambiguity(NamedTuple):
     other_ids: Sequence[str] | None
     # The list is accepted if one of these is known.
     confirming_ids: Sequence[str] = ()
+    # The list is also accepted if at least as many of these are known as of `other_ids`.
+    competing_ids: Sequence[str] = ()
 
 
 def find_column_changes(requests: Sequence[Row], id_index: int) -> Iterator[Ambiguity]:
@@ -35,21 +41,30 @@ def find_column_changes(requests: Sequence[Row], id_index: int) -> Iterator[Ambi
     ids = columns.pop(id_index)
     id_forms = list(map(compute_coarse_form, ids))
     for cells in columns:
-        for index, other_ids, confirming_ids in _compare_columns(requests, ids, id_forms, cells):
+        for index, other_ids, confirming_ids, competing_ids in _compare_columns(requests, ids, id_forms, cells):
             message = (
                 f"line {requests[index].line_number} may start a table with another column order; give each table as a"
                 f" file of its own. {REQUEST_ADVICE}"
             )
-            yield Ambiguity(message, other_ids, [ids[index], *confirming_ids])
+            yield Ambiguity(message, other_ids, [ids[index], *confirming_ids], competing_ids)
 
 
 def _compare_columns(
     requests: Sequence[Row], ids: list[str], id_forms: list[str], cells: list[str]
-) -> Iterator[tuple[int, list[str] | None, list[str]]]:
-    """Yield each row index at which `cells` may become the id column, with `other_ids` and more `confirming_ids`."""
-    earlier_cells, has_user_names = {""}, False
+) -> Iterator[tuple[int, list[str] | None, list[str], list[str]]]:
+    """Yield each row index at which `cells` may become the id column, with the id lists of its `Ambiguity`."""
+    cell_forms = list(map(compute_coarse_form, cells))
+    form_pairs = Counter(zip(id_forms, cell_forms, strict=True))
+    id_form_counts, cell_form_counts = Counter(id_forms), Counter(cell_forms)
+    # A single swapped row, the first one too, has a form that no other row has in that column.
+    for index, (id_form, form) in enumerate(zip(id_forms, cell_forms, strict=True)):
+        if form != id_form and form in id_form_counts and 1 in (id_form_counts[id_form], cell_form_counts[form]):
+            other_cells = [cell for cell in cells[:_MAX_COMPARED_CELLS] if cell != cells[index]]
+            yield index, [cells[index]], [], other_cells
+    earlier_cells, earlier_cell_forms, has_user_names = {""}, set(), False
     for index in range(1, len(ids)):
         earlier_cells.add(cells[index - 1])
+        earlier_cell_forms.add(cell_forms[index - 1])
         # User names vary in form, and share their forms with notes, so the values must decide.
         has_user_names = has_user_names or not STRUCTURED_TEXT.search(ids[index - 1])
         user_id, cell = ids[index], cells[index]
@@ -67,20 +82,33 @@ def _compare_columns(
         previous_forms = {id_forms[0], id_forms[index - 1]} - {id_forms[index]}
         if not (previous_forms or may_be_header):
             continue
-        form, column_form = compute_coarse_form(cell), compute_coarse_form(cells[index - 1])
+        form, column_form = cell_forms[index], cell_forms[index - 1]
+        competing_ids = [*ids[next_rows], *cells[: min(index, _MAX_COMPARED_CELLS)]]
+        has_notes = len(earlier_cells) <= _MAX_NOTE_COUNT
         is_user_name = has_user_names and " " not in user_id and user_id[0].isalpha() and user_id not in earlier_cells
         if form in previous_forms and form != column_form:
-            has_swapped_forms = id_forms[index] == column_form and not (is_user_name and keeps_order)
-            yield index, None if has_swapped_forms else [cell], []
-        if not may_be_header or (has_user_names and keeps_order):
+            # A form shows no change in columns that mix their forms in other rows too.
+            is_mixed = form in earlier_cell_forms or form_pairs[form, form] + form_pairs[column_form, column_form] > 0
+            has_swapped_forms = id_forms[index] == column_form and not (is_user_name and keeps_order) and not is_mixed
+            yield index, None if has_swapped_forms else [cell], [], competing_ids if is_mixed and not has_notes else []
+        if not may_be_header:
             continue
         has_new_form = bool(previous_forms) or form != column_form
-        has_moved_form = compute_coarse_form(next_cells[0]) in previous_forms - {form}
-        if (has_moved_form and (are_similar_words or not has_user_names)) or (
-            has_moved_value and are_similar_words and has_new_form
+        next_form = cell_forms[index + 1]
+        has_moved_form = next_form in previous_forms - {form}
+        is_mixed = (next_form in earlier_cell_forms or form_pairs[next_form, next_form] > 0) and (
+            form in earlier_cell_forms or id_form_counts[id_forms[index]] > 1
+        )
+        may_move = not (has_user_names and keeps_order)
+        if may_move and (
+            (has_moved_form and not is_mixed and (are_similar_words or not has_user_names))
+            or (has_moved_value and are_similar_words and has_new_form and has_notes)
         ):
-            yield index, None, []
-        elif has_new_form and (has_moved_form or earlier_cells.isdisjoint(next_cells)):
+            yield index, None, [], []
+        elif may_move and has_new_form and (has_moved_form or earlier_cells.isdisjoint(next_cells)):
             # Users below the row are no evidence in a column that has users elsewhere too, such as one of agents.
             first_index = index if are_similar_words else max(index - _MAX_COMPARED_ROWS, 0)
-            yield index, next_cells, cells[first_index : index + 1]
+            yield index, next_cells, cells[first_index : index + 1], [] if has_notes else competing_ids
+        elif are_similar_words and (new_cells := [item for item in next_cells if item not in earlier_cells]):
+            # Headings, notes and user names can all have one form, so that only the stored users show a change.
+            yield index, new_cells, [cell], competing_ids
