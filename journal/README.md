@@ -159,12 +159,11 @@ iteration, individual erasure and ingest job.
 - [Text stays below the mount points after every node has run without its disk](bug-disks-every-node-ran-unmounted.md)
 - [Two failed S3 listings in a row hide files of the archive or owner records](bug-disks-repeated-listing-errors.md)
 - [After a promotion, a changed file for an existing ensemble counts as a repeat](bug-ensembles-repeat-after-promotion.md)
-- [UUID bytes in the order of .NET can be stored as another id](bug-ids-dotnet-uuid-bytes-are-misread.md)
-- [An erasure over HTTP does not report records under a damaged spelling of its id](bug-ids-http-erasure-misses-damaged-spelling.md)
+- [The search for damaged spellings of an erased id is partial](bug-ids-damaged-spelling-search-is-partial.md)
 - [A data file that was copied out of a Delta table imports with its deleted rows](bug-import-copied-delta-file.md)
 - [A text export with an undated correction needs `--keep-undated`](bug-import-some-exports-need-a-flag.md)
 - [A compact date of ten digits is read as a Unix time](bug-import-ten-digit-date-is-misread.md)
-- [One or two rounded id strings in a request are accepted](bug-ingest-accepts-few-rounded-ids.md)
+- [A single rounded id string in a request is accepted](bug-ingest-accepts-few-rounded-ids.md)
 - [An unpromoted plug-in that crashes its trainer delays erasures](bug-jobs-crashing-unpromoted-plug-in.md)
 - [Retrains that keep failing can take every slot](bug-jobs-failing-retrains-take-every-slot.md)
 - [A slow build that holds the GIL delays the promoted ensemble](bug-jobs-gil-blocks-other-ensembles.md)
@@ -241,6 +240,8 @@ iteration, individual erasure and ingest job.
 - [After two machine replacements, the third node was locked out of the bucket](bug-identity-replacements-lock-out-store.md)
 - [After two machine replacements, the ledger archive was not found or had split](bug-identity-replacements-lose-archive.md)
 - [A symbolic link at a moved directory's old path split the archive](bug-identity-symbolic-link-splits-archive.md)
+- [UUID bytes in the order of .NET were stored as another id](bug-ids-dotnet-uuid-bytes-are-misread.md)
+- [An erasure over HTTP did not report records under a damaged spelling of its id](bug-ids-http-erasure-misses-damaged-spelling.md)
 - [A byte order mark in a cell merges several users' rows](bug-import-byte-order-mark-merges-rows.md)
 - [`import` ignores a partition above a plain subdirectory](bug-import-ignores-partition-above-subdirectory.md)
 - [`import --keep-undated` ignores an original in another file](bug-import-keep-undated-ignores-originals.md)
@@ -281,10 +282,12 @@ iteration, individual erasure and ingest job.
 - [`erase --file` misreads joined tables of user names, punctuated ids and some footers](bug-lists-joined-names-and-footers-are-misread.md)
 - [`erase --file` misread a number with an unknown label](bug-lists-labeled-number-is-misread.md)
 - [`erase --file` skipped listed users](bug-lists-listed-users-are-skipped.md)
+- [`erase --file` refused lists with a column of contacts or display names](bug-lists-mixed-columns-are-refused.md)
 - [`erase --file` refuses ordinary lists](bug-lists-ordinary-lists-are-refused.md)
 - [`erase --file` erased users who were not listed](bug-lists-other-users-are-erased.md)
 - [A valid list with an address in a comment was refused](bug-lists-quoted-address-is-refused.md)
 - [`erase --results` counts two spellings of one user twice](bug-lists-results-count-a-user-twice.md)
+- [`erase --file` misread joined tables of lower-case words, and a swapped first row](bug-lists-swapped-columns-of-one-form.md)
 - [`erase --file` took an unusual id above the header for a title](bug-lists-unusual-id-above-header.md)
 - [`audit --records` fails a correct plug-in, and `plan` approves a refused placement](bug-models-audit-threads-and-planned-placement.md)
 - [Nodes and workers check the plug-in of the wrong ensemble](bug-models-plug-in-of-wrong-ensemble.md)

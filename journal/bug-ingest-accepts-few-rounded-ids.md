@@ -1,6 +1,6 @@
-# One or two rounded id strings in a request are accepted
+# A single rounded id string in a request is accepted
 
-A request with the id `"1234567890123450000"` is stored, so an erasure of the id before rounding misses it.
+A request whose only long id is `"1234567890123450000"` is stored, so an erasure of the id before rounding misses it. So is one with fewer than eight rounded digits in all.
 
 Status: open.
 
@@ -10,22 +10,25 @@ The fix for [rounded ids](bug-ingest-stores-rounded-ids.md).
 
 ## How it showed
 
-Validation accepts two such ids, and refuses three.
+Validation accepted one or two such ids. Erasure requests over HTTP or the SDK accepted any number, and matched nothing.
 
 ## Cause
 
-One of 10,000 real ids of 19 digits also ends in four zeros.
+One of 10,000 real ids of 19 digits also ends in four zeros. Erasure requests did not pass the check.
 
 ## Fix
 
-A lower threshold was rejected: it would refuse every request of those users.
+Fixed: two ids of 19 digits, or three of 18, are refused, in erasures, previews and receipts too.
+
+Open: a single id. The request is byte for byte that of a real user, so no check of it can tell them apart, and a refusal would hit every request of
+those users. Searching for the rounded spelling at each erasure does not help either: among dense ids it is another user.
 
 ## Cost
 
-None.
+One of 10^8 requests with two real ids of 19 digits needs `verbatim_ids`, and more if the ids are multiples of a power of two.
 
 ## Tests
 
-Expected to fail:
-
-- tests/data/test_undetectable_inputs.py::test_request_with_two_rounded_id_strings_is_refused
+tests/data/test_id_columns.py::test_two_rounded_id_strings_are_refused and
+tests/data/test_id_columns.py::test_erasure_request_with_rounded_id_strings_is_refused pass.
+tests/data/test_undetectable_inputs.py::test_request_with_one_rounded_id_string_is_refused is expected to fail.

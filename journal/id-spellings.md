@@ -37,5 +37,5 @@ Reading 3 million generated records from Parquet, alternately, took 2.92, 2.17 a
 |---|---|
 | Add tombstones for the damaged spellings | Rejected: it changes erasure ids and counts, and erases another user for ever if `7.0` is one. |
 | Look for them before the acknowledgment | Rejected: an erasure would wait for reads of other shards. |
-| Look for them in `erase` after the erasure, and before a user's receipt is signed | Chosen. It covers eight common spellings. A plain `POST /v1/erasures` is not covered. |
+| Look for them in `erase` after the erasure, and before a user's receipt is signed | Chosen. It covers eight common spellings. `POST /v1/erasures` [searches too](bug-ids-http-erasure-misses-damaged-spelling.md). |
 | Read every stored id | Chosen too, as `check-ids`. It finds every spelling, and costs an export. |

@@ -93,6 +93,13 @@ class CatalogChangedError(ConflictError):
     code = "catalog_changed"
 
 
+class DamagedIdError(ExpungeError):
+    """The erasure is durable and proceeds, but records remain under a damaged spelling of one of its ids."""
+
+    code = "damaged_id"
+    http_status = 409
+
+
 class RequestTooLargeError(InvalidInputError):
     """The request body exceeds a stated limit."""
 

@@ -1,7 +1,9 @@
 """Damage that no single id shows is refused at every entry point."""
 
 import json
+import random
 from types import SimpleNamespace
+from uuid import UUID
 
 import pyarrow as pa
 import pytest
@@ -11,6 +13,7 @@ from expunge.config import EnsembleConfig
 from expunge.data.json_records import decode_json_bodies
 from expunge.data.readers import delimited
 from expunge.errors import InvalidInputError
+from expunge.services.gateway.erasure_requests import normalize_json_ids
 from tests.support.arrow_streams import encode_stream
 from tests.support.record_inputs import ENTRY_POINTS, FILE_FORMATS, decode_records
 
@@ -93,3 +96,36 @@ def test_check_ids_lists_stored_rounded_ids(stored_ids, expected):
     body = encode_stream(pa.table({"user_id": ["12", *stored_ids]}))
     client = SimpleNamespace(export_shard=lambda shard_index, output: output.write(body))
     assert [item.user_id for item in find_irregular_ids(client, 0)] == expected
+
+
+@pytest.mark.parametrize("entry_point", ENTRY_POINTS)
+def test_two_rounded_id_strings_are_refused(entry_point, tmp_path):
+    with pytest.raises(InvalidInputError, match="every long id has only zeros"):
+        decode_records(entry_point, create_records("user_id", ROUNDED_IDS[:2]), tmp_path)
+
+
+def test_erasure_request_with_rounded_id_strings_is_refused():
+    with pytest.raises(InvalidInputError, match=r"user_ids\[1\]: every long id has only zeros"):
+        normalize_json_ids(["7", *ROUNDED_IDS[:2]], "auto", "user_ids[{}]", is_verbatim=False)
+    for ids, is_verbatim in ((ROUNDED_IDS, True), ([*ROUNDED_IDS, EXACT_IDS[0]], False), (ROUNDED_IDS[:1], False)):
+        assert normalize_json_ids(ids, "auto", "user_ids[{}]", is_verbatim) == ids
+
+
+@pytest.mark.parametrize("entry_point", ["parquet", "arrow"])
+def test_single_uuid_in_another_byte_order_is_refused(entry_point, tmp_path):
+    generator = random.Random(0)
+    uuids = [UUID(int=generator.getrandbits(128), version=4) for _ in range(100)]
+    values = [value.bytes_le for value in (*uuids, UUID("0192a3b4-c5d6-7e42-8899-aabbccddeeff"))]
+    mysql_bytes = bytes.fromhex("11ef58ccf47a410ba5670e02b2c3d479")
+    for value in (*values, mysql_bytes):
+        with pytest.raises(InvalidInputError, match="byte order"):
+            decode_records(entry_point, create_records("user_id", [value]), tmp_path)
+
+
+@pytest.mark.parametrize("entry_point", ["parquet", "arrow"])
+def test_uuid_that_is_valid_in_two_byte_orders_needs_the_uuid_type(entry_point, tmp_path):
+    user_id = UUID("f47ac10b-58cc-4342-a567-0e02b2c3d479")
+    with pytest.raises(InvalidInputError, match="UUID type"):
+        decode_records(entry_point, create_records("user_id", [user_id.bytes]), tmp_path)
+    records = create_records("user_id", [pa.scalar(user_id.bytes, pa.uuid())])
+    assert decode_records(entry_point, records, tmp_path)["user_id"].to_pylist() == [str(user_id)]

@@ -1,9 +1,11 @@
 """An erasure request over HTTP ignores no parameter, and no stored spelling of its ids."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 
 from expunge.cluster.temporary import TemporaryCluster
-from expunge.errors import InvalidInputError
+from expunge.errors import DamagedIdError, InvalidInputError
 from tests.support.commands import get_json_output
 from tests.support.system import create_config, send_request
 
@@ -54,8 +56,24 @@ def test_other_number_formats_of_an_id_are_reported_and_block_its_receipt(cluste
     assert client.get_receipt(user_id="2201").receipt.user_id == "2201"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-ids-http-erasure-misses-damaged-spelling.md")
 def test_http_erasure_does_not_succeed_while_a_damaged_spelling_has_records(cluster, client):
-    ingest_users(client, "3301.0")
-    reply = post_body(cluster, "/v1/erasures", {"user_ids": ["3301"]})
-    assert reply.status != 200 or client.preview_erasure(["3301.0"], verbatim_ids=True).matched_records == [0]
+    ingest_users(client, "3301", "3301.0")
+    with ThreadPoolExecutor(10) as pool:
+        bodies = [{"user_ids": [user_id]} for user_id in range(3301, 3311)]
+        replies = list(pool.map(lambda body: post_body(cluster, "/v1/erasures", body), bodies))
+    assert [reply.status for reply in replies] == [409] + [200] * 9
+    assert replies[0].body["code"] == "damaged_id"
+    assert client.preview_erasure(["3301", "3301.0"], verbatim_ids=True).is_already_erased == [True, False]
+    with pytest.raises(DamagedIdError, match="1 records remain"):
+        client.erase(["3301"], wait="queued")
+    erasure_id = client.erase(["3301"], verbatim_ids=True).id
+    assert erasure_id in replies[0].body["error"]
+    client.erase([item.user_id for item in client.find_damaged_ids(["3301"])], verbatim_ids=True)
+    assert client.erase(["3301"]).id == erasure_id
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-ids-damaged-spelling-search-is-partial.md")
+def test_erasure_of_a_long_list_does_not_succeed_while_a_damaged_spelling_has_records(cluster, client):
+    ingest_users(client, "100000.0")
+    reply = post_body(cluster, "/v1/erasures", {"user_ids": list(range(100_000, 110_001))})
+    assert reply.status != 200 or client.preview_erasure(["100000.0"], verbatim_ids=True).matched_records == [0]

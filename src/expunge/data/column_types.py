@@ -78,12 +78,19 @@ def _format_uuids(column: pa.Array) -> pa.Array:
 
 def _check_uuid_layout(column: pa.Array) -> None:
     """Check the variant and version of RFC 9562. A hash or a reordered UUID would get an id that no erasure names."""
-    nibbles = get_hashes(column).view(np.uint8) >> 4
-    is_standard = (nibbles[:, 8] >> 2 == 0b10).all() and ((nibbles[:, 6] >= 1) & (nibbles[:, 6] <= 8)).all()
-    # .NET and SQL Server put version 4 in byte 7, and MySQL's swap flag puts version 1 in byte 0.
-    is_reordered = (nibbles[:, 7] == 4).all() or (nibbles[:, 0] == 1).all()
-    if not is_standard or (is_reordered and not np.isin(nibbles[:, 6], (1, 4, 7)).all()):
+    values = get_hashes(column).view(np.uint8)
+    nibbles = values >> 4
+    if not ((values[:, 8] >> 6 == 0b10) & (nibbles[:, 6] >= 1) & (nibbles[:, 6] <= 8)).all():
         raise UuidLayoutError(
             "holds values of 16 bytes that are not UUIDs in the standard byte order; export the ids as text, in the"
             " spelling that erasures use"
+        )
+    # .NET and SQL Server put the version in byte 7. Version 7 then has its time, of 2004 to 2039, from byte 3 down.
+    is_dotnet_order = (nibbles[:, 7] == 4) | ((nibbles[:, 7] == 7) & (values[:, 3] == 1))
+    # MySQL's swap flag puts version 1 and its time, of 1970 to 2039, in bytes 0 and 1.
+    is_mysql_order = (values[:, 0] == 0x11) & (values[:, 1] >= 0xB2)
+    if len(values) and (is_dotnet_order.all() or is_mysql_order.all()):
+        raise UuidLayoutError(
+            "holds values of 16 bytes that are UUIDs both in the standard byte order and in that of .NET or MySQL;"
+            " export the ids as text, or declare the standard order with the UUID type of Parquet or Arrow"
         )

@@ -38,8 +38,8 @@ NULL_WORD_REVISION_REASON = (
     "the id is a word for a missing value, so its revision would supersede the user's other records without an id;"
     f" correct it, or {VERBATIM_ADVICE}"
 )
-# Three ids of 19 digits. This applies to every request, so a chance match must be far rarer than for a whole file.
-_MIN_ROUNDED_ZERO_COUNT = 12
+# Two ids of 19 digits. This applies to every request, so a chance match must be far rarer than for a whole file.
+_MIN_ROUNDED_ZERO_COUNT = 8
 
 
 def find_zero_padded_ids(ids: pa.Array) -> np.ndarray | None:

@@ -53,9 +53,8 @@ def submit_erasures(
     erasures: list[Erasure] = []
     for chunk in chunks:
         with chunk.locate_errors(f"{len(erasures)} earlier part(s) of the list are being erased" if erasures else ""):
-            erasures.append(
-                client.erase(chunk.user_ids, wait="queued", requested_at=requested_at, verbatim_ids=chunk.verbatim_ids)
-            )
+            # `read_user_chunks` has checked the spellings, and `run_erase` searches for stored ones without a timeout.
+            erasures.append(client.erase(chunk.user_ids, wait="queued", requested_at=requested_at, verbatim_ids=True))
     return erasures
 
 

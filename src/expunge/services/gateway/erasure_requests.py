@@ -11,6 +11,8 @@ from blake3 import blake3
 from expunge.api import MAX_ERASURE_IDS, ErasureBody
 from expunge.catalog import FOUNDING_ENSEMBLE_ID, EnsembleDefinition
 from expunge.config import EnsembleConfig, IdType
+from expunge.data.id_columns import find_rounded_ids
+from expunge.data.id_lists import ROUNDED_COLUMN_REASON
 from expunge.data.ids import ROUNDED_INTEGER_REASON, find_rounded_integers, normalize_id
 from expunge.data.keys import derive_key
 from expunge.data.placement import compute_shard_indexes
@@ -31,6 +33,7 @@ class ErasureTargets:
     record_ids: list[str | None]
     received_time: float
     requested_at: float | None = None
+    is_verbatim: bool = False
 
 
 def normalize_targets(body: ErasureBody, ensemble: EnsembleConfig, received_time: float) -> ErasureTargets:
@@ -50,7 +53,7 @@ def normalize_targets(body: ErasureBody, ensemble: EnsembleConfig, received_time
     requested_at = None if body.requested_at is None else body.requested_at.timestamp()
     if requested_at is not None and not 0 <= requested_at <= time.time() + MAX_REQUEST_TIME_LEAD_SECONDS:
         raise InvalidInputError(f"requested_at must not be before 1970 or in the future: {body.requested_at}")
-    return ErasureTargets(user_ids, record_ids, received_time, requested_at)
+    return ErasureTargets(user_ids, record_ids, received_time, requested_at, is_verbatim)
 
 
 def normalize_json_ids(values: Sequence[str | int], id_type: IdType, path_format: str, is_verbatim: bool) -> list[str]:
@@ -63,6 +66,8 @@ def normalize_json_ids(values: Sequence[str | int], id_type: IdType, path_format
         raise InvalidInputError(f"{path_format.format(len(ids))}: {error}") from None
     if not is_verbatim and (indexes := find_rounded_integers(values)):
         raise InvalidInputError(f"{path_format.format(indexes[0])}: {ROUNDED_INTEGER_REASON}")
+    if not is_verbatim and len(ids) > 1 and (indexes := find_rounded_ids(pa.array(ids, pa.large_string()))):
+        raise InvalidInputError(f"{path_format.format(indexes[0])}: {ROUNDED_COLUMN_REASON}")
     return ids
 
 

@@ -19,6 +19,7 @@ from expunge.data.json_records import RecordsBody
 from expunge.errors import NotFoundError, UnavailableError
 from expunge.services.gateway.backups import BackupRoutes
 from expunge.services.gateway.context import GatewayContext
+from expunge.services.gateway.damaged_ids import DamagedIdCheck
 from expunge.services.gateway.ensemble_routes import (
     MAX_BODY_BYTES,
     EnsembleQuery,
@@ -42,6 +43,7 @@ from expunge.services.gateway.privacy_routes import PrivacyRoutes
 from expunge.services.gateway.quorum_routes import QuorumRoutes
 from expunge.services.gateway.shards import ShardService
 from expunge.services.gateway.status import StatusQuery, create_status_response
+from expunge.services.gateway.user_matches import UserReader
 from expunge.services.gateway.versions import find_version_ensemble, read_voters
 from expunge.services.gateway.worker_routes import WorkerRoutes
 from expunge.services.openapi import Contract
@@ -78,6 +80,8 @@ class CoreRoutes:
         self._ingest_budget = IngestBudget(context.settings.memory_bytes)
         self.erasures = ErasureService(context)
         self.shards = ShardService(context)
+        # The search has pins of its own, so that it does not queue behind exports and previews.
+        self.damaged_ids = DamagedIdCheck(context, UserReader(context, ShardService(context)))
 
     def list_endpoints(self) -> list[Endpoint]:
         return [
@@ -157,6 +161,7 @@ class CoreRoutes:
             match = _PREFERRED_WAIT.search(preferences)
             timeout_seconds = int(match[1]) if match else 0
         status = await self.erasures.erase_targets(targets, timeout_seconds, partial(wait_for_disconnect, request))
+        await self.damaged_ids.check_erasure(status.id, targets)
         info = create_erasure_info(status)
         response = create_json_response(info, 202 if info.state == "queued" else 200)
         response.headers["Location"] = f"/v1/erasures/{info.id}"
