@@ -416,6 +416,22 @@ def test_columns_that_mix_the_same_forms_need_no_flag(erase_list, seed):
         )
 
 
+@pytest.mark.parametrize(
+    ("text", "expected_message"),
+    [
+        ("name,user_id\nAnn,281\nBo,297\nSubtotal,2\nCem,315\nDan,441\nEva,512\nSubtotal,3\n", "looks like a total"),
+        ("name,user_id\nAnn,281\nBo,297\nSamtals,2\nCem,315\nDan,441\nEva,512\nSamtals,3\n", "looks like a total"),
+        ("name,user_id\nAnn,281\nBo,297\nDE Total,578\nCem,315\nDan,441\nEva,512\n", "line 4 looks like a total"),
+        ("user_id,ticket\n2811,501\n#,Konto\n503,1105\n", "line 3 may start a table"),
+        ("user_id\n2811\n3907user_id\n2907\n", "line 3 ends with the heading"),
+    ],
+)
+def test_subtotal_or_header_among_the_requests_is_refused(client, erase_list, text, expected_message):
+    with pytest.raises(InvalidInputError, match=expected_message):
+        erase_list(text, SEQUENTIAL_IDS)
+    assert client.erased_ids == set()
+
+
 SEQUENTIAL_IDS = list(map(str, range(3000)))
 
 

@@ -75,7 +75,9 @@ def _compare_columns(
         has_moved_value = not earlier_cells.isdisjoint(ids[next_rows])
         keeps_order = bool(next_cells) and next_cells[0] in earlier_cells and not has_moved_value
         may_be_header = bool(next_cells) and all(
-            "@" not in item and any(map(str.isalpha, item)) for item in requests[index].cells if item.strip()
+            item == "#" or ("@" not in item and any(map(str.isalpha, item)))
+            for item in requests[index].cells
+            if item.strip()
         )
         are_similar_words = not STRUCTURED_TEXT.search(user_id + cell) and user_id[0].isupper() == cell[0].isupper()
         # The second table's title may separate its header from the previous id.

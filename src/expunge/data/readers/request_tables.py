@@ -34,6 +34,8 @@ _MIN_SUM_OF_THREE_IDS = 100
 _MAX_SUBTOTAL_CANDIDATES = 8
 _MIN_REPEAT_COUNT = 20
 _MAX_FOOTER_ROWS = 5
+# Other words of TOTAL_LABEL, such as `Suma`, are names too.
+_SUBTOTAL_LABEL = re.compile(r"(?:.+ )?(?:Sub-?t|T)otal:?|(?:SUB)?TOTAL:?")
 # Fewer distinct capitalized cells may be notes, unless their heading says that they are names.
 _MIN_NAME_COUNT = 4
 _NAME_HEADING = re.compile(rf".*name|{SUBJECT_PATTERN}")
@@ -106,6 +108,25 @@ def check_no_labeled_rows(names: Sequence[str], rows: Sequence[Row], id_index: i
                         f"line {line_number} looks like a total: its other cells lack the form that they have in the"
                         f" other rows; delete it. {REQUEST_ADVICE}"
                     )
+
+
+def check_no_subtotals(rows: Sequence[Row], id_index: int) -> None:
+    """Refuse a row, at any position, whose label ends a group of requests."""
+    numbered_rows = [(index, row) for index, row in enumerate(rows) if _NUMBER.fullmatch(row.cells[id_index].strip())]
+    for column_index in set(range(len(rows[0].cells))) - {id_index}:
+        # A column with fewer other values may be a scope of `Total` or `Partial`.
+        has_labels = len({row.cells[column_index] for row in rows}) > _MIN_NAME_COUNT
+        # For each cell, the index of its last row, and whether that row counts its group.
+        groups: dict[str, tuple[int, bool]] = {}
+        for index, (cells, line_number) in numbered_rows:
+            label, number = cells[column_index].strip(), int(cells[id_index].strip())
+            previous_index, was_count = groups.get(label, (-1, False))
+            is_count = number == index - previous_index - 1 > 0
+            groups[label] = index, is_count
+            if (is_count and was_count and label) or ((is_count or has_labels) and _SUBTOTAL_LABEL.fullmatch(label)):
+                raise InvalidInputError(
+                    f"line {line_number} looks like a total of a group; delete every such line. {REQUEST_ADVICE}"
+                )
 
 
 def _find_column_form(cells: list[str], has_name_heading: bool) -> Callable[[str], bool] | None:

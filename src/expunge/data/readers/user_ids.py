@@ -20,7 +20,12 @@ from expunge.data.ids import trim_id
 from expunge.data.list_ambiguities import DELIMITERS, REQUEST_ADVICE, Ambiguity, Row, find_column_changes
 from expunge.data.readers.columns import match_selector, normalize_name, resolve_numeric_selectors
 from expunge.data.readers.formats import get_format_suffix
-from expunge.data.readers.request_tables import check_no_labeled_rows, check_no_total, check_not_records
+from expunge.data.readers.request_tables import (
+    check_no_labeled_rows,
+    check_no_subtotals,
+    check_no_total,
+    check_not_records,
+)
 from expunge.data.readers.text_files import ENCODING_ADVICE, open_text_file
 from expunge.data.skipped_lines import check_skipped_rows
 from expunge.data.user_id_mapping import UserIdMapping
@@ -157,6 +162,7 @@ def _read_table(text: str, mapping: UserIdMapping, is_required: bool) -> UserIdF
     check_not_records(names, request_rows, column_index)
     _check_requests(entries, request_rows, column_index, mapping, is_table=True)
     check_no_labeled_rows(names, request_rows, column_index)
+    check_no_subtotals(request_rows, column_index)
     header_text = "no header" if mapping.no_header else f"below the header at line {rows[header_index].line_number}"
     title_text = f"; {header_index} line(s) above it skipped as a title" if header_index else ""
     return UserIdFile(entries, f"column {column_index + 1}, {header_text}{title_text}", ambiguities)
@@ -229,6 +235,9 @@ def _check_no_second_header(names: list[str], requests: list[Row], id_index: int
     sorted_names, ambiguities = sorted(names), []
     for index, (cells, line_number) in enumerate(requests):
         user_id = cells[id_index].strip()
+        # `cat` of a file without a final line break. A shorter heading, such as `id`, can end an id.
+        if len(names) == 1 and "userid" in headings and user_id != names[0] and user_id.endswith(names[0]):
+            raise InvalidInputError(f"line {line_number} ends with the heading; remove the heading from that line")
         if STRUCTURED_TEXT.search(user_id) and user_id not in names:
             continue
         message = (
