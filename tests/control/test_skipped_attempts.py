@@ -129,19 +129,7 @@ def test_change_is_confirmed_only_once_the_ledger_knows_its_commit(change, is_wa
     assert isinstance(reply.result, NotLeaderError) != is_watermark_written
 
 
-@pytest.mark.parametrize(
-    "s3",
-    [
-        pytest.param(S3Config("http://127.0.0.1:1", "bucket"), id="bucket"),
-        pytest.param(
-            None,
-            id="replicated",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="journal/bug-sweep-late-disk-after-lost-archive.md"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("s3", [S3Config("http://127.0.0.1:1", "bucket"), None], ids=["bucket", "replicated"])
 def test_empty_state_with_a_new_archive_does_not_issue_the_ids_of_a_lost_cluster(s3):
     config, attempt_ids = Config(cluster=ClusterConfig(NODES, s3=s3)), []
     for unix_time in (1.8e9, 1.8e9 + 10):
@@ -151,3 +139,12 @@ def test_empty_state_with_a_new_archive_does_not_issue_the_ids_of_a_lost_cluster
     ranges = machine.unread_data.list_attempt_ranges(None if s3 else "disk") if machine.unread_data else []
     # A cluster of release 0.3.0 started with the id 1.
     assert [any(attempt_id in item for item in ranges) for attempt_id in (1, lost_id, new_id)] == [True, True, False]
+
+
+def test_report_of_one_surviving_disk_does_not_expose_the_ids_of_another_to_the_next_leader():
+    config = Config(cluster=ClusterConfig(NODES))
+    machine = ControlMachine(config, {}, 1, 0, 1.8e9, has_archive=True)
+    machine.handle_request(protocol.PollSweep(NODES[0], NODES[0].name, last_attempt_id=5))
+    machine = ControlMachine(config, machine.finish_iteration().state, 2, 0, 1.8e9, has_archive=True)
+    machine.handle_request(protocol.OpenIngest())
+    assert any(6 in item for item in machine.unread_data.list_attempt_ranges("disk"))

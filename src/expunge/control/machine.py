@@ -74,9 +74,9 @@ class ControlMachine:
             state = load_state(config, state, now, unix_time, tombstone_key=b"")
         stored = state.other_values
         self.header = state.header
-        # The archive may be as new as an empty state, and the bucket may hold objects that no store has listed yet.
-        may_inherit_objects = config.cluster.s3 is not None and self.header.reserved_attempt_id == 0
-        self._must_skip_to_clock = not has_archive or may_inherit_objects
+        # The archive may be as new as a state without batches, and the objects of a lost cluster may be on a disk that
+        # starts late, or in a bucket that no store has listed yet.
+        self._must_skip_to_clock = not has_archive or not self.header.last_batch_number
         self.write_batch = state.write_batch
         self.shards = state.shards
         self.erasures = state.erasures

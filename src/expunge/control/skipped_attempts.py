@@ -3,8 +3,8 @@
 Every id is committed before it is used, so an unreferenced object with an issued id is superseded, erased or was never
 acknowledged. Nothing is known of any other, so the stores keep its records (`services/store/sweep_guard.py`).
 
-Ids are skipped by an automatic recovery, by a leader to which a store reports a higher id than its own, by each
-leader of a cluster without a ledger archive, and before the first attempt of a cluster with a bucket.
+Ids are skipped by an automatic recovery, by a leader to which a store reports a higher id than its own, and by each
+leader of a cluster that has no ledger archive or has yet to commit a batch.
 """
 
 from msgspec.structs import replace
