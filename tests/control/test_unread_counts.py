@@ -1,9 +1,11 @@
 """No job can count an erasure's records among those that a rollback or a restore has left unread."""
 
 import pytest
+from msgspec import msgpack
 
 from expunge.api import create_erasure_info
-from expunge.protocol import UnreadData
+from expunge.control.state import UNREAD_DATA_KEY
+from expunge.protocol import PollSweep, RemoveNode, UnreadData
 from tests.control.test_health_verdict import send_reports
 from tests.support.control import NODES, ControlDriver
 
@@ -20,11 +22,40 @@ def test_erasure_has_no_count_while_a_store_holds_unread_records(has_unread_data
     assert (info.state, info.matched_records is None) == ("retrained", has_unread_data)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-receipts-absent-disks.md")
-def test_erasure_has_no_count_while_a_disk_that_the_restore_did_not_read_is_absent():
-    driver = ControlDriver()
-    driver.replace_leader()
-    driver.machine.unread_data = UnreadData(1000, frozenset({NODES[0].name}), frozenset())
-    send_reports(driver, has_predictor=False, nodes=NODES[:1])
+def has_partial_counts(driver):
     erasure_id = driver.erase(0)
-    assert driver.machine.erasures.get_details(erasure_id).status.has_partial_counts
+    return driver.machine.erasures.get_details(erasure_id).status.has_partial_counts
+
+
+def create_restored_driver():
+    """Return a driver whose last restore has read only the disk of node-0."""
+    driver = ControlDriver()
+    driver.stored[UNREAD_DATA_KEY] = msgpack.encode(UnreadData(1000, frozenset({NODES[0].name}), frozenset()))
+    driver.replace_leader()
+    send_reports(driver, has_predictor=False, nodes=NODES[:1])
+    return driver
+
+
+def test_erasure_has_no_count_while_a_disk_that_the_restore_did_not_read_is_absent():
+    driver = create_restored_driver()
+    assert has_partial_counts(driver)
+    driver.run_iteration(*(PollSweep(node, node.name, last_attempt_id=1) for node in NODES[1:]))
+    assert has_partial_counts(driver), "the stores have not swept yet"
+    term = driver.machine.leader_term
+    driver.run_iteration(*(PollSweep(node, node.name, term, 1, last_attempt_id=1) for node in NODES[1:]))
+    assert not has_partial_counts(driver)
+    driver.replace_leader()
+    assert not has_partial_counts(driver)
+
+
+def test_erasure_has_a_count_once_the_absent_disks_are_declared_destroyed():
+    driver = create_restored_driver()
+    driver.run_iteration(*(RemoveNode(node.name) for node in NODES[1:]))
+    assert not has_partial_counts(driver)
+
+
+def test_new_leader_knows_of_unread_records_before_their_store_reports():
+    driver = ControlDriver()
+    send_reports(driver, has_predictor=False, has_unread_data=True)
+    driver.replace_leader()
+    assert has_partial_counts(driver)

@@ -142,7 +142,7 @@ class ErasureTracker:
         unix_time: float,
         has_unread_data: bool,
     ) -> None:
-        """With `has_unread_data`, a store keeps records that no job reads, and so none counts."""
+        """With `has_unread_data`, a disk may hold records that no job reads, and so none counts."""
         records = [create_erasure_record(erasure, entry.sequence) for erasure in entry.erasures]
         id_counts = [record.status.id_count for record in records]
         self._recent_id_count = self.count_recent_ids(now)

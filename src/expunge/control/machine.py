@@ -35,6 +35,7 @@ from expunge.control.shards import ShardTransitions, create_snapshot
 from expunge.control.skipped_attempts import MAX_SKIPPED_RANGE_COUNT, add_skipped_attempts, compute_clock_attempt_id
 from expunge.control.state import HEADER_KEY, OLD_REGISTRATION_PREFIX, UNREAD_DATA_KEY, Shard
 from expunge.control.trainers import TrainerPool
+from expunge.control.unread_disks import UnreadDiskTracker
 from expunge.control.versions import VersionTracker
 from expunge.control.write_batch import Changes, load_values
 from expunge.errors import ConflictError, EnsembleBusyError, InvariantError, NotFoundError
@@ -89,6 +90,9 @@ class ControlMachine:
         self.membership = Membership(self.write_batch, stored, config.cluster, now)
         self.purge = PurgeTracker(self.membership, leader_term)
         self.unread_data = next(load_values(stored, UNREAD_DATA_KEY, protocol.UnreadData), None)
+        self._unread_disks = UnreadDiskTracker(
+            self.write_batch, stored, self.membership, None if config.cluster.s3 else self.unread_data
+        )
         self.recovery = RecoveryTracker(self.write_batch, stored)
         self.archive = ArchiveProgress(has_archive)
         self.trainers = TrainerPool(are_segments_on_nodes=config.cluster.s3 is None)
@@ -156,7 +160,7 @@ class ControlMachine:
         self.archive.recent_entries.append(entry)
         self._save_header()
         self.ingest.admit_entry(entry)
-        has_unread_data = any(item.report.has_unread_data for item in self.membership.members.values() if item.report)
+        has_unread_data = self._unread_disks.may_have_unread_data()
         self.erasures.admit_entry(
             entry, requested_times or {}, erasure_routes or {}, self.now, self.unix_time, has_unread_data
         )
@@ -185,7 +189,9 @@ class ControlMachine:
             case protocol.PollJobs():
                 self._handle_trainer_poll(request)
             case protocol.PollSweep():
-                self.purge.record_sweep(self.membership.record_poll(request, self.now), request)
+                member = self.membership.record_poll(request, self.now)
+                self.purge.record_sweep(member, request)
+                self._unread_disks.record_poll(request, member.swept_round)
                 self._record_lost_models(request.lost_keys)
                 self._skip_attempt_ids(request.last_attempt_id)
                 if not request.known_term:  # The store has just started, and serves nothing until it has a view.
