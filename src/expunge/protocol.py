@@ -295,11 +295,11 @@ class ShardReferences(Message, frozen=True):
 
 
 class SkippedAttempts(Message, frozen=True):
-    """An inclusive range of ids that the state has never issued. See `control/skipped_attempts.py`."""
+    """An inclusive range of ids whose outcome the state does not know. See `control/skipped_attempts.py`."""
 
     first_attempt_id: int
     last_attempt_id: int
-    # The disks that a restore has read since.
+    # The disks that a recovery has read since.
     read_disk_ids: frozenset[str] = frozenset()
 
 

@@ -63,18 +63,7 @@ def test_disk_that_starts_late_after_a_rollback_without_an_archive_is_unread():
     assert [is_unread(driver, attempt_id) for attempt_id in (issued_id, lost_id, new_id)] == [False, True, False]
 
 
-@pytest.mark.parametrize(
-    "is_open_at_snapshot",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="journal/bug-sweep-ingest-in-progress-at-snapshot.md"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("is_open_at_snapshot", [False, True])
 def test_start_does_not_sweep_the_batch_of_an_ingest_that_ended_after_the_snapshot(is_open_at_snapshot):
     driver = ControlDriver()
     evidence = collect_evidence(driver)

@@ -8,6 +8,7 @@ import shutil
 import signal
 import sqlite3
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 
 import psutil
 import pytest
@@ -27,7 +28,7 @@ from tests.support.restores import (
 )
 from tests.support.system import create_config, get_shard_index, remove_users
 from tests.support.waiting import WAIT_SECONDS, wait_until
-from tests.system.test_ledger_archive_recovery import RECORDS, ingest_records, list_problem_codes
+from tests.system.test_ledger_archive_recovery import RECORDS, create_archive_config, ingest_records, list_problem_codes
 
 MEMBER_NAMES = ["node-0", "node-1", "node-2"]
 LATE_RECORD = create_canary("late")
@@ -121,6 +122,41 @@ def test_node_that_was_not_rolled_back_keeps_its_later_records(start_cluster, tm
     cluster.start()
     check_late_record_is_kept(survivor, lambda: list_problem_codes(cluster), expected_code)
     restore_and_check(cluster, ["default"])
+
+
+def stop_processes(cluster, node=None, role=None):
+    pids = cluster.signal_processes(signal.SIGSTOP, node, role)
+    wait_until(lambda: all(psutil.Process(pid).status() == psutil.STATUS_STOPPED for pid in pids))
+
+
+def test_recovery_commits_the_batch_of_an_ingest_that_was_open_at_the_snapshot(start_cluster, tmp_path):
+    cluster = start_cluster(create_archive_config(tmp_path / "archive"), node_count=2)
+    rolled_back_names = ["node-0", "node-1/ledger", "metadata"]
+    ingest_records(cluster)
+    wait_until(lambda: list(tmp_path.glob("archive/*/*/changes/1")))
+    # No job leaves a later object on node-1, and the ingest stays open until that node has the second copy.
+    stop_processes(cluster, role="trainer")
+    stop_processes(cluster, "node-1", "store")
+    with cluster.create_client() as client, ThreadPoolExecutor() as executor:
+        ingest = executor.submit(client.ingest, [LATE_RECORD])
+        wait_until(lambda: find_canary(cluster.data_directory / "node-0", "late"))
+        copy_metadata(cluster, tmp_path)
+        stop_processes(cluster, "node-0")
+        for name in rolled_back_names[:2]:
+            shutil.copytree(cluster.data_directory / name, tmp_path / name, ignore=shutil.ignore_patterns(".*"))
+        for role in ("store", "controller", "gateway"):
+            cluster.signal_processes(signal.SIGCONT, role=role)
+        ingest.result()
+    wait_until(lambda: not list(tmp_path.glob("archive/*/*/changes/1")))
+    kill_cluster(cluster)
+    for path in find_canary(tmp_path / "node-0", "late"):
+        path.unlink()  # The snapshot precedes the first copy.
+    for name in rolled_back_names:
+        replace_directory(cluster.data_directory / name, tmp_path / name)
+    cluster.start()
+    with cluster.create_client() as client:
+        client.erase(["u0"]).wait_until("purged", WAIT_SECONDS)
+        check_ensembles(client, remove_users([*RECORDS, LATE_RECORD], ["u0"]), ["default"])
 
 
 def test_node_that_starts_after_a_recovery_from_empty_disks_keeps_its_records(tmp_path):

@@ -382,6 +382,7 @@ class ControlMachine:
             self.grantors.get_enforced_version(), self.commit_watermark, self.archive, self.unix_time
         )
         if self.write_batch.has_changes():
+            self.header.open_ingest_ids = tuple(self.ingest.attempts)
             self._save_header()  # Keeps `saved_at` current.
         return self.write_batch.take_changes()
 

@@ -5,6 +5,9 @@ acknowledged. Nothing is known of any other, so the stores keep its records (`se
 
 Ids are skipped by an automatic recovery, by a leader to which a store reports a higher id than its own, and by each
 leader of a cluster that has no ledger archive or has yet to commit a batch.
+
+An ingest that was open in a rolled-back state may have been acknowledged later. An automatic recovery commits its batch
+(`services/store/batch_recovery.py`), and lists its id as skipped for the disks that it has not read.
 """
 
 from msgspec.structs import replace
@@ -20,9 +23,11 @@ _CLOCK_IDS_PER_SECOND = 1000
 _MAX_CLOCK_ID = 7 << (EPOCH_SHIFT - 3)
 
 
-def add_skipped_attempts(unread: UnreadData | None, first_attempt_id: int, last_attempt_id: int) -> UnreadData:
+def add_skipped_attempts(
+    unread: UnreadData | None, first_attempt_id: int, last_attempt_id: int, read_disk_ids: frozenset[str] = frozenset()
+) -> UnreadData:
     unread = unread or UnreadData(0, frozenset(), frozenset())
-    return replace(unread, skipped=(*unread.skipped, SkippedAttempts(first_attempt_id, last_attempt_id)))
+    return replace(unread, skipped=(*unread.skipped, SkippedAttempts(first_attempt_id, last_attempt_id, read_disk_ids)))
 
 
 def compute_clock_attempt_id(last_attempt_id: int, unix_time: float) -> int:

@@ -47,6 +47,8 @@ class HeaderRecord(Struct, array_like=True):
     cutoff_day: int = 0
     # Rises with each ingest and each change of the ensembles, which the ledger archive cannot repeat after a rollback.
     change_number: int = 0
+    # The ingests that had not committed a batch. After a rollback to this commit, they may have been acknowledged.
+    open_ingest_ids: tuple[int, ...] = ()
 
 
 class ShardRecord(Struct, array_like=True):

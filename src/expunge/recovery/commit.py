@@ -1,7 +1,7 @@
 """The first commit of a recovered cluster, which replaces the whole control state.
 
-A start keeps the shards and batches of the old state, and fences those that are out of date. A restore replaces them
-with the shards that it has written.
+A start keeps the shards and batches of the old state, fences those that are out of date, and adds the batches of its
+open ingests. A restore replaces them with the shards that it has written.
 """
 
 from msgspec.structs import replace
@@ -22,6 +22,7 @@ from expunge.control.state import (
     Shard,
     ShardRecord,
     create_erasure_record,
+    get_batch_key,
     get_erasure_key,
     get_result_key,
     get_shard_key,
@@ -48,12 +49,13 @@ def create_recovery_commit(evidence: Evidence, plan: RecoveryPlan) -> Changes:
         kept_keys = [key for key in old_state.stored if not key.startswith((ERASURE_PREFIX, RESULT_PREFIX))]
         # The report covers the lost changes, so a later rollback to this commit has not lost them again.
         change_number = max([old_state.header.change_number, *(item.change_number or 0 for item in evidence.archives)])
-        header = replace(old_state.header, change_number=change_number)
+        header = replace(old_state.header, change_number=change_number, open_ingest_ids=())
         if not header.last_batch_number:
             # At 0, retention accepts any limit and clock. The cutoff would reach the archive, and from there the
             # records of the lost history, on an unmounted disk or in a backup.
             header.last_batch_number = 1
             kept_keys = [key for key in kept_keys if key != RETENTION_KEY]
+        _commit_open_batches(write_batch, header, evidence)
         shards = _fence_old_shards(evidence, plan, records)
         if not old_state.stored:
             save_unknown_disks(write_batch, evidence.config.cluster.nodes)
@@ -78,6 +80,16 @@ def create_recovery_commit(evidence: Evidence, plan: RecoveryPlan) -> Changes:
     changes = write_batch.take_changes()
     state: dict[str, bytes | None] = {**kept_values, **changes.state}
     return Changes({key: value for key, value in state.items() if value is not None}, changes.serving)
+
+
+def _commit_open_batches(write_batch: WriteBatch, header: HeaderRecord, evidence: Evidence) -> None:
+    """A batch from a partial copy may repeat the records of another, which is harmless because the data is a set."""
+    disk_records = evidence.inventory.open_batches.values()
+    records = {record.batch.object.reference.key: record for items in disk_records for record in items}
+    for _, record in sorted(records.items()):
+        header.last_batch_number += 1
+        batch = replace(record.batch, number=header.last_batch_number)
+        write_batch.save(get_batch_key(batch.number), replace(record, batch=batch))
 
 
 def _create_erasure_records(evidence: Evidence, plan: RecoveryPlan) -> list[ErasureRecord]:

@@ -120,6 +120,8 @@ class Inventory:
     # The members whose stores do not answer, and the disks of those that do.
     absent_names: Sequence[str] = ()
     disk_ids: frozenset[str] = frozenset()
+    # At a start, by the id of each disk that has answered, its batches of `HeaderRecord.open_ingest_ids`.
+    open_batches: Mapping[str, Sequence[BatchRecord]] = field(default_factory=dict)
     # By node, the disk to which a restore writes.
     written_disk_ids: Mapping[NodeConfig, str] = field(default_factory=dict)
     # By shard index and key, the readable manifests of each shard that has any object.

@@ -131,8 +131,11 @@ def _find_later_objects(evidence: Evidence, shards: ShardPlan) -> RolledBackErro
 def _select_unread_data(evidence: Evidence, history: History, shards: ShardPlan) -> UnreadData | None:
     previous, inventory, consent = evidence.metadata.unread_data, evidence.inventory, evidence.consent
     if not consent.is_restore:
-        # A start reads no object, and a disk that the old state does not list may have some of the lost history.
-        return add_skipped_attempts(previous, evidence.metadata.header.reserved_attempt_id + 1, history.epoch_start)
+        # A start reads only the batches of open ingests, and a disk that it has not asked may have more.
+        header = evidence.metadata.header
+        for attempt_id in header.open_ingest_ids:
+            previous = add_skipped_attempts(previous, attempt_id, attempt_id, frozenset(inventory.open_batches))
+        return add_skipped_attempts(previous, header.reserved_attempt_id + 1, history.epoch_start)
     if consent.discards_newer_records or consent.discards_unread_data:
         return None
     if not shards.is_metadata_current or shards.missing_keys:

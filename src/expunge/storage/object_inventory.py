@@ -1,8 +1,10 @@
-"""The call by which a controller learns, before any sweep, whether a disk is newer than the control state."""
+"""The calls by which a controller learns, before any sweep, what a disk holds that the control state lacks."""
 
 import contextlib
 from collections.abc import Iterable, Set
 
+from expunge.catalog import Catalog
+from expunge.control.state import BatchRecord
 from expunge.formats import Message, parse_object_key
 from expunge.protocol import Request
 
@@ -19,6 +21,19 @@ class ObjectInventory(Message, frozen=True):
 
 class InspectObjects(Request[ObjectInventory], frozen=True):
     keys: list[str]
+
+
+class RecoveredBatches(Message, frozen=True):
+    disk_id: str
+    # Without batch numbers.
+    records: list[BatchRecord]
+
+
+class RecoverBatches(Request[RecoveredBatches], frozen=True):
+    """Asks for valid batches with all records that the store has of these ingests, which were opened with `catalog`."""
+
+    attempt_ids: tuple[int, ...]
+    catalog: Catalog
 
 
 def find_last_attempt_id(keys: Iterable[str]) -> int:

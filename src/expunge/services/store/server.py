@@ -36,9 +36,10 @@ from expunge.services.store.sweeper import Sweeper
 from expunge.services.store.write_behind import WriteBehind
 from expunge.services.sums.protocol import ClusterLayout, GetClusterLayout
 from expunge.services.worker.relay import WorkerRelay, list_relay_tokens
+from expunge.storage.bucket import Bucket
 from expunge.storage.object_backends import open_bucket, open_object_store
 from expunge.storage.object_files import get_objects_directory
-from expunge.storage.object_inventory import find_last_attempt_id
+from expunge.storage.object_inventory import RecoverBatches, RecoveredBatches, find_last_attempt_id
 from expunge.storage.object_protocol import ReportCorruptCopy, UploadObject
 from expunge.storage.restore_files import delete_restore_files, write_restore_marker
 from expunge.transport.rpc import Handler, RpcPool, RpcServer
@@ -100,6 +101,7 @@ class Store:
             self._bucket = (directory, Sweeper(directory, self._references, self._objects))
             handlers[UploadObject] = directory.upload_object
             handlers[ReportCorruptCopy] = functools.partial(self._record_suspect_key, directory)
+        handlers[RecoverBatches] = functools.partial(self._recover_batches, bucket)
         self._catalog_writer = CatalogWriter(settings.node_directory, bucket)
         self.request_types = list(handlers)
         handlers = {request_type: self._refuse_while_draining(handler) for request_type, handler in handlers.items()}
@@ -133,6 +135,12 @@ class Store:
         references = self._references
         swept_keys = frozenset(key for key in request.model_keys if not references.is_known_live(key))
         return ClusterLayout(references.view.nodes, references.view.catalog, swept_keys)
+
+    async def _recover_batches(self, bucket: Bucket | None, request: RecoverBatches) -> RecoveredBatches:
+        from expunge.services.store.batch_recovery import BatchRecovery  # Only this call needs Arrow and Numba.
+
+        tombstone_key = bytes.fromhex(self._settings.secrets.tombstone_key)
+        return await BatchRecovery(self._directory, bucket, self._disk_id, tombstone_key).recover_batches(request)
 
     async def _maintain_objects(self) -> None:
         await self._directory.open()
