@@ -54,12 +54,14 @@ def test_purge_waits_for_a_restored_disk_that_is_absent_at_the_first_start(clust
     check_purge_waits_for_disk(cluster, tmp_path / "disk", "ann")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-disks-every-node-ran-unmounted.md")
-def test_purge_waits_for_the_mount_point_on_which_the_only_node_has_run(cluster, tmp_path):
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_purge_waits_for_the_mount_point_on_which_the_only_node_has_run(cluster, tmp_path, is_restored):
     move_disk(cluster.data_directory, tmp_path / "disk")
     cluster.start()
     ingest_canary(cluster, "bob")
     cluster.stop()
     move_disk(cluster.data_directory, tmp_path / "mount-point")
     move_disk(tmp_path / "disk", cluster.data_directory)
+    if is_restored:
+        run_restore(cluster, tmp_path / "backup")
     check_purge_waits_for_disk(cluster, tmp_path / "mount-point", "bob")

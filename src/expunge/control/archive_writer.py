@@ -88,7 +88,8 @@ class ArchiveWriter:
         if self._append is None and (self._needs_comparison or head.sequence > self._progress.sequence):
             self._needs_comparison = False
             version, change_number = self._machine.versions.header.version, self._machine.header.change_number
-            self._append = AppendToArchive(head, version, [*self._progress.recent_entries], change_number)
+            disk_list = self._machine.membership.encode_disk_list()
+            self._append = AppendToArchive(head, version, [*self._progress.recent_entries], change_number, disk_list)
             self._commands.append(self._append)
 
     def _start_version_write(self, now: float) -> None:
@@ -110,7 +111,8 @@ class ArchiveWriter:
         ):
             self._is_writing_version, self._version_write_time = True, now
             self._sent_change_number = change_number
-            self._commands.append(WriteArchiveVersion(version, change_number))
+            disk_list = self._machine.membership.encode_disk_list()
+            self._commands.append(WriteArchiveVersion(version, change_number, disk_list))
 
     def _start_erasure_write(self, now: float) -> None:
         pending_count = len(self._machine.purge.unarchived)

@@ -87,13 +87,16 @@ class AppendToArchive(Struct, frozen=True):
     # The last entries through `head`. The driver reads any earlier ones from the ledger.
     recent_entries: list[LedgerEntry]
     change_number: int = 0
+    # See `Membership.encode_disk_list`. It is written first, so that an archive which is ahead names every disk.
+    disk_list: bytes = b""
 
 
 class WriteArchiveVersion(Struct, frozen=True):
-    """Make the committed `version` and `change_number` durable in the ledger archive."""
+    """Make the committed `disk_list`, and then `version` and `change_number`, durable in the ledger archive."""
 
     version: int
     change_number: int = 0
+    disk_list: bytes = b""
 
 
 class ArchiveFinishedErasures(Struct, frozen=True):

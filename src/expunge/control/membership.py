@@ -12,6 +12,7 @@ A *previous directory* is one that a member has left for another path or disk, s
 disk is one too, because it cannot be told from an unmounted one.
 
 Each store keeps the *disk list*, which is the members and the previous directories, so that it survives the metadata.
+So does the ledger archive, which then names the disks of a history that every node has lost.
 """
 
 import hashlib
@@ -103,7 +104,7 @@ def save_restored_members(
 
 
 def save_unknown_disks(write_batch: WriteBatch, nodes: Iterable[NodeConfig]) -> None:
-    """Give each of `nodes` a previous directory, for a cluster of which only the archive was found."""
+    """Give each of `nodes` a previous directory, for a cluster of which only an archive without a disk list is left."""
     for record in (MemberRecord(node, _UNKNOWN_DISK_ID) for node in nodes):
         write_batch.save(_PREVIOUS_DIRECTORY_PREFIX + record.get_directory_id(), record)
 
@@ -223,14 +224,8 @@ class Membership:
             if self._has_timed_out(member, now):
                 self._finish_draining(disk_id)
 
-    def _merge_disk_list(self, sender: MemberRecord, disk_list: bytes) -> None:
-        """The state has no disk for `sender`. If that was a member before, the state has lost the other disks too."""
-        try:
-            records = msgspec.json.decode(disk_list, type=list[MemberRecord])
-        except (msgspec.DecodeError, UnicodeDecodeError):
-            return  # The disk is new, or its list is damaged.
-        if sender not in records:
-            return  # A disk at another address or path may belong to a copy of the cluster.
+    def add_listed_disks(self, records: Iterable[MemberRecord]) -> None:
+        """Make each disk of a disk list a previous directory, unless it is in use or was declared destroyed."""
         for record in records:
             if record.disk_id != _UNKNOWN_DISK_ID:
                 self._forget_directory(MemberRecord(record.node, _UNKNOWN_DISK_ID).get_directory_id())
@@ -240,6 +235,16 @@ class Membership:
             is_removed = member is None and record.node.name in self._known_names
             if not (is_in_use or is_destroyed or is_removed):
                 self._save_previous_directory(record)
+
+    def _merge_disk_list(self, sender: MemberRecord, disk_list: bytes) -> None:
+        """The state has no disk for `sender`. If that was a member before, the state has lost the other disks too."""
+        try:
+            records = msgspec.json.decode(disk_list, type=list[MemberRecord])
+        except (msgspec.DecodeError, UnicodeDecodeError):
+            return  # The disk is new, or its list is damaged.
+        if sender not in records:
+            return  # A disk at another address or path may belong to a copy of the cluster.
+        self.add_listed_disks(records)
 
     def _save_previous_directory(self, record: MemberRecord) -> None:
         self.previous_directories[record.get_directory_id()] = record

@@ -4,10 +4,12 @@ A start keeps the shards and batches of the old state, fences those that are out
 open ingests. A restore replaces them with the shards that it has written.
 """
 
+from collections.abc import Mapping
+
 from msgspec.structs import replace
 
 from expunge.catalog import FOUNDING_ENSEMBLE_ID, Routes, get_ensemble_id
-from expunge.control.membership import save_restored_members, save_unknown_disks
+from expunge.control.membership import Membership, save_restored_members, save_unknown_disks
 from expunge.control.recovery_report import RECOVERY_KEY
 from expunge.control.retention import RETENTION_KEY
 from expunge.control.shard_table import CATALOG_KEY, ShardTable
@@ -37,16 +39,16 @@ from expunge.recovery.plan import RecoveryPlan
 def create_recovery_commit(evidence: Evidence, plan: RecoveryPlan) -> Changes:
     """The caller has moved the old state's history of versions to the ledger."""
     old_state, write_batch = evidence.metadata, WriteBatch()
-    records = _create_erasure_records(evidence, plan)
+    records, stored = _create_erasure_records(evidence, plan), _add_archived_disks(evidence)
     if evidence.consent.is_restore:
         # A cluster without records accepts any retention setting, which must not count for the records of a backup.
         kept_keys = [RETENTION_KEY] if old_state.header.last_batch_number else []
         header = HeaderRecord(last_batch_number=plan.first_number, change_number=plan.first_number)
         shards = _create_restored_shards(evidence, plan)
         disk_ids = evidence.inventory.written_disk_ids
-        save_restored_members(write_batch, evidence.config.cluster.nodes, old_state.stored, disk_ids)
+        save_restored_members(write_batch, evidence.config.cluster.nodes, stored, disk_ids)
     else:
-        kept_keys = [key for key in old_state.stored if not key.startswith((ERASURE_PREFIX, RESULT_PREFIX))]
+        kept_keys = [key for key in stored if not key.startswith((ERASURE_PREFIX, RESULT_PREFIX))]
         # The report covers the lost changes, so a later rollback to this commit has not lost them again.
         change_number = max([old_state.header.change_number, *(item.change_number or 0 for item in evidence.archives)])
         header = replace(old_state.header, change_number=change_number, open_ingest_ids=())
@@ -57,9 +59,9 @@ def create_recovery_commit(evidence: Evidence, plan: RecoveryPlan) -> Changes:
             kept_keys = [key for key in kept_keys if key != RETENTION_KEY]
         _commit_open_batches(write_batch, header, evidence)
         shards = _fence_old_shards(evidence, plan, records)
-        if not old_state.stored:
+        if not stored:
             save_unknown_disks(write_batch, evidence.config.cluster.nodes)
-    kept_values = {key: old_state.stored[key] for key in kept_keys if key in old_state.stored}
+    kept_values = {key: stored[key] for key in kept_keys if key in stored}
 
     header.ledger_head, header.cutoff_day = plan.history.ledger.head, plan.cutoff_day
     # The lost history used the attempt ids that follow the old state's, and object keys are never reused.
@@ -80,6 +82,18 @@ def create_recovery_commit(evidence: Evidence, plan: RecoveryPlan) -> Changes:
     changes = write_batch.take_changes()
     state: dict[str, bytes | None] = {**kept_values, **changes.state}
     return Changes({key: value for key, value in state.items() if value is not None}, changes.serving)
+
+
+def _add_archived_disks(evidence: Evidence) -> Mapping[str, bytes]:
+    """Return the old state, with each disk that only the lost history has used as a previous directory."""
+    stored = evidence.metadata.stored
+    archive = max(evidence.archives, key=lambda item: (item.version, item.change_number or 0), default=None)
+    # Without an old state, a restore takes the disk lists of the stores, or the operator's word that they are lost.
+    if not (archive and archive.disks and evidence.is_archive_ahead()) or (evidence.consent.is_restore and not stored):
+        return stored
+    write_batch = WriteBatch()
+    Membership(write_batch, stored, evidence.config.cluster, 0).add_listed_disks(archive.disks)
+    return {key: value for key, value in {**stored, **write_batch.take_changes().state}.items() if value is not None}
 
 
 def _commit_open_batches(write_batch: WriteBatch, header: HeaderRecord, evidence: Evidence) -> None:

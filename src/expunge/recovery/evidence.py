@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 from expunge.catalog import Catalog, EnsembleDefinition
 from expunge.config import Config, NodeConfig
+from expunge.control.membership import MemberRecord
 from expunge.control.recovery_report import RECOVERY_KEY, RecoveryRecord
 from expunge.control.shard_table import ShardTable
 from expunge.control.shards import load_shards
@@ -56,6 +57,8 @@ class ArchiveContents:
     change_number: int | None
     # Above the sequence of `ledger.head` if the last entries of the archive are damaged.
     last_sequence: int = 0
+    # The disk list of `control/membership.py`. Empty for the archive of the cluster from which this one was copied.
+    disks: Sequence[MemberRecord] = ()
 
 
 @dataclass(frozen=True)

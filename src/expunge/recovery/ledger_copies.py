@@ -53,7 +53,8 @@ class LedgerCopies:
         contents = LedgerContents(commit_number=archive.version >> EPOCH_SHIFT << EPOCH_SHIFT, head=archive.head)
         async for items in archive.iterate_items():
             self.add_items(contents, items)
-        return ArchiveContents(contents, archive.version, archive.change_number, archive.last_sequence)
+        disks = await archive.read_disk_list() if archive.is_own else []
+        return ArchiveContents(contents, archive.version, archive.change_number, archive.last_sequence, disks)
 
     def add_items(self, contents: LedgerContents, items: Iterable[LedgerItem]) -> None:
         """Decode `items`, which are in key order, into `contents`."""

@@ -5,6 +5,7 @@ One location holds the archives of any number of clusters, and of their copies:
     CLUSTER/owners/ID                                                 the Owner of archive ID, as JSON
     CLUSTER/ID/markers/MARKER                                         empty; identifies this directory or bucket
     CLUSTER/ID/settings/id-rules                                      the IdRules of the tombstones, as JSON
+    CLUSTER/ID/settings/disks                                         the disk list of `control/membership.py`, as JSON
     CLUSTER/ID/settings/successor                                     after a move, the next ArchiveRecord, as JSON
     CLUSTER/ID/watermarks/GENERATION_SEQUENCE_VERSION                 empty; the search for the head starts here
     CLUSTER/ID/changes/CHANGE_NUMBER                                  empty; see `HeaderRecord.change_number`
@@ -33,6 +34,7 @@ import msgspec
 from msgspec import msgpack
 
 from expunge.config import IdType, S3Config
+from expunge.control.membership import MemberRecord
 from expunge.errors import InvariantError, UnavailableError
 from expunge.format_versions import LEDGER_ARCHIVE_FORMAT
 from expunge.formats import ErasureDetails, LedgerHead, Message
@@ -50,6 +52,7 @@ SEQUENCES_PER_BLOCK = 1000
 _FIRST_GENERATION = "000000"
 _OWNERS_DIRECTORY = "owners"
 _LAYOUTS_DIRECTORY = "layouts"
+_DISK_LIST_NAME = "disks"
 _ID_RULES_NAME = "id-rules"
 _SUCCESSOR_NAME = "successor"
 _CONCURRENT_READ_COUNT = 16
@@ -143,6 +146,8 @@ class LedgerArchive:
         self.change_number: int | None = None
         # The sequence of the watermark that `load_position` found.
         self._watermark_sequence = 0
+        self._disk_list_lock = asyncio.Lock()
+        self._written_disk_list = b""
 
     @property
     def last_sequence(self) -> int:
@@ -206,6 +211,10 @@ class LedgerArchive:
         await self._files.write_file(self._get_setting_key(_SUCCESSOR_NAME), msgspec.json.encode(record))
 
     # Reading
+
+    async def read_disk_list(self) -> list[MemberRecord]:
+        """The list is empty in an archive of a release before 0.4.0."""
+        return await self._read_setting(_DISK_LIST_NAME, list[MemberRecord]) or []
 
     async def read_reservation(self) -> int:
         """Return the highest version that was passed to `write_reservation`, or 0."""
@@ -317,6 +326,13 @@ class LedgerArchive:
             old_numbers = {*self._stored_change_numbers, change_number} - {self.change_number}
             self._stored_change_numbers = {self.change_number}
             await self.delete_files(f"{self.id}/changes/{number}" for number in old_numbers)
+
+    async def write_disk_list(self, disk_list: bytes) -> None:
+        """Record the committed `disk_list`, unless it is empty or this object has just written it."""
+        async with self._disk_list_lock:
+            if disk_list and disk_list != self._written_disk_list:
+                await self._files.write_file(self._get_setting_key(_DISK_LIST_NAME), disk_list)
+                self._written_disk_list = disk_list
 
     async def write_reservation(self, first_version: int) -> None:
         """Record that the versions from `first_version` on may be used. Unlike `version`, it is not yet committed."""

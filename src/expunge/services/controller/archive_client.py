@@ -199,6 +199,7 @@ class ArchiveSession:
         try:
             if isinstance(command, events.AppendToArchive):
                 if archive := self.archive:
+                    await archive.write_disk_list(command.disk_list)
                     await self._append_entries(archive, command)
                 else:
                     archive = self.archive = await self._open_archive(command)
@@ -207,6 +208,7 @@ class ArchiveSession:
             elif isinstance(command, events.WriteArchiveVersion):
                 # A write succeeds even after the archive was deleted or replaced.
                 await archive.check_marker(self.record.marker)
+                await archive.write_disk_list(command.disk_list)
                 await archive.write_change_number(command.change_number)
                 if command.version > archive.version:
                     await archive.write_watermark(command.version)
@@ -230,6 +232,7 @@ class ArchiveSession:
             raise RollbackSuspectedError(
                 f"the ledger archive is ahead or forked: {archive.version=}, {archive.head.sequence=}"
             )
+        await archive.write_disk_list(command.disk_list)
         # This proves that the archive is writable, and records the version before a back-fill, which may take long.
         await archive.write_change_number(command.change_number)
         await archive.write_watermark(command.version)
