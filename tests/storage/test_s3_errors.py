@@ -13,6 +13,7 @@ from expunge.config import BucketPrefix
 from expunge.errors import InvalidInputError, NotFoundError, UnavailableError
 from expunge.storage import s3_client
 from expunge.storage.bucket import Bucket
+from expunge.storage.s3_listing import END_KEY
 from expunge.transport.certificates import CertificateAuthority
 from tests.support.mock_s3 import SESSION_TOKEN, run_mock_s3
 
@@ -35,7 +36,7 @@ def fail_requests(mock_s3, count, status, error_code):
 )
 async def test_slashes_around_the_prefix_are_ignored(mock_s3, prefix, expected_key):
     await open_bucket(mock_s3, prefix=prefix).write("key", DATA, Mock())
-    assert list(mock_s3.objects) == [expected_key]
+    assert set(mock_s3.objects) == {expected_key, expected_key.replace("cluster/key", END_KEY)}
 
 
 async def test_slow_down_is_retried_with_backoff(mock_s3):
@@ -52,7 +53,7 @@ async def test_put_is_retried_after_a_transient_client_error(mock_s3, status, er
     report_unknown_outcome = Mock()
     fail_requests(mock_s3, 2, status, error_code)
     await open_bucket(mock_s3).write("key", DATA, report_unknown_outcome)
-    assert list(mock_s3.objects.values()) == [DATA]
+    assert mock_s3.objects == {"expunge/cluster/key": DATA, f"expunge/{END_KEY}": b""}
     report_unknown_outcome.assert_not_called()
 
 
@@ -105,7 +106,7 @@ async def test_denied_versioning_check_names_the_permission(mock_s3):
     mock_s3.intercept_request = lambda request: (403, "AccessDenied") if "versionId" in request.query else None
     with pytest.raises(UnavailableError, match="s3:GetObjectVersion"):
         await open_bucket(mock_s3).write("key", DATA, Mock())
-    assert not mock_s3.objects
+    assert mock_s3.objects.keys() <= {f"expunge/{END_KEY}"}
 
 
 async def check_role_signs_requests(mock_s3, **credential_source):

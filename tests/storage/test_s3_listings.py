@@ -9,6 +9,7 @@ from expunge.storage.archive_bucket import BucketFiles
 from expunge.storage.bucket import Bucket
 from expunge.storage.bucket_owners import OwnerRecords
 from expunge.storage.owner import Owner
+from expunge.storage.s3_listing import END_KEY
 
 
 def fail_listings(mock_s3, failure_count):
@@ -24,7 +25,7 @@ async def test_error_document_is_not_an_empty_bucket(mock_s3):
         with pytest.raises(UnavailableError, match="incomplete"):
             await bucket.list_keys()
     assert await bucket.list_keys() == ["shard-0/1-segment"]
-    assert list(mock_s3.objects) == ["expunge/cluster/shard-0/1-segment"]
+    assert set(mock_s3.objects) - {f"expunge/{END_KEY}"} == {"expunge/cluster/shard-0/1-segment"}
 
 
 def test_error_document_hides_no_owner_and_no_objects_of_a_prefix(mock_s3):
@@ -37,14 +38,23 @@ def test_error_document_hides_no_owner_and_no_objects_of_a_prefix(mock_s3):
     assert records.has_objects("cluster")
 
 
-REPEATED_ERROR_MARK = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-disks-repeated-listing-errors.md"
-)
-
-
-@pytest.mark.parametrize("failure_count", [1, pytest.param(2, marks=REPEATED_ERROR_MARK)])
+@pytest.mark.parametrize("failure_count", [2, 3, 4])
 async def test_error_document_is_not_an_empty_archive_directory(mock_s3, failure_count):
     files = BucketFiles(mock_s3.config, "archive")
-    await files.write_file("entries/1", b"")
+    for key in ("entries-old/2", "entries/1"):
+        await files.write_file(key, b"")
     fail_listings(mock_s3, failure_count)
+    for _ in range(failure_count // 2):
+        with pytest.raises(UnavailableError, match="incomplete"):
+            await files.list_names("entries")
     assert await files.list_names("entries") == ["1"]
+    assert await files.list_names("absent") == []
+
+
+def test_repeated_error_documents_are_not_an_absent_owner_or_an_empty_prefix(mock_s3):
+    records = OwnerRecords(mock_s3.config, generate_secrets())
+    fail_listings(mock_s3, 4)
+    for read in (records.read_owners, lambda: records.has_objects("cluster")):
+        with pytest.raises(UnavailableError, match="incomplete"):
+            read()
+    assert records.read_owners() == {} and not records.has_objects("cluster")

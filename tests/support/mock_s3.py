@@ -53,7 +53,7 @@ class RequestHandler(BaseHTTPRequestHandler):
                 f"<Contents><Key>{key}</Key><Size>{len(data)}</Size>"
                 "<LastModified>2026-01-01T00:00:00Z</LastModified></Contents>"
                 for key, data in sorted(objects.copy().items())
-                if key.startswith(self.query["prefix"][0])
+                if key.startswith(self.query.get("prefix", [""])[0])
             ]
             self.send_xml(200, "ListBucketResult", "".join(items))
         elif self.key not in objects:

@@ -7,7 +7,8 @@ import obstore
 
 from expunge.config import S3Config
 from expunge.errors import NotFoundError, UnavailableError
-from expunge.storage.s3_client import LISTING_COUNT, create_store, translate_errors
+from expunge.storage.s3_client import create_store, translate_errors
+from expunge.storage.s3_listing import list_directory_async
 
 
 class BucketFiles:
@@ -16,6 +17,8 @@ class BucketFiles:
     def __init__(self, config: S3Config, prefix: str) -> None:
         # The callers retry, and report each failure meanwhile.
         self._store = create_store(config, prefix, retry_timeout_seconds=0)
+        self._root_store = create_store(config, "", retry_timeout_seconds=0)
+        self._prefix = prefix
 
     async def create_directory(self, directory: str) -> None:
         """A bucket has no directories."""
@@ -29,12 +32,8 @@ class BucketFiles:
             return bytes(await (await obstore.get_async(self._store, key)).bytes_async())
 
     async def list_names(self, directory: str) -> list[str]:
-        keys = set[str]()
         with _raise_unavailable():
-            for _ in range(LISTING_COUNT):
-                items = await obstore.list(self._store, directory, offset=max(keys, default=None)).collect_async()
-                keys.update(item["path"] for item in items)
-        return [key.removeprefix(f"{directory}/") for key in sorted(keys)]
+            return await list_directory_async(self._root_store, f"{self._prefix}/{directory}")
 
     async def delete_files(self, keys: list[str]) -> None:
         with _raise_unavailable():

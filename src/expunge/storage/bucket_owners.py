@@ -19,7 +19,8 @@ from expunge.config import BucketPrefix, S3Config, Secrets
 from expunge.data.keys import compute_key_fingerprint
 from expunge.errors import NotFoundError, UnavailableError
 from expunge.storage.owner import ClusterLocation, Owner
-from expunge.storage.s3_client import LISTING_COUNT, RETRY_TIMEOUT_SECONDS, create_store, translate_errors
+from expunge.storage.s3_client import RETRY_TIMEOUT_SECONDS, create_store, translate_errors
+from expunge.storage.s3_listing import list_directory
 
 
 class OwnerRecords:
@@ -27,17 +28,14 @@ class OwnerRecords:
 
     def __init__(self, config: S3Config, secrets: Secrets, timeout_seconds: float = RETRY_TIMEOUT_SECONDS) -> None:
         self.legacy_prefix_name = compute_key_fingerprint(bytes.fromhex(secrets.tombstone_key)).hex()
-        self._config = config
-        self._store = create_store(config, f"{self.legacy_prefix_name}-owners", timeout_seconds, timeout_seconds)
+        self._directory = f"{self.legacy_prefix_name}-owners"
+        self._root_store = create_store(config, "", timeout_seconds, timeout_seconds)
+        self._store = create_store(config, self._directory, timeout_seconds, timeout_seconds)
 
     def read_owners(self) -> dict[str, Owner]:
         """Return the owners by prefix name."""
-        owners, names = {}, set[str]()
-        with translate_errors():
-            for _ in range(LISTING_COUNT):
-                items = obstore.list(self._store, offset=max(names, default=None)).collect()
-                names.update(item["path"] for item in items)
-        for name in sorted(names):
+        owners = {}
+        for name in list_directory(self._root_store, self._directory):
             try:
                 with contextlib.suppress(NotFoundError), translate_errors():
                     owners[name] = msgspec.json.decode(obstore.get(self._store, name).bytes(), type=Owner)
@@ -86,9 +84,7 @@ class OwnerRecords:
             obstore.delete(self._store, [prefix_name])
 
     def has_objects(self, prefix_name: str) -> bool:
-        with translate_errors():
-            store = create_store(self._config, prefix_name)
-            return any(any(obstore.list(store, chunk_size=1)) for _ in range(LISTING_COUNT))
+        return bool(list_directory(self._root_store, prefix_name, max_count=1))
 
 
 def is_prefix_owner(prefix: BucketPrefix, cluster: ClusterLocation, recorded: Owner) -> bool:

@@ -22,8 +22,6 @@ REQUEST_TIMEOUT_SECONDS = 20
 RETRY_TIMEOUT_SECONDS = 20
 INITIAL_BACKOFF_SECONDS = 0.1
 MAX_BACKOFF_SECONDS = 3
-# obstore parses an error document with status 200 as an empty last page, so a listing is repeated from its last key.
-LISTING_COUNT = 2
 _MAX_RETRY_COUNT = 100
 _CONNECT_TIMEOUT_SECONDS = 2
 _MAX_MESSAGE_LENGTH = 1000
