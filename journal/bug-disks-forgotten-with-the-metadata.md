@@ -26,8 +26,8 @@ in use as a previous directory. It ignores a list that lacks the sender's own ad
 A cluster that starts with only its archive gives each configured node a previous directory with an unknown disk id. The list of a surviving node
 replaces those. Rejected: letting purges wait for `accept-recovery`, which would be a second mechanism, and says nothing about disks.
 
-Not covered: a restore onto empty disks only, for which `--allow-lost-ledger` is taken as the operator's word. And if every node has run on its mount
-point and then returns to its disk, [nothing remembers the files below the mount points](bug-disks-every-node-ran-unmounted.md). The problem's message says to empty them first.
+Not covered: a restore onto empty disks only, for which `--allow-lost-ledger` is taken as the operator's word. If every node has run on its mount
+point and then returns to its disk, [the archive remembers the files below the mount points](bug-disks-every-node-ran-unmounted.md).
 
 ## Cost
 

@@ -22,8 +22,8 @@ obstore ignores the root element of the document, so an error is an empty last p
 obstore does not expose the document, so the listing is validated by its content. `Bucket.list_keys` writes an empty probe whose key sorts last,
 lists, and deletes the probe. A listing without it is an error, on whichever page it ended. Restores and recoveries use the same method.
 
-The archive and the owner records are also listed by callers that must not write. They repeat the listing from its last key, which covers one
-error, but [not two in a row](bug-disks-repeated-listing-errors.md).
+The archive and the owner records are also listed by callers that must not write there, and have
+[another check](bug-disks-repeated-listing-errors.md).
 
 Rejected: requiring the referenced keys in the listing, because garbage can sort after all of them, and one lost object would block every purge.
 A first version shared one blocking function between the archive and the owner records. It was dropped, because a thread cannot be cancelled while
@@ -31,7 +31,7 @@ the bucket stalls.
 
 ## Cost
 
-One PUT and one DELETE for each listing of the objects, which therefore needs write permission. One more request for every other listing.
+One PUT and one DELETE for each listing of the objects, which therefore needs write permission.
 
 ## Tests
 

@@ -1,8 +1,8 @@
-# A receipt omits the records on disks that have been absent since a restore
+# A receipt omitted the records on disks that had been absent since a restore
 
-If a restore lacked every node of a shard and those nodes are still off, a receipt for one of its users says "No records matched". The merge of those disks corrects it.
+If a restore lacked every node of a shard and those nodes were still off, a receipt for one of its users said "No records matched".
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -18,13 +18,18 @@ The leader learns of unread records from the reports of stores, and an absent st
 
 ## Fix
 
-None was tried. The restore's marker outlives the unread data, so treating every store without a report as a holder could discard counts after later changes of leader.
-The leader would need a durable record of the disks that have reported no unread data.
+After a restore that leaves records unread, each disk that it has not read is presumed to hold some (`control/unread_disks.py`). That ends when its
+store completes a sweep without any, or when the operator declares it destroyed. The leader commits what each store has shown, so a change of
+leader neither discards counts nor forgets a store that has reported unread data.
+
+A cluster that starts on empty disks without a restore still counts only the records that it has. Its report says that all others are lost, and
+a later restore corrects the receipts.
 
 ## Cost
 
-None so far.
+New keys in the control state. After such a restore, erasures have null counts until every absent or lost disk has returned or was removed.
 
 ## Tests
 
 - `tests/control/test_unread_counts.py::test_erasure_has_no_count_while_a_disk_that_the_restore_did_not_read_is_absent`
+- `tests/control/test_unread_counts.py::test_new_leader_knows_of_unread_records_before_their_store_reports`

@@ -24,7 +24,7 @@ nodes that were still absent. Other finished counts are compared shard by shard.
 
 Adding the two counts was rejected: an absent disk may also hold copies of the records that the erasure has already counted.
 
-Two limits remain. While the [disks are absent](bug-receipts-absent-disks.md), the cluster counts only the records that it has, and the receipt changes at the merge. The test also saw the merge
+[Absent disks](bug-receipts-absent-disks.md) have their own fix. The test also saw the merge
 repeat "ingest them again" although it had recovered every record. The warning names only manifests, which the returned stores have probably swept. That was not confirmed.
 
 ## Cost

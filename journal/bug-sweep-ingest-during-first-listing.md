@@ -26,7 +26,7 @@ Rejected: issuing no id until a listing has finished, which would block ingests 
 ## Cost
 
 The attempt ids in a new bucket prefix have 11 or 12 digits. The protection during the first listing assumes that the clock has not gone back,
-and that the lost cluster used fewer than 1,000 ids a second on average. [The replicated store](bug-sweep-late-disk-after-lost-archive.md) is not covered.
+and that the lost cluster used fewer than 1,000 ids a second on average. [The replicated store](bug-sweep-late-disk-after-lost-archive.md) has the same rule.
 
 ## Tests
 

@@ -37,7 +37,7 @@ needs a write for each view, and does not keep the two histories from using one 
 
 What the ids cannot show, by reading:
 
-- [An ingest that was in progress at the snapshot](bug-sweep-ingest-in-progress-at-snapshot.md), which is still open.
+- [An ingest that was in progress at the snapshot](bug-sweep-ingest-in-progress-at-snapshot.md), which has its own fix.
 - The state in a snapshot of 0.3.0 or earlier still has up to 1,023 reserved ids.
 - Without an archive, a disk that starts late is covered only if the clock has not gone back, ids were used more slowly than 1,000 a
   second, and fewer than 32 leaders have followed or the disk is still a member.
