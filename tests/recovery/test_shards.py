@@ -137,9 +137,12 @@ def test_first_erasure_after_a_restore_without_the_ledger_has_counts(driver, is_
     driver.run_iteration(PromoteEnsemble("second"))
     if is_source_deleted:
         driver.run_iteration(DeleteEnsemble(0))
-    evidence, _ = plan_restore(
-        collect_evidence(driver, backup=backup), put_records_in_first_shards(100, 100), accepts_lost_ledger=True
+    disk_ids = {node: node.name for node in driver.config.cluster.nodes}
+    inventory = dataclasses.replace(
+        collect_evidence(driver).inventory, disk_ids=frozenset(disk_ids.values()), written_disk_ids=disk_ids
     )
+    evidence = collect_evidence(driver, backup=backup, inventory=inventory)
+    evidence, _ = plan_restore(evidence, put_records_in_first_shards(100, 100), accepts_lost_ledger=True)
     execute_plan(driver, evidence)
     erasure_id = driver.erase(0)
     assert not driver.machine.erasures.get_details(erasure_id).status.has_partial_counts

@@ -32,8 +32,11 @@ class UnreadDiskTracker:
             self._write_batch.save(_FINDING_PREFIX + request.disk_id, (request.disk_id, request.has_unread_data))
 
     def may_have_unread_data(self) -> bool:
-        disks = self._membership.list_required_sweepers()
-        return any(self._may_hold_unread_data(disk.record.disk_id) for disk in disks)
+        """Until a restored member's first poll, only a previous directory names the disk that the restore has read."""
+        records = [disk.record for disk in self._membership.list_required_sweepers()]
+        identified_names = {record.node.name for record in records if record.disk_id}
+        disk_ids = (record.disk_id for record in records if record.disk_id or record.node.name not in identified_names)
+        return any(map(self._may_hold_unread_data, disk_ids))
 
     def _may_hold_unread_data(self, disk_id: str) -> bool:
         return self._findings.get(disk_id, self._read_disk_ids is not None and disk_id not in self._read_disk_ids)

@@ -8,7 +8,17 @@ from types import SimpleNamespace
 from msgspec.structs import replace
 
 from expunge.catalog import get_ensemble_id
-from expunge.formats import ShardCopy, create_object_key, get_shard_group
+from expunge.control.state import BatchRecord
+from expunge.data.sealing import RouteCipher
+from expunge.formats import (
+    BATCH_GROUP,
+    Batch,
+    BatchObject,
+    ObjectReference,
+    ShardCopy,
+    create_object_key,
+    get_shard_group,
+)
 from expunge.recovery.evidence import BackupContents, Evidence, Inventory, LedgerContents, OldState, StoredManifest
 from expunge.recovery.execution import PlanExecutor
 from expunge.recovery.history import get_attempt_id
@@ -16,7 +26,7 @@ from expunge.recovery.ledger_copies import LedgerCopies
 from expunge.recovery.plan import plan_recovery
 from expunge.storage.commit_log import CommitLog, read_position
 from expunge.storage.ledger import Ledger, create_entry_item
-from tests.simulation.ensembles import get_shard_index
+from tests.simulation.ensembles import create_routes, get_shard_index
 from tests.simulation.recovery.survivors import get_key_shard_index, is_named, list_erased_users, list_expired_users
 from tests.simulation.storage import decode_tombstones
 
@@ -90,12 +100,25 @@ class Recovery:
         if evidence.metadata.commit_number < evidence.nodes.commit_number:
             raise RefusalError("the metadata store was rolled back")
         inventory = Inventory(
-            last_attempt_id=evidence.inventory.last_attempt_id, readable_keys=evidence.inventory.readable_keys
+            last_attempt_id=evidence.inventory.last_attempt_id,
+            readable_keys=evidence.inventory.readable_keys,
+            open_batches=dict.fromkeys(evidence.inventory.disk_ids, self._list_open_batches(evidence.metadata)),
         )
         evidence = dataclasses.replace(evidence, inventory=inventory)
         plan = _create_plan(evidence)
         await PlanExecutor(self._storage, log, self._copies).execute_start(evidence, plan, b"recovery")
         return plan
+
+    def _list_open_batches(self, state):
+        """The counterpart of services/store/batch_recovery.py."""
+        keys = {create_object_key(BATCH_GROUP, attempt_id, "batch") for attempt_id in state.header.open_ingest_ids}
+        records = []
+        for key in sorted(keys & self._disks.object_keys):
+            users = [user for user, _ in self._disks.contents[key].records]
+            shard_indexes, routes = create_routes(state.shards.catalog.ensembles, users)
+            batch = Batch(0, BatchObject(ObjectReference(key, 1, b""), 0, b""))
+            records.append(BatchRecord(batch, 0, shard_indexes, False, RouteCipher(b"").seal_routes(routes, key)))
+        return records
 
     async def restore_cluster(self, backup, consent):
         """The counterpart of cluster/backup/restoration.py."""
