@@ -156,8 +156,6 @@ iteration, individual erasure and ingest job.
 - [A second rehearsal at one path has the first one's erasures](bug-archive-second-rehearsal.md)
 - [The last voter keeps voting after a failed audit](bug-audit-failed-last-voter.md)
 - [The segments in a backup can identify a purged user](bug-backup-delta-segments-identify-purged-user.md)
-- [Text stays below the mount points after every node has run without its disk](bug-disks-every-node-ran-unmounted.md)
-- [Two failed S3 listings in a row hide files of the archive or owner records](bug-disks-repeated-listing-errors.md)
 - [After a promotion, a changed file for an existing ensemble counts as a repeat](bug-ensembles-repeat-after-promotion.md)
 - [The search for damaged spellings of an erased id is partial](bug-ids-damaged-spelling-search-is-partial.md)
 - [A data file that was copied out of a Delta table imports with its deleted rows](bug-import-copied-delta-file.md)
@@ -170,7 +168,6 @@ iteration, individual erasure and ingest job.
 - [Steady erasures starve the audit of an unpromoted ensemble](bug-jobs-steady-erasures-starve-unpromoted-audit.md)
 - [A leader that accepts no new connections keeps leading](bug-leader-accepts-no-new-connections.md)
 - [`erase --file` misreads a line that has exactly the form of another kind](bug-lists-line-has-the-form-of-another-kind.md)
-- [A receipt omits the records on disks that have been absent since a restore](bug-receipts-absent-disks.md)
 - [An erasure loses `requested_at` with the metadata store](bug-restore-loses-requested-at.md)
 - [Without an archive, a restore can change the times of a purged erasure](bug-restore-purge-without-an-archive.md)
 - [Without an archive, a second restore of one backup repeats versions](bug-restore-twice-repeats-versions.md)
@@ -178,8 +175,6 @@ iteration, individual erasure and ingest job.
 - [One client's failing inputs delay other predictions by seconds](bug-serving-failing-inputs-overload.md)
 - [Predictions stop if grantors restart while no leader can commit](bug-serving-restarted-grantors.md)
 - [Without a leader, a restarted predictor may not start serving](bug-serving-start-without-leader.md)
-- [An automatic recovery deletes the batch of an ingest that was in progress at the snapshot](bug-sweep-ingest-in-progress-at-snapshot.md)
-- [A cluster that has lost its state and its archive may delete the records of a node that starts late](bug-sweep-late-disk-after-lost-archive.md)
 
 ## Fixed bugs
 
@@ -195,11 +190,13 @@ iteration, individual erasure and ingest job.
 - [A copy of a 0.1.0 directory on the same ports takes the original's bucket prefix](bug-bucket-released-copy-on-same-ports.md)
 - [Most integer flags rounded a fraction](bug-cli-other-flags-round.md)
 - [The SDK refuses the rows of SQLAlchemy as a table](bug-client-refuses-sqlalchemy-results.md)
+- [Text stayed below the mount points after every node had run without its disk](bug-disks-every-node-ran-unmounted.md)
 - [The cluster was `healthy` although its storage failed](bug-disks-failing-storage-reported-healthy.md)
 - [A cluster that had lost its metadata forgot its other disks](bug-disks-forgotten-with-the-metadata.md)
 - [One failed S3 listing counted as an empty bucket](bug-disks-listing-error-with-status-200.md)
 - [`missing_copy_count` was 0 before the repair](bug-disks-missing-copies-counted-as-zero.md)
 - [One disk confirmed a write twice](bug-disks-one-disk-confirmed-twice.md)
+- [Two failed S3 listings in a row hid files of the archive or owner records](bug-disks-repeated-listing-errors.md)
 - [A replacement that shared a name or an address misled `quorum add`](bug-disks-replacement-shares-name-or-address.md)
 - [A restore forgot the old disk of a node with a new address](bug-disks-restore-forgot-moved-node.md)
 - [A restore did not record the disks that it wrote to](bug-disks-restore-records-no-disk.md)
@@ -305,6 +302,7 @@ iteration, individual erasure and ingest job.
 - [A machine that was lost during a removal blocked every later quorum change](bug-quorum-second-loss-blocks-changes.md)
 - [One of two nodes cannot change its address](bug-quorum-two-nodes-cannot-move.md)
 - [A wrong address in a move stays in that node's quorum record](bug-quorum-wrong-address-in-move.md)
+- [A receipt omitted the records on disks that had been absent since a restore](bug-receipts-absent-disks.md)
 - [A receipt calls a full shard empty, and the index calls a remaining user purged](bug-receipts-empty-shard-and-purged-user.md)
 - [A receipt promises counts that are lost, and the report omits them silently](bug-receipts-lost-counts.md)
 - [Concurrent erasures count one record several times](bug-receipts-records-counted-twice.md)
@@ -358,6 +356,8 @@ iteration, individual erasure and ingest job.
 - [Bulk writes almost stopped on a disk whose syncs vary](bug-stores-rate-decay.md)
 - [One flipped bit in one etcd member's file made every store delete a shard](bug-sweep-flipped-bit-in-control-log.md)
 - [An empty cluster deleted every record in the bucket if clients ingested during its first listing](bug-sweep-ingest-during-first-listing.md)
+- [An automatic recovery deleted the batch of an ingest that was in progress at the snapshot](bug-sweep-ingest-in-progress-at-snapshot.md)
+- [A cluster that had lost its state and its archive could delete the records of a node that started late](bug-sweep-late-disk-after-lost-archive.md)
 - [A recovery deleted the later records of a node that was not rolled back](bug-sweep-later-records-of-one-node.md)
 - [A node that started after a recovery from empty disks deleted all its records](bug-sweep-node-that-starts-after-a-recovery.md)
 - [A start after a rollback of the nodes deleted every record of a replaced ensemble](bug-sweep-replaced-ensemble-on-old-disks.md)
