@@ -156,7 +156,6 @@ iteration, individual erasure and ingest job.
 - [A second rehearsal at one path has the first one's erasures](bug-archive-second-rehearsal.md)
 - [The last voter keeps voting after a failed audit](bug-audit-failed-last-voter.md)
 - [The segments in a backup can identify a purged user](bug-backup-delta-segments-identify-purged-user.md)
-- [After a promotion, a changed file for an existing ensemble counts as a repeat](bug-ensembles-repeat-after-promotion.md)
 - [The search for damaged spellings of an erased id is partial](bug-ids-damaged-spelling-search-is-partial.md)
 - [A data file that was copied out of a Delta table imports with its deleted rows](bug-import-copied-delta-file.md)
 - [A text export with an undated correction needs `--keep-undated`](bug-import-some-exports-need-a-flag.md)
@@ -213,6 +212,7 @@ iteration, individual erasure and ingest job.
 - [A pending promotion stops predictions](bug-ensembles-pending-promotion-stops-predictions.md)
 - [A preview or an old version is read in the wrong ensemble](bug-ensembles-preview-and-version-after-promotion.md)
 - [A promotion succeeds although no predictor serves it](bug-ensembles-promotion-returns-unserved-version.md)
+- [After a promotion, a changed file for an existing ensemble counted as a repeat](bug-ensembles-repeat-after-promotion.md)
 - [Steady erasures block a rollback and a build](bug-ensembles-steady-erasures-block-rollback.md)
 - [An erasure started although part of its request was invalid](bug-erasure-starts-before-request-is-checked.md)
 - [Long node names corrupt the start counters](bug-etcd-counter-file-padding.md)

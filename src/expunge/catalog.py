@@ -46,6 +46,8 @@ class EnsembleDefinition(Struct, frozen=True, array_like=True):
     ready_sequence: int | None = 0
     # A restore has brought it back to supply its records. Only an operator promotes it.
     was_deleted: bool = False
+    # Of the tables in the request that created it, by which a repeat of that request is recognized.
+    request_digest: bytes = b""
 
     @property
     def is_ready(self) -> bool:

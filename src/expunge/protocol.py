@@ -568,6 +568,7 @@ class CreateEnsemble(Request[Catalog], frozen=True):
     specification: TrainingSpecification
     model_version: str
     revision: int | None = None
+    request_digest: bytes = b""
 
 
 class PromoteEnsemble(Request[Catalog], frozen=True):

@@ -74,13 +74,15 @@ def test_creation_of_an_existing_name_takes_omitted_keys_from_the_promoted_ensem
             client.create_ensemble("next", {"ensemble": {"seed": 5}})
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bug-ensembles-repeat-after-promotion.md")
 def test_changed_file_for_an_existing_name_is_refused_after_a_promotion(start_cluster):
     cluster = start_cluster(create_config(), node_count=1)
     with cluster.create_client() as client:
         client.ingest(create_records())
         build_ensemble(client, "next", {"ensemble": {"seed": 5, "shard_count": SHARD_COUNT + 1}})
         build_ensemble(client, "other", {"ensemble": {"seed": 6}})
+        build_ensemble(client, "third", third_tables := {"ensemble": {"shard_count": SHARD_COUNT + 2}})
         client.promote_ensemble("other")
         with pytest.raises(ConflictError):
             client.create_ensemble("next", {"ensemble": {"seed": 5}})
+        # The original request omits `seed`, whose promoted value has changed since.
+        assert client.create_ensemble("third", third_tables).state == "ready"

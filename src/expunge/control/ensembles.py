@@ -89,7 +89,8 @@ class EnsembleManager:
         if len(catalog.ensembles) >= MAX_ENSEMBLE_COUNT:
             raise ConflictError(f"a cluster has at most {MAX_ENSEMBLE_COUNT} ensembles: delete one first")
         self.history.record_change(request.name)
-        self._start_build(EnsembleDefinition(0, request.name, request.specification, request.model_version))
+        template = EnsembleDefinition(0, request.name, request.specification, request.model_version)
+        self._start_build(replace(template, request_digest=request.request_digest))
 
     def promote_ensemble(self, request: PromoteEnsemble) -> None:
         catalog, name = self._shards.catalog, request.name

@@ -1,6 +1,7 @@
 """The gateway's routes that create, promote, list and delete ensembles."""
 
 import asyncio
+import hashlib
 import sys
 import time
 
@@ -10,7 +11,7 @@ from starlette.requests import Request
 from starlette.responses import Response
 
 from expunge import api, protocol
-from expunge.catalog import PROMOTED_MODEL_NAME, Catalog, EnsembleDefinition, check_ensemble_name
+from expunge.catalog import Catalog, EnsembleDefinition, check_ensemble_name
 from expunge.config import TrainingSpecification
 from expunge.errors import EnsembleBusyError, InvalidInputError, NotFoundError, PromotionPendingError, UnavailableError
 from expunge.services.gateway.context import GatewayContext
@@ -97,15 +98,15 @@ class EnsembleRoutes:
         body = decode_body(await read_body(request, MAX_BODY_BYTES), api.EnsembleBody)
         revision = await self._fetch_revision(request)
         catalog = await self._context.fetch_catalog()
-        source = catalog.get_ensemble(None)
-        if existing := next((item for item in catalog.ensembles if item.name == name), None):
-            # A repeated request must give the same specification, also after another ensemble was promoted.
-            revisions = (await self._context.leader.call(protocol.GetEnsembleRevisions())).by_name
-            if revisions.get(PROMOTED_MODEL_NAME, 0) >= revisions.get(name, 0):
-                source = existing
+        digest = hashlib.sha256(msgspec.msgpack.encode(body, order="sorted")).digest()
+        # A repeated request must give the same specification, also after another ensemble was promoted.
+        repeated_ensembles = (item for item in catalog.ensembles if item.name == name and item.request_digest == digest)
+        source = next(repeated_ensembles, catalog.get_ensemble(None))
         async with self._preparation_lock:
             specification, model_version = await self._prepare_ensemble(body, source.specification)
-        await self._change_catalog(request, protocol.CreateEnsemble(name, specification, model_version, revision))
+        await self._change_catalog(
+            request, protocol.CreateEnsemble(name, specification, model_version, revision, digest)
+        )
         return await self.get_ensemble(request)
 
     async def promote_ensemble(self, request: Request) -> Response:
