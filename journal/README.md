@@ -151,9 +151,8 @@ iteration, individual erasure and ingest job.
 
 ## Open bugs
 
-- [A backup from before the archive gets the erasures of a copied directory](bug-archive-old-backup-reads-copy.md)
-- [Disks from before the archive miss later erasures at another location](bug-archive-older-disks-elsewhere.md)
-- [A second rehearsal at one path has the first one's erasures](bug-archive-second-rehearsal.md)
+- [A cloned disk at the same path writes its original's archive](bug-archive-cloned-disk.md)
+- [A replaced cluster's snapshot misses the erasures of its replacement](bug-archive-snapshot-misses-replacement.md)
 - [The last voter keeps voting after a failed audit](bug-audit-failed-last-voter.md)
 - [The segments in a backup can identify a purged user](bug-backup-delta-segments-identify-purged-user.md)
 - [The search for damaged spellings of an erased id is partial](bug-ids-damaged-spelling-search-is-partial.md)
@@ -179,7 +178,12 @@ iteration, individual erasure and ingest job.
 
 - [Behind nginx, the log of an access request names only the proxy](bug-access-log-names-the-proxy.md)
 - [A rollback undoes an erasure that was acknowledged while the archive lagged](bug-archive-acknowledgment-without-archive.md)
+- [An original's backup missed the erasures of its replacement](bug-archive-backup-misses-replacement.md)
 - [The archive's `changes/` leaks files, and a versioned bucket is checked six times a second](bug-archive-change-files-and-bucket-checks.md)
+- [A copied directory at the same path on another machine wrote its original's archive](bug-archive-copy-at-same-path.md)
+- [A backup from before the archive gets the erasures of a copied directory](bug-archive-old-backup-reads-copy.md)
+- [Disks from before the archive miss later erasures at another location](bug-archive-older-disks-elsewhere.md)
+- [A second rehearsal at one path has the first one's erasures](bug-archive-second-rehearsal.md)
 - [One version gives two scores after a rollback](bug-archive-version-repeats-after-rollback.md)
 - [A shard that has failed its audit keeps voting at the floor](bug-audit-failed-shard-keeps-voting.md)
 - [A backup soon after a restore lacks acknowledged records](bug-backup-during-copy-jobs.md)

@@ -3,7 +3,7 @@
 If a directory from before the ledger archive is copied and started, its trial erasures also apply when a backup of that time
 is restored onto empty disks.
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -21,13 +21,16 @@ epoch. It cannot tell a copy from an original that was moved and then upgraded.
 
 ## Fix
 
-None was built. Reading only the archive at the restore's location would bring back the erased users of a moved original, which
-is worse. A fix needs the operator to name the archive, in every restore of such a backup at another location.
+A restore applies no erasure from an archive that neither its sources nor its location identify. It refuses, lists such archives with their
+owners, and takes the decision as `--include-archive ID` or `--ignore-archive ID` (`cluster/backup/archive_selection.py`).
+
+Reading only the archive at the restore's location was rejected: it would bring back the erased users of a moved original.
 
 ## Cost
 
-The backup keeps the records. Delete a copy's archive with the copy, and take a new backup after the upgrade.
+The restore of such a backup at another location than its original's needs a flag, if the original has erased anyone since.
 
 ## Tests
 
 - `tests/services/store/test_archive_of_copies.py::test_backup_from_before_the_archive_gets_no_erasure_of_a_copied_directory`
+- `tests/services/store/test_archive_of_copies.py::test_fork_record_of_a_cluster_that_was_founded_for_a_restore_hides_no_original`

@@ -2,7 +2,7 @@
 
 A restore at the path or the addresses of a deleted rehearsal applies that rehearsal's trial erasures.
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -18,12 +18,15 @@ The same command and the same files are also the recovery of a copy that has bec
 
 ## Fix
 
-None is possible from that evidence: ignoring the archive would bring back the users whom such a cluster has erased.
+The restore asks. If its location has an archive to which the backup does not lead, with erasures that it lacks, it refuses until
+`--include-archive ID` or `--ignore-archive ID`. The latter also removes the location from that archive's owner record, so that the next start
+does not find it. The archive stays, for the backups that name it.
 
 ## Cost
 
-The original and the backup are not affected. The manual says to give each rehearsal a new path.
+A replacement that loses its disks, and has only its original's backup, needs `--include-archive`.
 
 ## Tests
 
+- `tests/system/test_unnamed_archives.py::test_restore_asks_about_a_replacement_and_an_earlier_rehearsal_but_not_a_fork`
 - `tests/services/store/test_archive_of_copies.py::test_rehearsal_gets_no_erasure_of_an_earlier_one`

@@ -140,19 +140,25 @@ def test_backup_from_before_the_archive_gets_the_erasures_of_the_original_in_a_n
     purge_user(cluster, "u0")
     base_port = cluster.read_description().gateway_urls[0].rpartition(":")[2]
     cluster.stop()
+    (flags := ["--include-archive"]).extend(path.name for path in (tmp_path / "archive").glob("*/owners/*"))
     # The second copy also finds the archive of the first, whose erasure it must not apply.
     for copy_index in (1, 2):
         (data_directory := tmp_path / f"cluster-{copy_index}").mkdir()
         shutil.copy(cluster.data_directory / "secrets.json", data_directory)
         get_json_output(
             *("restore", "--backup", tmp_path / "backup", "--allow-lost-ledger", "--config", tmp_path / "copy.toml"),
-            *("--data-directory", data_directory, "--nodes", "1", "--base-port", base_port),
+            *("--data-directory", data_directory, "--nodes", "1", "--base-port", base_port, *flags),
         )
         copy = start_cluster(cluster.config_text, node_count=1)
         assert copy.data_directory == data_directory
         purge_user(copy, f"u{copy_index}")
         check_erased_users(copy, ["u0", f"u{copy_index}"])
         copy.stop()
+        flags += [
+            f"--ignore-archive={path.name}"
+            for path in (tmp_path / "archive").glob("*/owners/*")
+            if path.name != flags[1]
+        ]
 
 
 def test_snapshots_of_three_machines_recover_from_a_bucket(tmp_path, garage):

@@ -59,6 +59,14 @@ def _find_lost_sequence(evidence: Evidence, entries: dict[LedgerHead, LedgerEntr
     return ledger.head.sequence + 1 if max(sequences, default=0) > ledger.head.sequence else None
 
 
+def get_first_version_limit(commit_number: int) -> int:
+    """Return a version above the first of any archive that the cluster at `commit_number` creates later.
+
+    A copy that is restored onto empty disks starts SKIPPED_EPOCH_COUNT epochs later, so its archive starts above it.
+    """
+    return commit_number + (SKIPPED_EPOCH_COUNT << EPOCH_SHIFT) // 2
+
+
 def get_attempt_id(key: str) -> int:
     _, attempt_id = parse_object_key(key)
     return attempt_id

@@ -6,7 +6,7 @@ search therefore also reads the archive that the ledger has recorded, and follow
 
 import contextlib
 import functools
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 
 from msgspec import msgpack
@@ -16,6 +16,7 @@ from expunge.config import S3_CREDENTIAL_SOURCES, Config, ProcessSettings, S3Con
 from expunge.data.keys import compute_key_fingerprint
 from expunge.errors import UnavailableError
 from expunge.storage.archive_files import ArchiveFiles, open_archive_files
+from expunge.storage.archive_forks import ForkIndex
 from expunge.storage.archive_ownership import find_archive_by_location, find_split_archives, is_archive_owner
 from expunge.storage.ledger_archive import (
     ArchiveLocation,
@@ -51,6 +52,10 @@ class ArchiveSearch:
     error: str | None = None
     # The recorded archives of this cluster, as opposed to its original, whether or not they can be read.
     own_records: list[ArchiveRecord] = field(default_factory=list)
+    # For each archive that was found, a record of its location.
+    records: dict[LedgerArchive, ArchiveRecord] = field(default_factory=dict)
+    # Those of `archives` to which no record leads, only this cluster's addresses or path.
+    located: list[LedgerArchive] = field(default_factory=list)
 
 
 def create_archive_record(settings: ProcessSettings) -> ArchiveRecord:
@@ -78,6 +83,12 @@ def open_location(
     """Return the archives at `record.location` for `layout`, by default the configured one."""
     name = _compute_directory_name(settings, layout or get_shard_layout(settings.config))
     return ArchiveLocation(_open_files(settings, record, name))
+
+
+def open_fork_index(settings: ProcessSettings, record: ArchiveRecord, archive: LedgerArchive) -> ForkIndex:
+    """`archive` is at `record.location`, and has the configured layout."""
+    name = _compute_directory_name(settings, get_shard_layout(settings.config))
+    return ForkIndex(_open_files(settings, record, name), archive)
 
 
 async def record_shard_layout(settings: ProcessSettings, record: ArchiveRecord) -> None:
@@ -161,28 +172,49 @@ async def find_archives_by_key(
 async def find_archives(
     settings: ProcessSettings,
     records: Sequence[ArchiveRecord],
-    first_version_limit: int | None = None,
     superseded_records: Sequence[ArchiveRecord] = (),
+    included_archives: Iterable[tuple[LedgerArchive, ArchiveRecord]] = (),
 ) -> ArchiveSearch:
     """Return the configured archive, those of `records`, which come from ledgers, and the successors of each.
 
     The archives of other copies are left out, because an erasure in a rehearsal must not reach the original.
-    If the archives have no entry, `first_version_limit` selects the original's, which no record names.
+    `included_archives`, each with a record of its location, are added although no record names them.
     The archives of `superseded_records`, which are older than one of `records`, are read if they still exist.
     """
     finder = _ArchiveFinder(settings)
     for record in (*records, *superseded_records):
         if record.location != NO_LOCATION:
             await finder.add_recorded_archive(record, is_required=record in records)
+    for archive, record in included_archives:
+        await finder.add_archive(record, archive, is_own=False, requires_successor=True)
+    named_count = len(finder.search.archives)
     if finder.configured.location != NO_LOCATION:
         with finder.record_errors(finder.configured):
             # A cluster that returns to an earlier location has a ledger that is later than the pointer there.
             await finder.add_configured_archives(requires_successor=not records)
-            if first_version_limit is not None:
-                await finder.add_unrecorded_archives(first_version_limit)
             await finder.check_other_layouts()
+    finder.search.located = finder.search.archives[named_count:]
     finder.search.archives.sort(key=lambda archive: archive.version, reverse=True)
     return finder.search
+
+
+async def list_other_archives(
+    settings: ProcessSettings, search: ArchiveSearch, records: Iterable[ArchiveRecord]
+) -> dict[LedgerArchive, ArchiveRecord]:
+    """Return the archives at the locations of `records` that `search` lacks, each with the record of its location."""
+    found_keys = {(record.location, archive.id) for archive, record in search.records.items()}
+    archives = {}
+    for record in {record.location: record for record in records if record.location != NO_LOCATION}.values():
+        location = open_location(settings, record)
+        for archive_id, owner in (await location.read_owners()).items():
+            if (record.location, archive_id) not in found_keys:
+                archives[await location.open_archive(archive_id, owner)] = record
+    return archives
+
+
+def describe_archive(archive: LedgerArchive, record: ArchiveRecord) -> str:
+    host = f" on {archive.owner.host_name}" if archive.owner.host_name else ""
+    return f"{archive.id} in {record.location} (of the cluster at {', '.join(archive.owner.locations)}{host})"
 
 
 class _ArchiveFinder:
@@ -217,7 +249,7 @@ class _ArchiveFinder:
                 self.search.own_records.append(candidate)
             if archive:
                 is_found = True
-                await self._add_archive(candidate, archive, is_own=is_own, requires_successor=is_required)
+                await self.add_archive(candidate, archive, is_own=is_own, requires_successor=is_required)
         if is_required and not is_found:
             self._record_error(f"{record.location}: {ABSENT_ARCHIVE_MESSAGE}")
 
@@ -228,19 +260,14 @@ class _ArchiveFinder:
         named_archives = (item for (name, _), item in self._archives.items() if name == configured.location)
         archive = next((item for item in named_archives if item.is_own), None)
         if archive is None and (archive := await find_archive_by_location(location, cluster)):
-            await self._add_archive(configured, archive, is_own=True, requires_successor=requires_successor)
+            await self.add_archive(configured, archive, is_own=True, requires_successor=requires_successor)
         if archive and archive.owner.host_name == cluster.owner.host_name:
             return
         # These are probably this cluster's. Their writers may still run elsewhere, so they are only read.
         for archive_id, owner in (await location.read_owners()).items():
             if cluster.has_majority_of(owner):
                 archive = await location.open_archive(archive_id, owner)
-                await self._add_archive(configured, archive, is_own=False, requires_successor=requires_successor)
-
-    async def add_unrecorded_archives(self, first_version_limit: int) -> None:
-        if not any(archive.last_sequence for archive in self.search.archives):
-            for archive in await open_location(self._settings, self.configured).list_archives(first_version_limit):
-                await self._add_archive(self.configured, archive, is_own=False, requires_successor=False)
+                await self.add_archive(configured, archive, is_own=False, requires_successor=requires_successor)
 
     async def check_other_layouts(self) -> None:
         """The cluster, or its original, may have been founded again with another layout, and have erased since."""
@@ -258,7 +285,7 @@ class _ArchiveFinder:
             return self._cluster.has_majority_of(recorded)
         return is_archive_owner(self._cluster, recorded)
 
-    async def _add_archive(
+    async def add_archive(
         self, record: ArchiveRecord, archive: LedgerArchive, *, is_own: bool, requires_successor: bool
     ) -> None:
         """Add `archive`, which is at `record.location`, its other parts and its successors."""
@@ -266,6 +293,7 @@ class _ArchiveFinder:
             return
         archive.is_own = is_own
         self.search.archives.append(archive)
+        self.search.records[archive] = record
         with self.record_errors(record):
             id_rules = await archive.read_id_rules()
             if archive.last_sequence and id_rules and id_rules != get_id_rules(self._settings.config):
@@ -277,7 +305,7 @@ class _ArchiveFinder:
             elif successor and requires_successor:
                 self._record_error("it ends where the cluster continued without an archive, so it may lack erasures")
             for part in await find_split_archives(open_location(self._settings, record), archive):
-                await self._add_archive(record, part, is_own=is_own, requires_successor=requires_successor)
+                await self.add_archive(record, part, is_own=is_own, requires_successor=requires_successor)
 
     def _record_error(self, message: str) -> None:
         self.search.error = self.search.error or message

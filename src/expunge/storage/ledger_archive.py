@@ -484,11 +484,6 @@ class ArchiveLocation:
         best_id = max((name for name, rank in ranks.items() if any(rank)), key=ranks.__getitem__, default=None)
         return await self.open_archive(best_id, owners[best_id]) if best_id else None
 
-    async def list_archives(self, first_version_limit: int) -> list[LedgerArchive]:
-        """Return the archives of any owner whose first version is below `first_version_limit`."""
-        archives = [await self.open_archive(*item) for item in (await self.read_owners()).items()]
-        return [archive for archive in archives if await archive.read_first_version() < first_version_limit]
-
     async def create_archive(self, owner: Owner) -> LedgerArchive:
         """Several controllers may call this at once, and get the same archive."""
         owners = await self.read_owners()

@@ -1,10 +1,15 @@
-"""Copies whose disks or backups name no archive, so that only a location identifies them."""
+"""Archives that no disk or backup names, so that only a location or the operator identifies them."""
+
+import shutil
 
 import pytest
 
-from expunge.formats import EPOCH_SHIFT
-from expunge.recovery.history import SKIPPED_EPOCH_COUNT
-from expunge.storage.archive_search import find_archives
+from expunge.cluster.backup.archive_selection import RestoreSource, detach_archive, select_archives
+from expunge.errors import ArchiveUnreadableError, InvalidInputError
+from expunge.formats import LedgerHead
+from expunge.services.controller.unnamed_archives import check_unnamed_archives
+from expunge.storage.archive_search import find_archives, open_fork_index
+from expunge.storage.quorum_view import QUORUM_FILE_NAME
 from tests.services.store.test_archive_moves import adopt_archive, create_client
 from tests.services.store.test_archive_ownership import RESTORED_VERSION
 from tests.storage.test_ledger_archive import create_chain
@@ -19,55 +24,104 @@ def create_path_client(cluster, tmp_path):
     return create_client_at_path
 
 
-async def archive_erasure(client, version):
+@pytest.fixture
+def select_for_restore(create_path_client):
+    async def select_at_path(name, record, included_ids=(), ignored_ids=(), erasure_ids=()):
+        settings = create_path_client(name, is_restoring=True).settings
+        search = await find_archives(settings, [record] if record else [])
+        source = RestoreSource(record, 2, set(erasure_ids))
+        return await select_archives(settings, search, source, included_ids, ignored_ids)
+
+    return select_at_path
+
+
+async def archive_erasure(client, version, label="erasure"):
     archive = await client.open_archive()
-    await archive.append_entries(create_chain(1), version)
+    await archive.append_entries(create_chain(1, label), version)
+    return archive
+
+
+async def record_forks(client, archive, record):
+    await open_fork_index(client.settings, record, archive).record_forks(record.marker)
 
 
 def count_entries(search):
     return sum(archive.head.sequence for archive in search.archives)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-archive-old-backup-reads-copy.md")
-async def test_backup_from_before_the_archive_gets_no_erasure_of_a_copied_directory(create_path_client):
-    await archive_erasure(create_path_client("copy"), 3)
-    settings = create_path_client("original", is_restoring=True).settings
-    search = await find_archives(settings, [], first_version_limit=(SKIPPED_EPOCH_COUNT << EPOCH_SHIFT) // 2)
-    assert count_entries(search) == 0
+async def test_backup_from_before_the_archive_gets_no_erasure_of_a_copied_directory(
+    create_path_client, select_for_restore
+):
+    archive = await archive_erasure(create_path_client("copy"), 3)
+    with pytest.raises(InvalidInputError, match=f"{archive.id} in .*/copy on .* has 1"):
+        await select_for_restore("original", None)
+    assert not (await select_for_restore("original", None, ignored_ids=[archive.id])).included
+    for options in ({"included_ids": [archive.id]}, {"erasure_ids": ["erasure-1"]}):
+        assert [item.id for item in (await select_for_restore("original", None, **options)).included] == [archive.id]
+    with pytest.raises(InvalidInputError, match="is not among"):
+        await select_for_restore("original", None, included_ids=["misspelled"])
 
 
-@pytest.mark.parametrize(
-    "name",
-    [
-        "original",
-        pytest.param(
-            "elsewhere",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="journal/bug-archive-older-disks-elsewhere.md"
-            ),
-        ),
-    ],
-)
-async def test_disks_from_before_the_archive_get_its_erasures_or_are_refused(create_path_client, name):
-    await archive_erasure(create_path_client("original"), 3)
-    search = await create_path_client(name).find_archives()
+async def test_fork_record_of_a_cluster_that_was_founded_for_a_restore_hides_no_original(
+    create_path_client, select_for_restore
+):
+    original_archive = await archive_erasure(create_path_client("original"), 3)
+    archive, record = await adopt_archive(create_path_client("new"))
+    await record_forks(create_path_client("new"), archive, record)
+    with pytest.raises(InvalidInputError, match=original_archive.id):
+        await select_for_restore("new", None)
+
+
+async def test_disks_from_before_the_archive_get_its_erasures_or_are_refused(create_path_client):
+    archive = await archive_erasure(create_path_client("original"), 3)
+    await archive_erasure(create_path_client("rehearsal"), RESTORED_VERSION + 2, "trial")
+    client = create_path_client("original")
+    search = await client.find_archives()
+    await check_unnamed_archives(client, search, 2, LedgerHead())
+    assert count_entries(search) == 1
+    client = create_path_client("elsewhere")
+    search = await client.find_archives()
+    with pytest.raises(ArchiveUnreadableError, match=archive.id) as refusal:
+        await check_unnamed_archives(client, search, 2, LedgerHead())
+    assert "/rehearsal" not in str(refusal.value)
+    # These disks have the archive's entries, and these were written by a restore.
+    await check_unnamed_archives(client, search, 2, archive.head)
+    await check_unnamed_archives(client, search, RESTORED_VERSION + 1, LedgerHead())
+
+
+async def test_rehearsal_gets_no_erasure_of_an_earlier_one(create_path_client, select_for_restore):
+    client = create_path_client("rehearsal")
+    fork = await archive_erasure(client, RESTORED_VERSION)
+    archive, backup_record = await adopt_archive(create_path_client("original"))
+    await record_forks(create_path_client("original"), archive, backup_record)
+    selection = await select_for_restore("new-path", backup_record)
+    assert not selection.included and not selection.displaced
+    with pytest.raises(InvalidInputError, match=fork.id):
+        await select_for_restore("rehearsal", backup_record)
+    (displaced,) = (await select_for_restore("rehearsal", backup_record, ignored_ids=[fork.id])).displaced
+    await detach_archive(displaced)
+    assert count_entries(await find_archives(client.settings, [])) == 0
+
+
+async def test_replacement_at_the_path_of_a_deleted_fork_is_no_fork(create_path_client, select_for_restore, tmp_path):
+    fork = await create_path_client("second").open_archive()
+    archive, backup_record = await adopt_archive(create_path_client("original"))
+    (tmp_path / "original").mkdir()
+    (tmp_path / "original" / QUORUM_FILE_NAME).touch()
+    await record_forks(create_path_client("original"), archive, backup_record)
+    (owner_path,) = (tmp_path / "archive").glob(f"*/owners/{fork.id}")
+    owner_path.unlink()
+    shutil.rmtree(owner_path.parents[1] / fork.id)
+    await record_forks(create_path_client("original"), archive, backup_record)
+    assert (await archive_erasure(create_path_client("second"), RESTORED_VERSION)).id == fork.id
+    for name in ("original", "third"):
+        with pytest.raises(InvalidInputError, match=fork.id):
+            await select_for_restore(name, backup_record)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-archive-snapshot-misses-replacement.md")
+async def test_snapshot_of_a_replaced_cluster_gets_the_later_erasures_or_is_refused(create_path_client):
+    await archive_erasure(create_path_client("replacement"), RESTORED_VERSION)
+    await adopt_archive(client := create_path_client("original"))
+    search = await client.find_archives()
     assert search.error or count_entries(search) == 1
-
-
-@pytest.mark.parametrize(
-    "name",
-    [
-        "new-path",
-        pytest.param(
-            "rehearsal",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="journal/bug-archive-second-rehearsal.md"
-            ),
-        ),
-    ],
-)
-async def test_rehearsal_gets_no_erasure_of_an_earlier_one(create_path_client, name):
-    await archive_erasure(create_path_client("rehearsal", is_restoring=True), RESTORED_VERSION)
-    _, backup_record = await adopt_archive(create_path_client("original"))
-    search = await find_archives(create_path_client(name, is_restoring=True).settings, [backup_record])
-    assert count_entries(search) == 0

@@ -37,6 +37,8 @@ def run_restore(
     allow_two_ledgers: bool = False,
     allow_lost_ledger: bool = False,
     skip_archive_check: bool = False,
+    include_archive: tuple[str, ...] = (),
+    ignore_archive: tuple[str, ...] = (),
     discard_newer_records: bool = False,
     discard_unread: bool = False,
     replace_metadata: bool = False,
@@ -68,6 +70,10 @@ def run_restore(
         Continue with the erasures that any node, the backup or the ledger archive has. Other erased users return.
     skip_archive_check
         Continue although a ledger archive is absent or unreadable. Users whose erasure only it has return.
+    include_archive
+        The id of a ledger archive that this cluster or its replacement wrote. Its erasures are applied. Repeatable.
+    ignore_archive
+        The id of a ledger archive of a rehearsal or of another cluster. Its erasures are not applied. Repeatable.
     discard_newer_records
         Restore only the records of the backup, and delete all others.
     discard_unread
@@ -82,11 +88,15 @@ def run_restore(
         raise InvalidInputError("pass --backup DIR, --from-disks or both")
     if discard_newer_records and from_disks:
         raise InvalidInputError("--discard-newer-records discards the records that --from-disks restores: pass one")
+    if conflicting_ids := set(include_archive) & set(ignore_archive):
+        raise InvalidInputError(f"--include-archive and --ignore-archive both name {sorted(conflicting_ids)}")
     options = RestoreOptions(
         accepted_loss="all_nodes" if allow_lost_ledger else "one_node" if allow_two_ledgers else "none",
         discards_newer_records=discard_newer_records,
         discards_unread_data=discard_unread,
         replaces_metadata=replace_metadata,
+        included_archive_ids=include_archive,
+        ignored_archive_ids=ignore_archive,
     )
     stored = read_stored_cluster(data_directory)
     cluster = load_cluster_config(config).cluster if config else ClusterConfig()

@@ -16,6 +16,7 @@ import msgspec
 from msgspec.structs import replace
 
 from expunge.api import RecoveryReport
+from expunge.cluster.backup.archive_selection import RestoreSource, collect_erasure_ids, detach_archive, select_archives
 from expunge.cluster.backup.directory import Backup
 from expunge.cluster.backup.free_space import check_free_space
 from expunge.cluster.backup.record_merge import RecordMerge, ReportProgress
@@ -27,7 +28,7 @@ from expunge.control.replicas import compute_quorum_size
 from expunge.control.start_rule import count_tolerated_absences
 from expunge.data.object_kinds import ObjectKind, get_object_kind
 from expunge.errors import DiskFullError, InvalidInputError, InvariantError, RolledBackError, UnavailableError
-from expunge.formats import EPOCH_SHIFT, ClusterIdentity
+from expunge.formats import ClusterIdentity
 from expunge.protocol import GetLedgerHead
 from expunge.recovery.evidence import (
     ArchiveContents,
@@ -39,16 +40,17 @@ from expunge.recovery.evidence import (
     OldState,
 )
 from expunge.recovery.execution import PlanExecutor
-from expunge.recovery.history import SKIPPED_EPOCH_COUNT, get_attempt_id
+from expunge.recovery.history import get_attempt_id
 from expunge.recovery.ledger_copies import LedgerCopies
 from expunge.recovery.nodes import call_available_nodes
 from expunge.recovery.plan import RecoveryPlan, plan_recovery
 from expunge.recovery.shards import ShardPlan
 from expunge.services.ensemble_models import load_ensemble_model
 from expunge.services.identity import IDENTITY_KEY
-from expunge.storage.archive_search import find_archives
+from expunge.storage.archive_search import NO_LOCATION, find_archives
 from expunge.storage.commit_log import CommitLog, Position, read_position
 from expunge.storage.ledger import WATERMARK_KEY, Ledger
+from expunge.storage.ledger_archive import LedgerArchive
 from expunge.storage.ledger_protocol import ReadItems
 from expunge.storage.metadata import MetadataStore
 from expunge.storage.object_backends import open_bucket
@@ -75,6 +77,9 @@ class RestoreOptions:
     discards_unread_data: bool = False
     # Replace a metadata store that does not answer, although it may be intact.
     replaces_metadata: bool = False
+    # The ids of ledger archives that no source names. See `select_archives`.
+    included_archive_ids: tuple[str, ...] = ()
+    ignored_archive_ids: tuple[str, ...] = ()
 
 
 @dataclass(frozen=True)
@@ -123,6 +128,7 @@ class Restoration:
         self._options = options
         self._quorum_nodes = settings.get_initial_quorum().members
         self._copies = LedgerCopies(identity.key_fingerprint)
+        self._displaced_archives: list[LedgerArchive] = []
 
     async def read_sources(self, stored_specification: TrainingSpecification | None = None) -> None:
         """Read the ledgers and list the disks. Raise InvalidInputError for any fault that shows without the metadata.
@@ -198,6 +204,8 @@ class Restoration:
         source_digest = disks.compute_source_digest(plan.first_number)
         attempt = RestoreAttempt(self._identity.specification, plan.first_number, source_digest, marker_key)
         await disks.save_attempt(attempt)
+        for archive in self._displaced_archives:
+            await detach_archive(archive)
         # An empty cluster that was founded only to be restored may have recorded other defaults than the backup's.
         await store.compare_and_write({}, {IDENTITY_KEY: msgspec.json.encode(self._identity)})
         await PlanExecutor(Ledger(self._pool, self._quorum_nodes), log, self._copies).execute_restore(
@@ -301,18 +309,33 @@ class Restoration:
         self, nodes: LedgerContents, backup: BackupContents | None
     ) -> tuple[list[ArchiveContents], bool]:
         """Return the archives that the configuration, the nodes and the backup name, and whether one is unreadable."""
-        first_version_limit = None
-        if backup and not backup.is_known and not backup.ledger.has_archive:
-            # The backup predates its cluster's archive. A restored copy starts SKIPPED_EPOCH_COUNT epochs after its
-            # backup, so an archive that starts in the first half of that range is the original's.
-            first_version_limit = backup.ledger.commit_number + (SKIPPED_EPOCH_COUNT << EPOCH_SHIFT) // 2
         records, superseded_records = self._copies.archive_records, []
         if backup and backup.is_known and backup.ledger.has_archive and nodes.has_archive:
             # The backup was read last. Its archive may have been moved and deleted, or disabled, since.
             records, superseded_records = records[:-1], records[-1:]
-        search = await find_archives(self._settings, records, first_version_limit, superseded_records)
+        search = await find_archives(self._settings, records, superseded_records)
+        options, skips_check = self._options, self._settings.skips_archive_check
+        is_continued = nodes.has_archive and (backup is None or backup.is_known)
+        if (skips_check or not search.error) and (options.included_archive_ids or not is_continued):
+            record = self._copies.archive_records[-1] if (backup.ledger if backup else nodes).has_archive else None
+            source = RestoreSource(
+                record if record and record.location != NO_LOCATION else None,
+                backup.ledger.commit_number if backup else None,
+                collect_erasure_ids([*nodes.entries.values(), *(backup.ledger.entries.values() if backup else ())]),
+            )
+            try:
+                selection = await select_archives(
+                    self._settings, search, source, options.included_archive_ids, options.ignored_archive_ids
+                )
+            except UnavailableError as error:
+                search.error = search.error or str(error)
+            else:
+                search = await find_archives(self._settings, records, superseded_records, selection.included.items())
+                self._displaced_archives = selection.displaced
+                displaced_ids = {archive.id for archive in selection.displaced}
+                search.archives = [archive for archive in search.archives if archive.id not in displaced_ids]
         # --allow-lost-ledger does not skip it, because the archive matters most when the nodes' ledgers are lost.
-        if search.error and not self._settings.skips_archive_check:
+        if search.error and not skips_check:
             raise UnavailableError(
                 f"cannot read the ledger archive ({search.error}), so erased users could return. Make it available, or"
                 " pass --skip-archive-check if it is lost"

@@ -19,7 +19,7 @@ from expunge.errors import ExpungeError, UnavailableError
 from expunge.formats import ErasureDetails, LedgerHead, Message
 from expunge.protocol import Request
 from expunge.services.controller.archive_client import ArchiveSession
-from expunge.storage.archive_search import MissingKeysError, find_archives, get_id_rules, open_location
+from expunge.storage.archive_search import MissingKeysError, find_archives, get_id_rules, open_fork_index, open_location
 from expunge.storage.ledger import Ledger, decode_entry, get_entry_head
 from expunge.storage.ledger_archive import (
     SEQUENCES_PER_BLOCK,
@@ -39,6 +39,8 @@ RETRY_INTERVAL_SECONDS = 1
 OPEN_POLL_SECONDS = 0.05
 # Below the shortest `lease_seconds`, for which a change of the quorum waits after it has taken effect.
 OWNER_POLL_SECONDS = 0.4
+# While versions advance. An idle cluster looks for forks every CHECK_INTERVAL_SECONDS.
+FORK_POLL_SECONDS = 1
 # Longer than the timeout of a stalled mount or bucket, so that the member reports it.
 MEMBER_TIMEOUT_SECONDS = 30
 # Acknowledgments wait this long for the first answers of a term, so that frozen standbys do not break P6.
@@ -199,6 +201,7 @@ class ArchiveMonitor:
             task_group.create_task(self._complete_move())
             if self._client.is_enabled:
                 task_group.create_task(self._update_owner())
+                task_group.create_task(self._record_forks())
                 task_group.create_task(self._verify_members())
                 task_group.create_task(self._maintain_blocks())
 
@@ -226,6 +229,17 @@ class ArchiveMonitor:
             if self._session.record.owner.generation != read_cluster_location(self._settings).owner.generation:
                 with contextlib.suppress(UnavailableError):
                     await self._record_archive(archive)
+
+    async def _record_forks(self) -> None:
+        """An archive that exists while this cluster runs is not that of its replacement, so a restore may ignore it."""
+        checked_version, check_time = None, 0.0
+        while True:
+            archive, record = await self._wait_for_archive(), self._session.record
+            if archive.version != checked_version or time.monotonic() >= check_time + CHECK_INTERVAL_SECONDS:
+                checked_version, check_time = archive.version, time.monotonic()
+                with contextlib.suppress(UnavailableError):
+                    await open_fork_index(self._settings, record, archive).record_forks(record.marker)
+            await asyncio.sleep(FORK_POLL_SECONDS)
 
     async def _record_archive(self, archive: LedgerArchive | None) -> None:
         if archive:  # Another directory at the same path must not be recorded as the archive.

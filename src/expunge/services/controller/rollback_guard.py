@@ -22,6 +22,7 @@ from expunge.recovery.ledger_copies import LedgerCopies
 from expunge.recovery.plan import plan_recovery
 from expunge.services.controller.archive_client import ArchiveClient, RollbackSuspectedError, is_archive_on_chain
 from expunge.services.controller.object_inventory import collect_inventory
+from expunge.services.controller.unnamed_archives import check_unnamed_archives
 from expunge.services.controller.version_reservation import VersionReservation, plan_reservation
 from expunge.services.identity import create_identity
 from expunge.storage.archive_search import UNKNOWN_ID_RULES_MESSAGE, ArchiveSearch
@@ -74,6 +75,11 @@ class RollbackGuard:
         state = OldState(self._settings.config, log.state, position.commit_number)
         if not log.state:
             await self._check_id_rules(search)
+        elif self.archive_client.is_enabled:
+            with self._apply_override(), self._report_archive_errors():
+                await check_unnamed_archives(
+                    self.archive_client, search, state.version_history.version, state.header.ledger_head
+                )
         # The evidence includes the whole ledger, so it is collected only if the ends of the chains differ.
         if search.error or not await self._is_state_current(state, search):
             state = await self._recover_cluster(log, leader_id, state, search)
@@ -196,4 +202,5 @@ class RollbackGuard:
         except ArchiveUnreadableError as error:
             if not self._settings.skips_archive_check:
                 raise
-            logger.warning("starting without the ledger archive, because of --skip-archive-check: %s", error.__cause__)
+            reason = error.__cause__ or error
+            logger.warning("starting without the ledger archive, because of --skip-archive-check: %s", reason)
