@@ -6,8 +6,9 @@ import pyarrow as pa
 import pytest
 
 from expunge.config import EnsembleConfig
+from expunge.data import arrow_records
 from expunge.data.arrow_records import decode_arrow_records
-from expunge.errors import InvalidInputError
+from expunge.errors import InvalidInputError, RequestTooLargeError
 from tests.support.arrow_streams import encode_stream
 
 ENSEMBLE = EnsembleConfig()
@@ -50,3 +51,29 @@ def test_pandas_index_is_accepted_unless_it_is_a_field_without_a_column():
     for name in ("record_id", "recordId", "revision"):
         with pytest.raises(InvalidInputError, match=f"pandas index `{name}`"):
             decode_arrow_records(encode_with_range_index(name), ENSEMBLE)
+
+
+def encode_dictionary_deltas(texts):
+    """Return a stream with one batch for each of `texts`, which it adds to the dictionary."""
+    sink, dictionary = pa.BufferOutputStream(), pa.array(texts)
+    schema = pa.schema({"user_id": pa.string(), "text": pa.dictionary(pa.int32(), pa.string()), "label": pa.int8()})
+    with pa.ipc.new_stream(sink, schema, options=pa.ipc.IpcWriteOptions(emit_dictionary_deltas=True)) as writer:
+        for index in range(len(texts)):
+            column = pa.DictionaryArray.from_arrays(pa.array([index], pa.int32()), dictionary[: index + 1])
+            writer.write_batch(pa.record_batch([["ann"], column, [0]], schema=schema))
+    return sink.getvalue().to_pybytes()
+
+
+def test_dictionary_deltas_are_not_kept_once_for_each_batch():
+    texts = [f"{index:1000}" for index in range(200)]
+    body = encode_dictionary_deltas(texts)
+    allocated_bytes = pa.total_allocated_bytes()
+    stream = arrow_records.ArrowBody(body, ENSEMBLE)
+    assert pa.total_allocated_bytes() - allocated_bytes < 2 * len(body)
+    assert stream.decode_records()["text"].to_pylist() == texts
+
+
+def test_work_for_dictionary_deltas_is_limited(monkeypatch):
+    monkeypatch.setattr(arrow_records, "MAX_DICTIONARY_COPY_BYTES", 10**6, raising=False)
+    with pytest.raises(RequestTooLargeError, match="dictionary deltas"):
+        decode_arrow_records(encode_dictionary_deltas([f"{index:1000}" for index in range(200)]), ENSEMBLE)

@@ -28,6 +28,8 @@ from expunge.errors import InvalidInputError, OverloadedError, RequestTooLargeEr
 
 MAX_DECODED_BYTES = 2 * MAX_ARROW_BODY_BYTES
 MAX_MESSAGE_COUNT = 64 * 1024
+# Arrow copies a whole dictionary for each batch that follows a delta, which takes quadratic time.
+MAX_DICTIONARY_COPY_BYTES = 8 * 1024**3
 # Three string offsets, the timestamp and the label.
 _FIXED_ROW_BYTES = 33
 # Validation lists every invalid row of its input, so it gets this many rows at a time.
@@ -60,18 +62,18 @@ class ArrowBody:
     """A parsed stream. Nothing is expanded before `decode_records`, so the caller can reserve `decoded_bytes` first."""
 
     def __init__(self, body: bytes, ensemble: EnsembleConfig) -> None:
-        self._ensemble = ensemble
+        self._body, self._ensemble = body, ensemble
         with _translate_arrow_errors():
             _check_messages(body)
-            self._schema, self._batches, self.decoded_bytes = _read_record_columns(body, ensemble)
+            self._schema, self.decoded_bytes = _check_record_columns(body, ensemble)
             self.metadata: dict[bytes, bytes] = pa.ipc.open_stream(body).schema.metadata or {}
 
     def decode_records(self) -> pa.Table:
         checks = RecordChecks(VERBATIM_METADATA.items() <= self.metadata.items(), refuses_future_dates=True)
         with _translate_arrow_errors():
             batches = [
-                pa.record_batch(list(map(decode_dictionary, batch.columns)), schema=self._schema)
-                for batch in self._batches
+                pa.record_batch([decode_dictionary(batch[name]) for name in self._schema.names], schema=self._schema)
+                for batch in pa.ipc.open_stream(self._body)
             ]
             table = pa.Table.from_batches(batches, self._schema)
             return concatenate_records(
@@ -119,20 +121,24 @@ def _has_table(flatbuffer: bytes, field_indexes: tuple[int, ...]) -> bool:
     return True
 
 
-def _read_record_columns(body: bytes, ensemble: EnsembleConfig) -> tuple[pa.Schema, list[pa.RecordBatch], int]:
-    """Return the decoded schema of the columns that records have, their undecoded batches, and their decoded size."""
+def _check_record_columns(body: bytes, ensemble: EnsembleConfig) -> tuple[pa.Schema, int]:
+    """Return the decoded schema and size of the columns that records have. No batch is kept, nor its dictionaries."""
     reader, names = pa.ipc.open_stream(body), [*get_record_schema(ensemble).names, "revision"]
     indexes = [index for index, name in enumerate(reader.schema.names) if name in names]
     schema = pa.schema([_get_decoded_field(reader.schema.field(index)) for index in indexes])
     if len(set(schema.names)) < len(schema) or "user_id" not in schema.names:
         raise InvalidInputError("the Arrow stream must have a user_id column, and each record column once at most")
     _check_column_names(reader.schema, names, ensemble)
-    batches, decoded_bytes = list[pa.RecordBatch](), 0
+    row_count = decoded_bytes = copied_bytes = 0
     unused_indexes = reader.schema.get_all_field_indices(get_unused_input_field(ensemble))
     for batch in reader:
+        if reader.stats.num_dictionary_deltas:
+            copied_bytes += batch.get_total_buffer_size()
+        if copied_bytes > MAX_DICTIONARY_COPY_BYTES:
+            raise RequestTooLargeError("the Arrow stream has too many dictionary deltas; write it without them")
         batch.select(unused_indexes).validate()
         if any(batch.column(index).null_count < batch.num_rows for index in unused_indexes):
-            raise create_unused_input_error(sum(map(len, batches)), ensemble)
+            raise create_unused_input_error(row_count, ensemble)
         batch = batch.select(indexes)
         batch.validate(full=True)
         decoded_bytes += batch.num_rows * (_FIXED_ROW_BYTES + 4 * ensemble.feature_count)
@@ -140,8 +146,8 @@ def _read_record_columns(body: bytes, ensemble: EnsembleConfig) -> tuple[pa.Sche
             decoded_bytes += sum(map(_count_string_bytes, batch.columns))
         if decoded_bytes > MAX_DECODED_BYTES:
             raise RequestTooLargeError(f"the records of the Arrow stream exceed {MAX_DECODED_BYTES} bytes when decoded")
-        batches.append(batch)
-    return schema, batches, decoded_bytes
+        row_count += batch.num_rows
+    return schema, decoded_bytes
 
 
 def _check_column_names(schema: pa.Schema, field_names: list[str], ensemble: EnsembleConfig) -> None:
