@@ -244,6 +244,7 @@ iteration, individual erasure and ingest job.
 - [UUID bytes in the order of .NET were stored as another id](bug-ids-dotnet-uuid-bytes-are-misread.md)
 - [An erasure over HTTP did not report records under a damaged spelling of its id](bug-ids-http-erasure-misses-damaged-spelling.md)
 - [A byte order mark in a cell merges several users' rows](bug-import-byte-order-mark-merges-rows.md)
+- [`import job/*` read a directory that `import job` skips](bug-import-glob-reads-marker-directory.md)
 - [`import` ignores a partition above a plain subdirectory](bug-import-ignores-partition-above-subdirectory.md)
 - [`import --keep-undated` ignores an original in another file](bug-import-keep-undated-ignores-originals.md)
 - [A word for a missing record id lets one correction remove other records](bug-import-null-record-ids-supersede.md)
@@ -258,10 +259,12 @@ iteration, individual erasure and ingest job.
 - [Arrow ingest drops later streams and unknown columns](bug-ingest-arrow-drops-streams-and-columns.md)
 - [A binary UUID is stored as text, so its erasure removes nothing](bug-ingest-binary-uuid-stored-as-text.md)
 - [Repeated values exhaust the memory of `import` and of a gateway](bug-ingest-dictionaries-exhaust-memory.md)
+- [An Arrow stream with dictionary deltas exhausted a gateway's memory](bug-ingest-dictionary-deltas-exhaust-memory.md)
 - [A rollback of the metadata to just before an ingest lost the acknowledged batch](bug-ingest-lost-by-rollback-to-watermark.md)
 - [A date of only digits is read as 1978 or 1799, and retention removes its record](bug-ingest-misreads-numeric-dates.md)
 - [Ingest refuses values that data frames and common tools write](bug-ingest-refuses-ordinary-values.md)
 - [Rounded ids are stored, so an erasure of the real id misses them](bug-ingest-stores-rounded-ids.md)
+- [A very large `revision` gave 500, and a correction check refused `verbatim_ids`](bug-inputs-unbounded-preconditions.md)
 - [Fractions are rounded, and extreme values raise internal errors](bug-inputs-unconvertible-values.md)
 - [The disk reserve stops a build that fits](bug-jobs-disk-reserve-stops-build.md)
 - [Erasures during a slow wave empty the vote at its deadline](bug-jobs-early-fences-empty-vote.md)

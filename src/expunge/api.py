@@ -71,6 +71,8 @@ class RecordKey(Struct, frozen=True, forbid_unknown_fields=True):
 
 class CorrectionCheckBody(Struct, frozen=True, forbid_unknown_fields=True):
     records: Annotated[tuple[RecordKey, ...], Meta(max_length=MAX_INGEST_RECORDS)]
+    # Every body with ids takes this field. The check refuses no spelling.
+    verbatim_ids: bool | None = None
 
 
 class CorrectionCheck(Struct, frozen=True):

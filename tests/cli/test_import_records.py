@@ -90,6 +90,13 @@ def write_record_files(*names):
         Path("dataset", name).write_text(f"{HEADER}{name},hello,0\n")
 
 
+def test_marker_directory_of_a_job_is_also_skipped_as_an_argument(client, capsys):
+    write_record_files("part-0.csv", "_trash/part-0.csv")
+    assert run_command(["import", "dataset/_trash", "dataset/part-0.csv", "--json"]) == 0
+    assert pa.concat_tables(client.tables)["user_id"].to_pylist() == ["part-0.csv"]
+    assert json.loads(capsys.readouterr().out)["skipped_files"] == ["dataset/_trash/part-0.csv"]
+
+
 @pytest.mark.parametrize(
     ("record_name", "skipped_names"),
     [

@@ -77,3 +77,17 @@ def test_erasure_of_a_long_list_does_not_succeed_while_a_damaged_spelling_has_re
     ingest_users(client, "100000.0")
     reply = post_body(cluster, "/v1/erasures", {"user_ids": list(range(100_000, 110_001))})
     assert reply.status != 200 or client.preview_erasure(["100000.0"], verbatim_ids=True).matched_records == [0]
+
+
+@pytest.mark.parametrize(
+    ("method", "path"), [("POST", "/v1/ensembles/default/promotion?revision"), ("PUT", "/v1/quorum/node-0?generation")]
+)
+def test_precondition_above_64_bits_is_refused(cluster, method, path):
+    description = cluster.read_description()
+    reply = send_request(description.gateway_urls[0], method, f"{path}={2**64}", description.token)
+    assert reply.status == 400 and path.partition("?")[2] in reply.body["error"]
+
+
+def test_correction_check_takes_verbatim_ids(cluster):
+    body = {"records": [{"user_id": "7.0", "record_id": "r1"}], "verbatim_ids": True}
+    assert post_body(cluster, "/v1/correction-checks", body).status == 200

@@ -79,6 +79,9 @@ def _split_directory(directory: Path) -> tuple[list[Path], list[Path]]:
     the output of a job, and only in a file that has the format of the others.
     """
     files = list(_list_directory(directory))
+    # A shell expands `job/*` to the job's marker directories too.
+    if directory.name.startswith("_") and "=" not in directory.name and any(directory.parent.glob("part-*")):
+        return [], files
     skipped_files = {file for file in files if any(name[0] == "." for name in file.relative_to(directory).parts)}
     marked_files = {
         file

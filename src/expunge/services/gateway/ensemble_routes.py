@@ -15,7 +15,14 @@ from expunge.catalog import Catalog, EnsembleDefinition, check_ensemble_name
 from expunge.config import TrainingSpecification
 from expunge.errors import EnsembleBusyError, InvalidInputError, NotFoundError, PromotionPendingError, UnavailableError
 from expunge.services.gateway.context import GatewayContext
-from expunge.services.gateway.http import Endpoint, create_json_response, decode_body, decode_query, read_body
+from expunge.services.gateway.http import (
+    Endpoint,
+    QueryInteger,
+    create_json_response,
+    decode_body,
+    decode_query,
+    read_body,
+)
 from expunge.services.openapi import Contract
 
 MAX_BODY_BYTES = 16 * 1024
@@ -32,7 +39,7 @@ class EnsembleQuery(Struct):
 class RevisionQuery(Struct):
     # The `revision` of GET /v1/ensembles. The request is refused if another has since changed the same ensemble, or
     # for a promotion, has promoted any. None stands for the revision at which the gateway starts to handle it.
-    revision: int | None = None
+    revision: QueryInteger | None = None
 
 
 class _StatusFields(Struct):

@@ -8,7 +8,7 @@ import time
 import traceback
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
 from dataclasses import dataclass, field
-from typing import Any, TypeVar
+from typing import Annotated, Any, TypeVar
 
 import msgspec
 from starlette import types
@@ -47,6 +47,8 @@ LARGE_BODY_BYTES = 1024**2
 MAX_BODY_VALUE_COUNT = 2 * MAX_ERASURE_IDS
 
 Body = TypeVar("Body")
+# Internal calls carry integers of 64 bits.
+QueryInteger = Annotated[int, msgspec.Meta(ge=0, le=2**63 - 1)]
 
 
 class _BoundedIntegerConvertor(IntegerConvertor):

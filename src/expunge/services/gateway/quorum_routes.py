@@ -8,13 +8,13 @@ from expunge import api, protocol
 from expunge.config import QuorumAction
 from expunge.control.quorum import create_quorum_status
 from expunge.services.gateway.context import GatewayContext
-from expunge.services.gateway.http import Endpoint, create_json_response, decode_query
+from expunge.services.gateway.http import Endpoint, QueryInteger, create_json_response, decode_query
 from expunge.services.openapi import Contract
 
 
 class QuorumQuery(Struct):
     # The request is refused unless the quorum has this `generation`.
-    generation: int | None = None
+    generation: QueryInteger | None = None
 
 
 _CONTRACT = Contract(
