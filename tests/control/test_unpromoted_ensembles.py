@@ -232,6 +232,64 @@ def test_purge_finishes_under_a_steady_stream_of_erasures(slot_count):
     assert driver.get_state(erasure_id) == "purged"
 
 
+def run_periodic_erasures(driver, duration_seconds, period_seconds, retrain_seconds, candidate_seconds):
+    """Each erasure names every promoted shard. A train job announces its end 1 s before its result."""
+    for step_index in range(duration_seconds * 2):
+        if step_index % (period_seconds * 2) == 0:
+            for index in range(len(driver.machine.shards.promoted)):
+                erase_user(driver, index, index % SHARD_COUNT)
+        for shard in list(driver.machine.trainers.open_shards.values()):
+            if (attempt := shard.attempt) is None or attempt.result:
+                continue
+            job, train_seconds = attempt.job, retrain_seconds if shard.is_promoted else candidate_seconds
+            if job.kind != "train" or driver.now >= attempt.start_time + train_seconds:
+                driver.run_iteration((create_copy_result if job.kind == "copy" else driver.create_result)(job))
+            elif not shard.is_promoted and driver.now >= attempt.start_time + train_seconds - 1:
+                driver.run_iteration(protocol.AnnounceJobEnd(job.attempt_id))
+        driver.advance_time(0.5)
+
+
+PERIODIC_ERASURE_CASES = pytest.mark.parametrize(
+    ("slot_count", "period_seconds", "retrain_seconds", "candidate_seconds"),
+    [(1, 5, 0, 7), (2, 5, 0, 7), (3, 5, 0, 7), (8, 5, 0, 7), (3, 20, 4, 30), (3, 30, 8, 20)],
+)
+
+
+@PERIODIC_ERASURE_CASES
+def test_build_finishes_under_periodic_erasures(slot_count, period_seconds, retrain_seconds, candidate_seconds):
+    driver = ControlDriver(trainer_count=slot_count, training_seconds=max(0.1, retrain_seconds))
+    create_ensemble(driver)
+    for _ in range(10):
+        if not driver.machine.shards.catalog.get_ensemble("second").is_ready:
+            run_periodic_erasures(driver, 60, period_seconds, retrain_seconds, candidate_seconds)
+    assert driver.machine.shards.catalog.get_ensemble("second").is_ready
+
+
+@PERIODIC_ERASURE_CASES
+def test_purge_finishes_under_periodic_erasures(slot_count, period_seconds, retrain_seconds, candidate_seconds):
+    driver = create_driver(trainer_count=slot_count, training_seconds=max(0.1, retrain_seconds))
+    erasure_id = erase_user(driver, 5, 2)
+    for _ in range(10):
+        if driver.get_state(erasure_id) != "purged":
+            run_periodic_erasures(driver, 60, period_seconds, retrain_seconds, candidate_seconds)
+            driver.sweep_nodes()
+    assert driver.get_state(erasure_id) == "purged"
+
+
+def test_wave_takes_every_slot_again_after_the_unpromoted_ensemble_was_idle():
+    driver = create_driver(trainer_count=3, training_seconds=0.1)
+    run_periodic_erasures(driver, 30, 5, 0, 7)
+    for _ in range(60):
+        finish_jobs(driver)
+        driver.advance_time(1)
+    erase_user(driver, 0, 0)
+    finish_jobs(driver, ensemble_ids=[0])
+    assert any(get_ensemble_id(job.snapshot.shard_index) == 1 and job.kind == "train" for job in driver.list_jobs())
+    for index in range(8):
+        erase_user(driver, index, 1)
+    assert [get_ensemble_id(job.snapshot.shard_index) for job in driver.list_jobs() if job.kind == "train"] == [0] * 3
+
+
 @pytest.mark.parametrize("slot_count", [1, 2, 3])
 def test_pending_promotion_leaves_slots_to_the_retrains_of_the_promoted_ensemble(slot_count):
     driver = create_driver(trainer_count=slot_count)

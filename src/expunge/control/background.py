@@ -4,7 +4,7 @@
    promotion is pending (`ensembles.py`).
 2. A retrain of the promoted ensemble takes any of these slots at once. Its other jobs take those of long jobs.
 3. A share of the slots is guaranteed, so that builds and purges finish under any load (P7, P8). Where that is less
-   than one slot, it is a share of the time.
+   than one slot, it is a share of the time. Recurring waves let some jobs finish, however short each wave is.
 """
 
 import dataclasses
@@ -78,6 +78,10 @@ class BackgroundDispatcher:
         self._starvation_time = math.inf
         self._used_slot_seconds = 0.0
         self._protected_attempt: Attempt | None = None
+        # When retrains first preempted a job, and when this dispatcher last had a job. An idle period resets the first.
+        self._first_preemption_time, self._last_job_time = math.inf, -math.inf
+        # Since when rewrites have been queued without any of them starting.
+        self._rewrite_wait_time = math.inf
         self._erasure_jobs = JobQueue(trainers)
         self._ingest_jobs = JobQueue(trainers)
         self._copy_jobs = JobQueue(trainers)
@@ -111,8 +115,13 @@ class BackgroundDispatcher:
         is_paused = conditions.is_wave_running and self._now < (self._wave_start_time or 0) + WAVE_PAUSE_SECONDS
         if self._overdue_copy_jobs and not is_paused and self._trainers.count_free_slots("train") >= retrain_count:
             retrain_count -= self._start_overdue_copies()
+        if self._now >= self._rewrite_wait_time + WAVE_PAUSE_SECONDS:
+            self._start_rewrites(1)  # The promoted ensemble's rewrites may never leave a free slot.
 
         running, guaranteed_count = self._list_running_jobs(), self._count_guaranteed_slots()
+        is_overdue = self._now >= self._first_preemption_time + WAVE_PAUSE_SECONDS
+        if is_overdue:
+            running = dict(sorted(running.items(), key=lambda item: self._get_preemption_rank(*item)))
         # A shard with steady erasures is in the copy queue only between its retrains.
         has_copies = self._copy_jobs or any(self._table.pending_copy_counts.values())
         has_jobs = any([running, has_copies, self._erasure_jobs, self._audit_jobs, self._ingest_jobs])
@@ -120,13 +129,19 @@ class BackgroundDispatcher:
             self._starvation_time, self._used_slot_seconds, self._protected_attempt = math.inf, 0, None
         else:
             guaranteed_count = int(self._grant_slot_time(list(running.values())))
-        # The job that started last loses the least work.
+        if has_jobs:
+            self._last_job_time = self._now
+        elif self._now >= self._last_job_time + WAVE_PAUSE_SECONDS:
+            self._first_preemption_time = math.inf
+        if is_overdue:
+            guaranteed_count = max(guaranteed_count, self._count_protected_jobs(running.values()))
+        # Unless `is_overdue`, this preempts the job that started last, which loses the least work.
         while len(running) > guaranteed_count and self._trainers.count_free_slots("train") < retrain_count:
-            self._transitions.close_attempt(running.popitem()[0])
-        if not guaranteed_count and self._trainers.count_free_slots("train") < retrain_count:
+            self._preempt_job(running.popitem()[0])
+        if not guaranteed_count and not is_overdue and self._trainers.count_free_slots("train") < retrain_count:
             # These have announced their end, but their queued writes would share the disks with the wave.
             for shard in self._list_unfinished_jobs():
-                self._transitions.close_attempt(shard)
+                self._preempt_job(shard)
         if has_other_jobs and len(running) > guaranteed_count and not self._trainers.count_free_slots("train"):
             shard, attempt = running.popitem()
             if self._now >= attempt.start_time + MIN_PREEMPTED_JOB_SECONDS:
@@ -141,11 +156,16 @@ class BackgroundDispatcher:
         max_rewrite_count = math.ceil(self._trainers.count_slots("rewrite") * REWRITE_SLOT_SHARE)
         rewrite_count = max_rewrite_count - len(self._trainers.rewritten_shards)
         if self._wave_start_time is None or self._now >= self._wave_start_time + WAVE_PAUSE_SECONDS:
-            self._start_queued_jobs("rewrite", self._rewrite_jobs, self._is_rewrite_due, rewrite_count)
+            self._start_rewrites(rewrite_count)
+        self._rewrite_wait_time = min(self._rewrite_wait_time, self._now) if self._rewrite_jobs else math.inf
         if self._wave_start_time is None and not is_purge_waiting and self._trainers.count_free_slots("train"):
             returned_count = (self._now - self._preemption_time) / SLOT_RETURN_SECONDS
             max_count = int(min(self._remaining_job_count + returned_count, self._trainers.count_slots("train")))
             self._start_training_jobs(max_count - len(self._list_running_jobs()))
+
+    def _start_rewrites(self, max_count: int) -> None:
+        if self._start_queued_jobs("rewrite", self._rewrite_jobs, self._is_rewrite_due, max_count):
+            self._rewrite_wait_time = math.inf
 
     def _start_overdue_copies(self) -> int:
         """Each takes the slot of its own shard's next retrain, so no other retrain waits for it."""
@@ -165,6 +185,24 @@ class BackgroundDispatcher:
         if wave_seconds < WAVE_PAUSE_SECONDS:
             return copy_slot_count
         return max(int(slot_count * WAVE_SLOT_SHARE), copy_slot_count)
+
+    def _preempt_job(self, shard: Shard) -> None:
+        self._first_preemption_time = min(self._first_preemption_time, self._now)
+        self._transitions.close_attempt(shard)
+
+    def _get_preemption_rank(self, shard: Shard, attempt: Attempt) -> tuple[bool, bool, float]:
+        """The lowest is preempted last. By start time alone, the same shards could lose their jobs to every wave."""
+        started_in_wave = self._wave_start_time is not None and attempt.start_time > self._wave_start_time
+        last_result_time = -math.inf if attempt.job.kind == "copy" else max(shard.last_training_time, shard.retry_time)
+        return attempt is not self._protected_attempt, started_in_wave, last_result_time
+
+    def _count_protected_jobs(self, running: Iterable[Attempt]) -> int:
+        """Return how many jobs from before the wave may finish. A job may be longer than every gap between waves."""
+        if self._wave_start_time is None:
+            return 0
+        slot_count = self._trainers.count_slots("train")
+        job_count = sum(attempt.start_time <= self._wave_start_time for attempt in running)
+        return min(job_count, math.ceil(slot_count * WAVE_SLOT_SHARE), slot_count - 1)
 
     def _grant_slot_time(self, running: list[Attempt]) -> bool:
         """Return whether one job may have a slot. It must have earned its expected time, and is then not preempted."""
