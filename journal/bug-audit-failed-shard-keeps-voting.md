@@ -19,20 +19,15 @@ that the model has not forgotten a user, and a shard that is not clean must not 
 
 ## Fix
 
-The shard is dropped below the floor too. It stays only if no other voter would remain, counting out those that a deadline is about to drop, and it is dropped
-as soon as another shard votes. A cluster with one shard therefore still serves the failed model until it is retrained, and reports `audit_failed`.
-
-Dropping the last voter too was rejected. A mismatch does not prove that an erased user is served, and an upgrade of a plug-in's library would then let one
-`expunge audit` stop all predictions.
+The shard is dropped below the floor too. This fix at first kept the last voter, which [another](bug-audit-failed-last-voter.md) drops.
 
 ## Cost
 
-If many audits fail at once, the vote can fall to one shard until the retrains end, and individual erasures wait for their retrain or deadline meanwhile.
+If many audits fail at once, the vote can fall below the floor until the retrains end, and individual erasures wait for their retrain or deadline meanwhile.
 
 ## Tests
 
 - `tests/control/test_audit_repair.py::test_failed_shard_is_dropped_although_a_deadline_fence_of_the_same_commit_reaches_the_floor`
-- `tests/control/test_audit_repair.py::test_model_that_fails_every_audit_keeps_one_voter_and_settles`
-- `tests/control/test_audit_repair.py::test_failed_last_voter_is_dropped_once_another_shard_votes`
+- `tests/control/test_audit_repair.py::test_model_that_fails_every_audit_is_dropped_and_settles`
 
-The first two replace tests that asserted the floor. The simulation's check of the floor now requires this drop, and one remaining voter.
+They replace tests that asserted the floor. The simulation's check of the floor now requires this drop.

@@ -3,6 +3,7 @@
 import pytest
 
 from expunge import protocol
+from expunge.control.fences import FencePolicy
 from tests.support.control import TICK_SECONDS, ControlDriver
 
 
@@ -40,14 +41,14 @@ def test_failed_shard_leaves_the_vote_retrains_from_nothing_and_is_audited_again
 
 
 @pytest.mark.parametrize(("shard_count", "min_voting_share"), [(8, 0.75), (8, 0), (1, 0)])
-def test_model_that_fails_every_audit_keeps_one_voter_and_settles(shard_count, min_voting_share):
+def test_model_that_fails_every_audit_is_dropped_and_settles(shard_count, min_voting_share):
     driver = ControlDriver(shard_count, trainer_count=8, min_voting_share=min_voting_share)
     driver.run_iteration(*map(protocol.RequestAudit, range(shard_count)))
     voter_counts = []
     for _ in range(20):
         finish_jobs(driver, is_audit_match=False)
         voter_counts.append(driver.machine.versions.voter_count)
-    assert (min(voter_counts), voter_counts[-1], driver.list_jobs()) == (1, shard_count, [])
+    assert (min(voter_counts), voter_counts[-1], driver.list_jobs()) == (0, shard_count, [])
     assert all(shard.record.has_failed_audit and shard.record.training_count == 3 for shard in driver.machine.shards)
 
 
@@ -62,25 +63,23 @@ def test_failed_shard_is_dropped_although_a_deadline_fence_of_the_same_commit_re
     assert driver.list_dropped_shards() == [0, 1, 2, 7]
 
 
-@pytest.mark.parametrize("replaces_leader", [False, True])
-def test_failed_last_voter_is_dropped_once_another_shard_votes(replaces_leader):
-    driver = ControlDriver(2, trainer_count=2)
-    driver.run_iteration(*map(protocol.RequestAudit, range(2)))
+def test_voter_with_a_stored_failed_audit_is_dropped_by_the_next_leader(monkeypatch):
+    driver = ControlDriver(1, trainer_count=1)
+    driver.run_iteration(protocol.RequestAudit(0))
     driver.advance_time(TICK_SECONDS)
-    finish_jobs(driver, is_audit_match=False)
-    if replaces_leader:
-        driver.replace_leader()
-        driver.advance_time(TICK_SECONDS)
-    (dropped_index,) = driver.list_dropped_shards()
-    driver.run_iteration(driver.create_result(driver.machine.shards[dropped_index].attempt.job))
-    driver.advance_time(TICK_SECONDS)
-    assert driver.list_dropped_shards() == [1 - dropped_index]
+    with monkeypatch.context() as patch:  # Release 0.3.0 stored such a state.
+        patch.setattr(FencePolicy, "_drop_failed_voter", lambda *_: None)
+        finish_jobs(driver, is_audit_match=False)
+    assert driver.list_dropped_shards() == []
+    driver.replace_leader()
+    assert driver.list_dropped_shards() == [0]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-audit-failed-last-voter.md")
 def test_only_voter_is_dropped_after_a_failed_audit():
     driver = ControlDriver(1, trainer_count=1)
     driver.run_iteration(protocol.RequestAudit(0))
     driver.advance_time(TICK_SECONDS)
     finish_jobs(driver, is_audit_match=False)
     assert not (driver.machine.shards[0].record.has_failed_audit and driver.machine.shards[0].is_voting)
+    driver.finish_jobs()
+    assert driver.list_dropped_shards() == []

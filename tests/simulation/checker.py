@@ -305,7 +305,7 @@ class Checker:
     def _check_vote_floor(self, old_shards):
         """A fence that the deadline did not force must leave `min_voting_share` of the non-empty shards voting.
 
-        A failed audit must drop its shard even below that share, but must not empty the vote.
+        A failed audit must drop its shard even below that share, and even if it is the last voter.
         """
         config = self._cluster.config.erasure
         fence_age_seconds = config.deadline_seconds * (1 - DEADLINE_MARGIN_SHARE) / max(CLOCK_RATES)
@@ -321,7 +321,7 @@ class Checker:
             old_shard = old_shards.get(index)
             has_failed_audit = shard.has_failed_audit and shard.needs_full_retrain
             is_new_failure = has_failed_audit and old_shard and old_shard.last_audit_at != shard.last_audit_at
-            if is_new_failure and shard.model and not self._unenforced_ids and voter_count > 1:
+            if is_new_failure and shard.model:
                 raise ViolationError("floor", f"shard {index} votes after a failed audit, with {voter_count=}")
             if shard.model or not shard.record_count or not (old_shard and old_shard.model):
                 continue
@@ -335,7 +335,7 @@ class Checker:
             nonempty_count = sum(
                 bool(shard.record_count and self.shards[index].record_count) for index, shard in old_shards.items()
             )
-            min_count = 1 if has_failed_audit else max(1, config.min_voting_share * nonempty_count)
+            min_count = 0 if has_failed_audit else max(1, config.min_voting_share * nonempty_count)
             if not is_due and voter_count < min_count:
                 raise ViolationError("floor", f"fencing shard {index} left {voter_count=} of {nonempty_count=}")
 

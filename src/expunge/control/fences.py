@@ -39,8 +39,8 @@ class FencePolicy:
         self._now = self._unix_time = 0.0
         # A heap. A deadline stays until it is the first, even if its erasure has been enforced.
         self._deadlines: list[_Deadline] = []
-        # An ordered set of the shards that still vote after a failed audit, because no other voter would remain.
-        self._failed_voters = dict.fromkeys(shard for shard in shards if shard.awaits_audit_repair and shard.is_voting)
+        # The stored state of an earlier release may have shards that vote after a failed audit.
+        self._failed_voters = [shard for shard in shards if shard.awaits_audit_repair]
 
     def start_iteration(self, admitted_erasures: list[Erasure], now: float, unix_time: float) -> None:
         self._now, self._unix_time = now, unix_time
@@ -49,8 +49,8 @@ class FencePolicy:
                 status = erasure.record.status
                 deadline_time = erasure.received_time + scheduler.get_deadline_seconds(self._config, status)
                 heapq.heappush(self._deadlines, _Deadline(deadline_time, status.id))
-        for shard in list(self._failed_voters):
-            self._drop_failed_voter(shard)
+        while self._failed_voters:
+            self._drop_failed_voter(self._failed_voters.pop())
 
     def find_countdown_end(self) -> float:
         """Return when the countdown of the first unenforced erasure ends."""
@@ -80,13 +80,9 @@ class FencePolicy:
             self._apply_fences([fence])
 
     def _drop_failed_voter(self, shard: Shard) -> None:
-        """The floor does not apply. The last voter stays, because every audit of a nondeterministic model fails."""
-        self._failed_voters.pop(shard, None)
+        """The floor does not apply. Even the last voter is dropped, because its model may hold an erased record."""
         if shard.awaits_audit_repair and shard.is_voting:
-            if self._has_lasting_voter({shard}):
-                self._transitions.fence_shard(shard, shard.record.required_sequence, self._unix_time)
-            else:
-                self._failed_voters[shard] = None
+            self._transitions.fence_shard(shard, shard.record.required_sequence, self._unix_time)
 
     def fence_admitted_erasures(self, erasures: list[Erasure], remaining_seconds: float) -> None:
         """`remaining_seconds` is the expected time until every pending erasure is retrained."""

@@ -3,6 +3,7 @@
 In order of priority:
 1. Fence whatever reaches the deadline less a margin.
 2. Keep `min_voting_share` of the non-empty shards voting, and never fence the last voter before the deadline.
+   A failed audit overrides both.
 3. Never starve a shard: restart its job for later erasures only for a bounded time.
 4. Acknowledge as early as 2 and 3 allow, with a reserve of fences for individual erasures. A wave that is about to be
    retrained anyway drops no shard.

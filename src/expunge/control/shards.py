@@ -389,7 +389,7 @@ class ShardTransitions:
         self._write_batch.save(get_shard_key(shard.record.index), None)
 
     def record_audit(self, shard: Shard, attempt_id: int, outcome: AuditOutcome, unix_time: float) -> None:
-        """A shard that fails is retrained from nothing. The dispatcher decides whether it votes meanwhile."""
+        """A shard that fails is retrained from nothing. The dispatcher drops it from the vote meanwhile."""
         shard.audited_attempt_id = attempt_id
         shard.audit_outcome = outcome
         shard.failed_audit_attempt_ids, shard.audit_request_time = (), math.inf
