@@ -2,7 +2,7 @@
 
 If more promoted shards keep failing than there are slots, their retries can keep later erasures of other shards from being retrained.
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -18,8 +18,12 @@ A failed job is queued again after 1 s, with the priority of its oldest erasure.
 
 ## Fix
 
-None was attempted. A longer delay or a lower priority would also slow the recovery from an outage of the stores, and needs the
-fault tests.
+Once a shard's training has failed three times in 8 s or more, its retry is queued behind the erasures that had arrived when its
+last attempt started. Failing shards take turns. The delay of 1 s is unchanged.
+
+## Cost
+
+After a long outage of the stores, the shards that failed during it retrain in the order of their failures, not of their deadlines.
 
 ## Tests
 

@@ -326,7 +326,6 @@ def test_build_copies_a_promoted_shard_whose_retrains_keep_failing():
     assert driver.machine.shards.catalog.get_ensemble("second").is_ready
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-jobs-failing-retrains-take-every-slot.md")
 def test_shard_is_retrained_although_the_retries_of_others_could_fill_every_slot():
     driver = ControlDriver(trainer_count=2)
     driver.erase(*range(7))
@@ -334,6 +333,8 @@ def test_shard_is_retrained_although_the_retries_of_others_could_fill_every_slot
     driver.erase(7)
     fail_promoted_training(driver, 7)
     assert not driver.machine.shards.find_shard(7).untrained
+    fail_promoted_training(driver, 6)
+    assert not driver.machine.shards.find_shard(6).untrained
 
 
 @pytest.mark.xfail(

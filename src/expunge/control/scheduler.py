@@ -263,7 +263,10 @@ def get_job_priority(shard: Shard) -> JobPriority:
     """A dropped shard of a wave is urgent if it also has an individual erasure.
 
     That user may be older than the wave's accounts, which makes the shard's job the longest of the wave.
+    A shard whose training keeps failing goes behind the erasures that its last attempt preceded in the queue (P7).
     """
+    if shard.retry_sequence:
+        return JobPriority(shard.retry_sequence, True, shard.retry_time, shard.record.index)
     is_urgent = shard.is_in_wave and shard.has_individual_erasure and not shard.is_voting
     sequence = 0 if is_urgent else shard.untrained[0].sequence
     return JobPriority(sequence, shard.is_voting, shard.last_training_time, shard.record.index)

@@ -287,7 +287,7 @@ class ShardTransitions:
         has_old_gap = shard.lacks_checkpoints and result.trained_slice_count < result.slice_count
         shard.lacks_checkpoints = result.has_dropped_checkpoints or has_old_gap
         record.needs_full_retrain = record.has_failed_training = shard.needs_reset = False
-        shard.failure_count, shard.first_failure_time = 0, math.inf
+        shard.failure_count, shard.first_failure_time, shard.retry_sequence = 0, math.inf, 0
         if result.model is None:
             record.has_failed_audit = record.needs_repair_audit = False  # An empty shard is never audited.
         record.last_trained_slice_count = result.trained_slice_count
@@ -407,7 +407,7 @@ class ShardTransitions:
         shard.error = message
         match attempt.job.kind:
             case "train":
-                self._record_training_failure(shard, now)
+                self._record_training_failure(shard, attempt, now)
             case "rewrite":
                 shard.rewrite_retry_time = now + RETRY_DELAY_SECONDS
             case "audit":
@@ -421,7 +421,7 @@ class ShardTransitions:
         shard.last_node_name = ""
         self._abandon_attempt(shard, attempt)
 
-    def _record_training_failure(self, shard: Shard, now: float) -> None:
+    def _record_training_failure(self, shard: Shard, attempt: Attempt, now: float) -> None:
         """Resets alternate with train jobs, so that a stream of erasures cannot keep a repaired shard from training."""
         shard.retry_time = now + RETRY_DELAY_SECONDS
         shard.failure_count += 1
@@ -430,6 +430,8 @@ class ShardTransitions:
             shard.failure_count >= MIN_FAILED_TRAINING_ATTEMPTS
             and now >= shard.first_failure_time + MIN_FAILED_TRAINING_SECONDS
         )
+        if shard.record.has_failed_training:
+            shard.retry_sequence = attempt.job.snapshot.erasure_sequence + 1
         shard.needs_reset = shard.record.has_failed_training and not shard.is_promoted and bool(shard.untrained)
         shard.is_copy_overdue |= shard.record.has_failed_training and bool(shard.record.copy_target_ids)
 

@@ -203,6 +203,8 @@ class Shard:
     # The train jobs that have failed since the last publication, and when the first of them did.
     failure_count: int = 0
     first_failure_time: float = math.inf
+    # Once training has failed, its retry is queued like an erasure of this sequence. Otherwise 0.
+    retry_sequence: int = 0
     # The next rewrite job is a reset: it applies every tombstone and discards the checkpoints, in place of a train job.
     needs_reset: bool = False
     # By node name, the attempts of each kind that have failed or lost their trainer since that kind made progress.
