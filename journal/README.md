@@ -153,15 +153,12 @@ iteration, individual erasure and ingest job.
 
 - [A cloned disk at the same path writes its original's archive](bug-archive-cloned-disk.md)
 - [A replaced cluster's snapshot misses the erasures of its replacement](bug-archive-snapshot-misses-replacement.md)
-- [The last voter keeps voting after a failed audit](bug-audit-failed-last-voter.md)
 - [The segments in a backup can identify a purged user](bug-backup-delta-segments-identify-purged-user.md)
 - [The search for damaged spellings of an erased id is partial](bug-ids-damaged-spelling-search-is-partial.md)
 - [A data file that was copied out of a Delta table imports with its deleted rows](bug-import-copied-delta-file.md)
 - [A text export with an undated correction needs `--keep-undated`](bug-import-some-exports-need-a-flag.md)
 - [A compact date of ten digits is read as a Unix time](bug-import-ten-digit-date-is-misread.md)
 - [A single rounded id string in a request is accepted](bug-ingest-accepts-few-rounded-ids.md)
-- [An unpromoted plug-in that crashes its trainer delays erasures](bug-jobs-crashing-unpromoted-plug-in.md)
-- [Retrains that keep failing can take every slot](bug-jobs-failing-retrains-take-every-slot.md)
 - [A slow build that holds the GIL delays the promoted ensemble](bug-jobs-gil-blocks-other-ensembles.md)
 - [Steady erasures starve the audit of an unpromoted ensemble](bug-jobs-steady-erasures-starve-unpromoted-audit.md)
 - [A leader that accepts no new connections keeps leading](bug-leader-accepts-no-new-connections.md)
@@ -185,6 +182,7 @@ iteration, individual erasure and ingest job.
 - [Disks from before the archive miss later erasures at another location](bug-archive-older-disks-elsewhere.md)
 - [A second rehearsal at one path has the first one's erasures](bug-archive-second-rehearsal.md)
 - [One version gives two scores after a rollback](bug-archive-version-repeats-after-rollback.md)
+- [The last voter keeps voting after a failed audit](bug-audit-failed-last-voter.md)
 - [A shard that has failed its audit keeps voting at the floor](bug-audit-failed-shard-keeps-voting.md)
 - [A backup soon after a restore lacks acknowledged records](bug-backup-during-copy-jobs.md)
 - [A backup identifies purged users without the secrets](bug-backup-identifies-purged-users.md)
@@ -266,15 +264,18 @@ iteration, individual erasure and ingest job.
 - [Rounded ids are stored, so an erasure of the real id misses them](bug-ingest-stores-rounded-ids.md)
 - [A very large `revision` gave 500, and a correction check refused `verbatim_ids`](bug-inputs-unbounded-preconditions.md)
 - [Fractions are rounded, and extreme values raise internal errors](bug-inputs-unconvertible-values.md)
+- [An unpromoted plug-in that crashes its trainer delays erasures](bug-jobs-crashing-unpromoted-plug-in.md)
 - [The disk reserve stops a build that fits](bug-jobs-disk-reserve-stops-build.md)
 - [Erasures during a slow wave empty the vote at its deadline](bug-jobs-early-fences-empty-vote.md)
 - [A requested audit never runs under steady erasures](bug-jobs-erasures-starve-audit.md)
 - [A failing node with many slots gets every retry](bug-jobs-failing-node-gets-every-retry.md)
+- [Retrains that keep failing can take every slot](bug-jobs-failing-retrains-take-every-slot.md)
 - [On a disk that ingest has filled, erasures do not finish](bug-jobs-full-disk-blocks-erasures.md)
 - [New records took over 10 s to reach the vote of a large ensemble](bug-jobs-ingest-to-vote.md)
 - [With a second ensemble and live ingest, no erasure is purged](bug-jobs-live-ingest-blocks-unpromoted-purge.md)
 - [Under live ingest, a wave is never purged](bug-jobs-live-ingest-blocks-wave-purge.md)
 - [A job that holds the GIL or kills its trainer repeats for ever, without an error](bug-jobs-lost-trainer-repeats-job.md)
+- [Periodic erasures stop a build, `retrained` and every purge](bug-jobs-periodic-erasures-stop-unpromoted-jobs.md)
 - [A slow build stops the training of the promoted ensemble](bug-jobs-slow-build-blocks-training.md)
 - [Small Arrow requests keep all new records out of the vote](bug-jobs-small-arrow-bodies-pause-training.md)
 - [Queued status requests overload each new leader](bug-leader-status-backlog.md)

@@ -2,7 +2,7 @@
 
 An unpromoted plug-in that ends its process keeps killing trainers, which delays retrains and purges by minutes or more.
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -20,8 +20,16 @@ resets and the promoted ensemble's rewrites. In simulated time, four shards kill
 
 ## Fix
 
-None was attempted. It needs a backoff for train jobs alone, because `retry_time` also delays the reset.
+After three lost trainers, an unpromoted shard's training counts as failed. Such shards are retried one at a time, 30 s after the
+last failure of any of them. Meanwhile each is reset for its erasures, without a train job.
+
+## Cost
+
+Each shard still ends three trainers, and one more after a change of leader. After a repair of the plug-in, these shards retrain one
+after another.
 
 ## Tests
 
 - `tests/control/test_unpromoted_ensembles.py::test_candidate_that_crashes_its_trainers_is_not_retried_without_delay`
+- `tests/control/test_unpromoted_ensembles.py::test_purge_does_not_wait_for_the_retry_of_a_crashing_candidate`
+- `tests/control/test_unpromoted_ensembles.py::test_repaired_shards_train_although_another_keeps_crashing`

@@ -351,18 +351,46 @@ def test_audit_of_an_unpromoted_shard_starts_under_a_steady_stream_of_erasures()
     assert shard.audited_attempt_id >= ticket or shard in driver.machine.trainers.audited_shards
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-jobs-crashing-unpromoted-plug-in.md")
-def test_candidate_that_crashes_its_trainers_is_not_retried_without_delay(driver):
-    """A trainer that gets a train job of the candidate exits, and its supervisor starts another."""
-    drop_all_voters(driver)
+def crash_candidate_trainers(driver, duration_seconds, crashing_count=SHARD_COUNT, run_step=lambda: None):
+    """A trainer that gets a train job of the candidate's first `crashing_count` shards exits, and another starts.
+
+    Return the times of the crashes.
+    """
     crash_times = []
-    for _ in range(600):
+    for _ in range(duration_seconds * 2):
         for index, trainer_id in enumerate(driver.trainer_ids):
             jobs = list(driver.machine.trainers.trainers[trainer_id].slots.values())
-            if any(job.kind == "train" and get_ensemble_id(job.snapshot.shard_index) == 1 for job in jobs):
+            if any(
+                job.kind == "train" and 0 <= job.snapshot.shard_index - MAX_SHARD_COUNT < crashing_count for job in jobs
+            ):
                 crash_times.append(driver.now)
-                driver.trainer_ids[index] = f"restarted-{len(crash_times)}"
+                driver.trainer_ids[index] = f"restarted-{index}-{driver.now}"
             elif jobs:
                 driver.run_iteration(driver.create_result(jobs[0]))
+        run_step()
         driver.advance_time(0.5)
-    assert sum(crash_time > driver.now - 60 for crash_time in crash_times) <= 2 * SHARD_COUNT
+    return crash_times
+
+
+def test_candidate_that_crashes_its_trainers_is_not_retried_without_delay(driver):
+    drop_all_voters(driver)
+    crash_times = crash_candidate_trainers(driver, 300)
+    assert 1 <= sum(crash_time > driver.now - 60 for crash_time in crash_times) <= 2
+
+
+def test_purge_does_not_wait_for_the_retry_of_a_crashing_candidate(driver):
+    drop_all_voters(driver)
+    crash_candidate_trainers(driver, 60)
+    erasure_ids = [erase_user(driver, 5, local_index) for local_index in range(SHARD_COUNT)]
+    assert len(crash_candidate_trainers(driver, 20)) <= 1
+    driver.sweep_nodes()
+    assert {driver.get_state(erasure_id) for erasure_id in erasure_ids} == {"purged"}
+
+
+@pytest.mark.parametrize("has_erasures", [False, True])
+def test_repaired_shards_train_although_another_keeps_crashing(driver, has_erasures):
+    drop_all_voters(driver)
+    crash_candidate_trainers(driver, 60)
+    crash_candidate_trainers(driver, 100, 1, lambda: has_erasures and drop_all_voters(driver))
+    shards = driver.machine.shards.by_ensemble[1]
+    assert [shard.record.has_failed_training for shard in shards] == [True, False, False, False]

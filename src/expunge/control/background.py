@@ -39,6 +39,8 @@ SLOT_RETURN_PER_JOB = 1 / 4
 REWRITE_SLOT_SHARE = 1 / 2
 # A purge waits this long for a build. Cleaning its shards for each erasure would rewrite their segments many times.
 MAX_BUILD_PURGE_DELAY_SECONDS = 120
+# After a failed train job of a crashing shard, no such shard trains for this long.
+CRASH_RETRY_SECONDS = 30
 # Copy jobs wait from this many batches on, which leaves the rest of the capacity to ingest.
 MAX_COPY_BATCH_COUNT = MAX_UNCOMPACTED_BATCHES // 2
 
@@ -82,6 +84,8 @@ class BackgroundDispatcher:
         self._first_preemption_time, self._last_job_time = math.inf, -math.inf
         # Since when rewrites have been queued without any of them starting.
         self._rewrite_wait_time = math.inf
+        # The only shard with `is_crashing` that may start a train job.
+        self._retried_shard: Shard | None = None
         self._erasure_jobs = JobQueue(trainers)
         self._ingest_jobs = JobQueue(trainers)
         self._copy_jobs = JobQueue(trainers)
@@ -237,11 +241,24 @@ class BackgroundDispatcher:
         self._scan_time = self._now
         interval_seconds = scheduler.get_ingest_interval_seconds(self._unpromoted_count)
         self._conditions = dataclasses.replace(conditions, ingest_interval_seconds=interval_seconds)
+        self._retried_shard = self._select_retried_shard()
         for shard in itertools.islice(self._scanned_shards, min(len(self._shards), MAX_SCANNED_SHARDS)):
             if not shard.is_promoted and scheduler.get_train_attempt(shard) and self._holds_excess_batches(shard):
                 # A rewrite job compacts the batches, and the next train job resumes from the committed checkpoints.
                 self._transitions.close_attempt(shard)
             self._queue_due_jobs(shard)
+
+    def _select_retried_shard(self) -> Shard | None:
+        """Crashing shards take turns, one at a time, because each crash also ends the trainer's other jobs."""
+        shards = [shard for shard in self._shards if shard.is_crashing]
+        if running_shard := next(filter(scheduler.get_train_attempt, shards), None):
+            return running_shard
+        if any(self._now < shard.last_failure_time + CRASH_RETRY_SECONDS for shard in shards):
+            return None
+        return min(shards, key=lambda shard: shard.last_failure_time, default=None)
+
+    def _awaits_crash_retry(self, shard: Shard) -> bool:
+        return shard.is_crashing and shard is not self._retried_shard
 
     def _holds_excess_batches(self, shard: Shard) -> bool:
         return (
@@ -259,6 +276,8 @@ class BackgroundDispatcher:
                 self._overdue_copy_jobs.append_shard(shard, self._now)
         if shard.is_promoted:
             return
+        if self._awaits_crash_retry(shard):
+            self._transitions.request_reset(shard)
         for queue, is_due in (
             (self._rewrite_jobs, self._is_rewrite_due),
             (self._erasure_jobs, self._is_erasure_job_due),
@@ -290,6 +309,8 @@ class BackgroundDispatcher:
     def _is_erasure_job_due(self, shard: Shard) -> bool:
         if shard.has_priority:
             return False  # The main dispatcher starts it.
+        if self._awaits_crash_retry(shard):
+            return False
         if not shard.untrained or (
             self._awaits_copies(shard) and self._is_purge_deferred(shard.untrained[0].received_time)
         ):
@@ -304,6 +325,8 @@ class BackgroundDispatcher:
         return not shard.is_built and self._table.pending_copy_counts[get_ensemble_id(shard.record.index)] > 0
 
     def _is_ingest_job_due(self, shard: Shard) -> bool:
+        if self._awaits_crash_retry(shard):
+            return False
         # Train jobs start first in an iteration, so under live ingest a due rewrite would never find the shard free.
         if self._awaits_copies(shard) or (shard.unclean_time is not None and self._is_rewrite_due(shard)):
             return False

@@ -122,6 +122,10 @@ class ShardTransitions:
         shard.record.needs_full_retrain = True
         self._save_shard(shard)
 
+    def request_reset(self, shard: Shard) -> None:
+        """Make a reset due for the pending erasures of the unpromoted `shard`, without another failed train job."""
+        shard.needs_reset = bool(shard.untrained)
+
     def request_audit(self, shard: Shard, ticket: int, now: float) -> None:
         """Raise ConflictError if the audit has failed repeatedly since `ticket`, or waits for training that fails."""
         if shard.record.has_failed_training and shard.error and (shard.untrained or not shard.is_voting):
@@ -233,7 +237,10 @@ class ShardTransitions:
         kind = attempt.job.kind
         if attempt.progress_time >= attempt.start_time:  # The next attempt resumes from the committed checkpoints.
             shard.node_failure_counts.pop(kind, None)
-        if shard.node_failure_counts.get(kind, Counter()).total() + 1 < MIN_REPORTED_LOSS_ATTEMPTS:
+        is_reported = shard.node_failure_counts.get(kind, Counter()).total() + 1 >= MIN_REPORTED_LOSS_ATTEMPTS
+        if kind == "train" and not shard.is_promoted and (is_reported or shard.record.has_failed_training):
+            is_reported = shard.is_crashing = shard.record.has_failed_training = True
+        if not is_reported:
             self._count_node_failure(shard, attempt)
             self._abandon_attempt(shard, attempt)
         else:
@@ -286,7 +293,7 @@ class ShardTransitions:
         # A job that starts after a gap in the checkpoints leaves that gap.
         has_old_gap = shard.lacks_checkpoints and result.trained_slice_count < result.slice_count
         shard.lacks_checkpoints = result.has_dropped_checkpoints or has_old_gap
-        record.needs_full_retrain = record.has_failed_training = shard.needs_reset = False
+        record.needs_full_retrain = record.has_failed_training = shard.needs_reset = shard.is_crashing = False
         shard.failure_count, shard.first_failure_time, shard.retry_sequence = 0, math.inf, 0
         if result.model is None:
             record.has_failed_audit = record.needs_repair_audit = False  # An empty shard is never audited.
@@ -425,6 +432,7 @@ class ShardTransitions:
         """Resets alternate with train jobs, so that a stream of erasures cannot keep a repaired shard from training."""
         shard.retry_time = now + RETRY_DELAY_SECONDS
         shard.failure_count += 1
+        shard.last_failure_time = now
         shard.first_failure_time = min(shard.first_failure_time, now)
         shard.record.has_failed_training |= (
             shard.failure_count >= MIN_FAILED_TRAINING_ATTEMPTS

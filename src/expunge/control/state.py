@@ -205,6 +205,9 @@ class Shard:
     first_failure_time: float = math.inf
     # Once training has failed, its retry is queued like an erasure of this sequence. Otherwise 0.
     retry_sequence: int = 0
+    # The train jobs of this unpromoted shard keep losing their trainers.
+    is_crashing: bool = False
+    last_failure_time: float = -math.inf
     # The next rewrite job is a reset: it applies every tombstone and discards the checkpoints, in place of a train job.
     needs_reset: bool = False
     # By node name, the attempts of each kind that have failed or lost their trainer since that kind made progress.
