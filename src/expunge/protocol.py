@@ -660,6 +660,8 @@ class WatchLeader(Request[int | None], frozen=True):
     leader_id: bytes
     # The standby's previous call got a number, so it is not about to take over.
     has_heard: bool
+    # The standby can open a new connection to another controller, and none to the leader.
+    is_connection_refused: bool = False
 
 
 class ProbeLeader(Request[ClusterIdentity], frozen=True):

@@ -6,6 +6,7 @@ One location holds the archives of any number of clusters, and of their copies:
     CLUSTER/ID/markers/MARKER                                         empty; identifies this directory or bucket
     CLUSTER/ID/settings/id-rules                                      the IdRules of the tombstones, as JSON
     CLUSTER/ID/settings/disks                                         the disk list of `control/membership.py`, as JSON
+    CLUSTER/ID/settings/probe                                         never read; shows that a member can write
     CLUSTER/ID/settings/successor                                     after a move, the next ArchiveRecord, as JSON
     CLUSTER/ID/watermarks/GENERATION_SEQUENCE_VERSION                 empty; the search for the head starts here
     CLUSTER/ID/changes/CHANGE_NUMBER                                  empty; see `HeaderRecord.change_number`
@@ -195,6 +196,10 @@ class LedgerArchive:
     async def check_marker(self, marker: str) -> None:
         """Raise UnavailableError unless the archive has `marker`. A bucket charges less for this than for a listing."""
         await self._files.read_file(f"{self.id}/markers/{marker}")
+
+    async def write_probe(self) -> None:
+        """The file has content, so that the write fails on a full disk too."""
+        await self._files.write_file(self._get_setting_key("probe"), b"true")
 
     async def read_id_rules(self) -> IdRules | None:
         """Return None for an archive of release 0.2.0."""

@@ -27,6 +27,7 @@ from expunge.errors import ExpungeError, NotLeaderError, UnavailableError
 from expunge.services.controller.activity import ActivityMonitor
 from expunge.services.controller.archive_client import ArchiveSession
 from expunge.services.controller.archive_monitor import ArchiveMonitor
+from expunge.services.controller.archive_probe import wait_for_local_archive_failure
 from expunge.services.controller.ledger_commands import execute_ledger_command
 from expunge.services.controller.quorum_driver import QuorumDriver
 from expunge.services.controller.quorum_probe import QuorumProbe
@@ -105,6 +106,8 @@ class Leadership:
         self._start_task(self._quorum_driver.run_steps(self.leader.machine, self._adopt_quorum))
         self._start_task(self._archive_monitor.run_checks())
         self._start_task(self._resign_when_unreachable())
+        if self._guard.archive_client.is_enabled:
+            self._start_task(self._resign_without_archive())
         try:
             await self._term_end
         finally:
@@ -138,7 +141,7 @@ class Leadership:
         now = time.monotonic()
         if request.has_heard:
             self._watch_times[request.node_name] = now
-        self._reachability.record_standby_call(request.node_name)
+        self._reachability.record_standby_call(request.node_name, request.is_connection_refused)
         return None if self.leader.get_commit_seconds(now) > WATCH_TIMEOUT_SECONDS else self._log.position.commit_number
 
     def _are_standbys_watching(self) -> bool:
@@ -208,7 +211,12 @@ class Leadership:
             names = [node.name for node in self._quorum_driver.get_progress().quorum.members]
             has_successor = any(self._probe.has_controller(name) for name in names if name != self._node_name)
             if has_successor and not self._reachability.check_majority(names):
-                raise ResignationError("no majority of the grantors calls this leader")
+                raise ResignationError("no majority of the grantors calls this leader, or can connect to it")
+
+    async def _resign_without_archive(self) -> None:
+        progress = self.leader.machine.archive
+        await wait_for_local_archive_failure(self._guard.archive_client, progress)
+        raise ResignationError(f"another member can write to the ledger archive, and this one cannot: {progress.error}")
 
     async def _sample_activity(self) -> None:
         while True:

@@ -3,9 +3,11 @@
 import asyncio
 import contextlib
 import logging
+import math
 import secrets
 import time
 from collections.abc import Awaitable
+from functools import partial
 from pathlib import Path
 from typing import Any, cast
 
@@ -17,6 +19,8 @@ from expunge.control.leader import MAX_COMMIT_SECONDS
 from expunge.errors import ExpungeError, NotLeaderError, RolledBackError, UnavailableError
 from expunge.services.controller.archive_client import RollbackSuspectedError
 from expunge.services.controller.archive_monitor import ArchiveVerifier, VerifyArchiveAccess
+from expunge.services.controller.archive_probe import ProbeArchiveWrite, probe_archive_write
+from expunge.services.controller.connection_probe import ConnectionProbe
 from expunge.services.controller.leadership import Leadership, ResignationError
 from expunge.services.controller.quorum_driver import QuorumDriver
 from expunge.services.controller.quorum_probe import QuorumProbe
@@ -40,6 +44,10 @@ from expunge.transport.rpc import Handler, RpcPool, RpcServer
 logger = logging.getLogger(__name__)
 
 RESIGN_TIMEOUT_SECONDS = 1
+# For this long after a resignation, a controller enters each election CANDIDACY_DELAY_SECONDS late. Two that cannot do
+# the work would otherwise succeed each other for ever. It exceeds the time in which all other members can resign.
+BACKOFF_SECONDS = 120
+CANDIDACY_DELAY_SECONDS = 1
 
 
 class Controller:
@@ -55,7 +63,9 @@ class Controller:
         self._quorum_driver = QuorumDriver(settings, self._store)
         self._leader_prefix = f"{settings.node.name}/".encode()
         self.probe = QuorumProbe(settings)
+        self.connection_probe = ConnectionProbe(settings)
         self._is_first_election = True
+        self._backoff_end_time = -math.inf
         self._standby = self._create_standby()
         self._log: CommitLog | None = None
         self._leadership: Leadership | None = None
@@ -106,6 +116,7 @@ class Controller:
                 self._guard.suspects_rollback = True
             except* ResignationError as errors:
                 logger.warning("standing by", extra={"reason": str(errors.exceptions[0])})
+                self._backoff_end_time = time.monotonic() + BACKOFF_SECONDS
                 await self._resign()
                 await asyncio.sleep(TAKEOVER_SECONDS)  # Any other controller takes over first.
             except* (LeadershipLostError, UnavailableError) as errors:
@@ -121,7 +132,8 @@ class Controller:
     async def _call_leader(self, leader_id: bytes, has_heard: bool) -> int | None:
         for node in self._view.get_quorum().list_nodes():
             if leader_id.startswith(f"{node.name}/".encode()):
-                request = protocol.WatchLeader(self._settings.node.name, leader_id, has_heard)
+                is_refused = self.connection_probe.is_refused_only_by(node.name)
+                request = protocol.WatchLeader(self._settings.node.name, leader_id, has_heard, is_refused)
                 return await self._pool.call(node.host, node.get_port("controller"), request, POLL_SECONDS)
         raise NotLeaderError(f"{leader_id=} is not on a member of the quorum")
 
@@ -146,7 +158,12 @@ class Controller:
             if await read_position(self._store) == position:
                 return position
         self._is_first_election = False
-        return await standby.wait_for_leader_timeout(self._record_running_leader)
+        position = await standby.wait_for_leader_timeout(self._record_running_leader)
+        if time.monotonic() < self._backoff_end_time:
+            await asyncio.sleep(CANDIDACY_DELAY_SECONDS)
+            if await read_position(self._store) != position:
+                raise LeadershipLostError("another controller has taken over")
+        return position
 
     def _record_running_leader(self) -> None:
         """Another controller answers or commits within its term, so it has passed the start-up checks."""
@@ -216,10 +233,13 @@ async def run_controller(settings: ProcessSettings, stop: asyncio.Event) -> None
     handlers[protocol.ProbeLeader] = controller.answer_probe
     handlers[protocol.PollGrantor] = controller.answer_grantor
     handlers[VerifyArchiveAccess] = ArchiveVerifier(settings).verify_access
+    handlers[ProbeArchiveWrite] = partial(probe_archive_write, settings)
     handlers[protocol.WatchLeader] = controller.answer_standby
     server = RpcServer(settings.secrets.list_accepted_values("internal_token"), tls, handlers)
     await server.start(settings.node.host, settings.node.get_port("controller"))
-    await run_until_stopped(stop, controller.run_elections(), controller.probe.run_probes())
+    await run_until_stopped(
+        stop, controller.run_elections(), controller.probe.run_probes(), controller.connection_probe.run_probes()
+    )
     await controller.close()
     await server.close()
     await pool.close()
