@@ -55,10 +55,10 @@ def check_late_record_is_kept(directory, list_codes, expected_code):
     assert find_canary(directory, "late")
 
 
-def restore_and_check(cluster, expected_names):
+def restore_and_check(cluster, expected_names, *restore_arguments):
     """Follow the advice of the problem, to a healthy cluster that has every record and finishes a purge."""
     cluster.stop()
-    assert restore_from_disks(cluster)["unread_keys"] == []
+    assert restore_from_disks(cluster, *restore_arguments)["unread_keys"] == []
     cluster.start()
     with cluster.create_client() as client:
         client.erase(["u0"]).wait_until("purged", WAIT_SECONDS)
@@ -239,6 +239,21 @@ def test_corrupt_control_log_is_refused_and_restored(start_cluster):
     cluster.start()
     check_late_record_is_kept(node_directory, lambda: list_problem_codes(cluster), "metadata_rolled_back")
     restore_and_check(cluster, ["default"])
+
+
+@pytest.mark.parametrize("commit_number", [b"w1", b"01"])
+def test_invalid_commit_number_is_refused_and_restored(start_cluster, commit_number):
+    cluster = start_cluster(create_config(), node_count=1)
+    node_directory = cluster.data_directory / "node-0"
+    with cluster.create_client() as client:
+        client.ingest(RECORDS)
+        ingest_late_record(client, node_directory)
+    cluster.stop()
+    with open_metadata(cluster.data_directory) as connection:
+        connection.execute("REPLACE INTO entries VALUES ('control/commit', ?)", (commit_number,))
+    cluster.start()
+    check_late_record_is_kept(node_directory, lambda: list_problem_codes(cluster), "metadata_rolled_back")
+    restore_and_check(cluster, ["default"], "--replace-metadata")
 
 
 def test_rollback_of_the_metadata_to_just_before_an_acknowledged_ingest_is_refused(start_cluster, tmp_path):

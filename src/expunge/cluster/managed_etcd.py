@@ -2,7 +2,8 @@
 
 Raft assumes that a member never forgets a write or a vote. A member whose disk is old or empty therefore never starts
 under its old identity: it is removed, added again and wiped (`etcd_join`). `control/start_rule.py` decides which peers
-a member must hear from to rule that out, and which members may start while there is no leader.
+a member must hear from to rule that out, and which members may start while there is no leader. A running
+member whose data differs from the majority's is replaced in the same way.
 """
 
 import asyncio
@@ -28,6 +29,7 @@ from expunge.control.quorum import has_majority
 from expunge.control.start_rule import NON_VOTING_POSITION, MemberState, can_start_election, is_disk_current
 from expunge.errors import InvalidInputError, UnavailableError
 from expunge.storage.etcd_connection import EtcdConnection, get_managed_url, issue_managed_credentials
+from expunge.storage.etcd_divergence import has_member_diverged
 from expunge.storage.etcd_members import list_known_etcd_members
 from expunge.transport.quorum import gather_quorum
 
@@ -40,6 +42,8 @@ ALL_PEERS_TIMEOUT_SECONDS = 2.0
 WARNING_INTERVAL_SECONDS = 15.0
 LEADER_PROBE_TIMEOUT_SECONDS = 1.0
 MEMBER_STATE_TIMEOUT_SECONDS = 10.0
+COMPARISON_INTERVAL_SECONDS = 10.0
+COMPARISON_RETRY_SECONDS = 0.5
 # What etcd logs when it refuses to run on data that is behind, damaged, or from a removed member.
 _REFUSAL_PATTERN = re.compile(
     r"is out of range \[lastIndex|has already been bootstrapped|permanently removed|crc mismatch|invalid database"
@@ -94,16 +98,44 @@ class ManagedEtcd(SupervisedProcess):
         await self.counters.exchange_counter(counter)
         log_offset = self.log_path.stat().st_size if self.log_path.exists() else 0
         process = await self._spawn(command, create_etcd_environment())
-        while process.returncode is None:
-            with suppress(TimeoutError):
-                async with asyncio.timeout(COUNTER_INTERVAL_SECONDS):
-                    await process.wait()
-                self._on_pid_change()
-            await self.counters.advance_counter()
+        comparison = asyncio.create_task(self._kill_member_on_divergence())
+        try:
+            while process.returncode is None:
+                with suppress(TimeoutError):
+                    async with asyncio.timeout(COUNTER_INTERVAL_SECONDS):
+                        await process.wait()
+                    self._on_pid_change()
+                await self.counters.advance_counter()
+        finally:
+            is_running = comparison.cancel()
+        has_diverged = not is_running and comparison.result()
         is_refused = process.returncode >= 0 and _REFUSAL_PATTERN.search(self.read_log_tail(log_offset, 16384))
-        if is_refused and self._has_majority(self._list_voting_peers()):
+        if (has_diverged or is_refused) and self._has_majority(self._list_voting_peers()):
             await self.counters.write_counter(0)
         return process.returncode
+
+    async def _kill_member_on_divergence(self) -> bool:
+        """Return True once the member has been killed, because a majority has other data."""
+        connections: dict[NodeConfig, EtcdConnection] = {}
+        try:
+            while True:
+                nodes = [self.settings.node, *self._list_voting_peers()]
+                for node in set(nodes) - connections.keys():
+                    connections[node] = self._peers.connect_to_member(get_managed_url(node))
+                member, *peers = (connections[node] for node in nodes)
+                try:
+                    if await has_member_diverged(member, peers, self.settings.config.cluster.etcd_prefix):
+                        break
+                except UnavailableError:
+                    await asyncio.sleep(COMPARISON_RETRY_SECONDS)
+                else:
+                    await asyncio.sleep(COMPARISON_INTERVAL_SECONDS)
+        finally:
+            for connection in connections.values():
+                await connection.close()
+        logger.error("%s has other data than a majority of the members, so its disk is damaged", self.name)
+        self.send_signal(signal.SIGKILL)
+        return True
 
     async def _wait_until_disk_is_current(self) -> list[str]:
         """Return the command that starts the member."""

@@ -10,11 +10,15 @@ entry always gives the whole state.
 
 The stores delete whatever the state does not reference, and neither etcd nor SQLite verifies the values that it reads.
 So each entry has a checksum, and LAST_ENTRY_KEY has one of the whole state, which reveals a missing entry too.
+
+Each etcd member evaluates a transaction's comparisons on its own copy. A transaction that expects a damaged position
+would land on the damaged member alone, so a majority must confirm the position from which a term or a restore starts.
 """
 
 import asyncio
 import itertools
 import logging
+import re
 import time
 import uuid
 from collections.abc import Iterator, Mapping, Sequence
@@ -30,6 +34,7 @@ from expunge.control.write_batch import Changes
 from expunge.data.checksums import CHECKSUM_BYTES, compute_checksum
 from expunge.errors import ExpungeError, RolledBackError, UnavailableError
 from expunge.storage.metadata import MAX_TRANSACTION_BYTES, MetadataStore
+from expunge.transport.quorum import QuorumError, gather_quorum
 
 logger = logging.getLogger(__name__)
 
@@ -67,6 +72,10 @@ class LeadershipLostError(ExpungeError):
     """Another controller leads, or a commit could not be resolved. Discard the state and stand by."""
 
 
+class CorruptPositionError(RolledBackError):
+    """The only copy of the commit number is invalid, so no transaction can advance it."""
+
+
 class _CorruptLogError(Exception):
     """One replica's copy of the log is invalid. Read another."""
 
@@ -91,11 +100,39 @@ class Heartbeat:
 
 async def read_heartbeat(store: MetadataStore) -> Heartbeat:
     leader_id, commit_number, last_part_key = await store.read([LEADER_KEY, COMMIT_NUMBER_KEY, LAST_PART_KEY])
+    if commit_number is not None and not re.fullmatch(rb"[1-9][0-9]*", commit_number):
+        message = f"the metadata store is corrupt: {COMMIT_NUMBER_KEY} is {commit_number!r}"
+        async with store.open_replicas() as replicas:
+            if len(replicas) > 1:
+                raise UnavailableError(f"one member of {message}")
+        raise CorruptPositionError(
+            f"{message}. Stop the cluster and run `expunge restore --from-disks --replace-metadata`."
+        )
     return Heartbeat(Position(leader_id, int(commit_number or 0)), last_part_key)
 
 
 async def read_position(store: MetadataStore) -> Position:
     return (await read_heartbeat(store)).position
+
+
+async def confirm_position(store: MetadataStore, position: Position) -> None:
+    """Raise LeadershipLostError if a replica of `store` is not at `position`, and no majority of them is.
+
+    Replicas that do not answer contradict nothing: `etcd_endpoints` may list only two members, of which one is down.
+    """
+    expected_values = position.get_expected_values()
+
+    async def check_replica(replica: MetadataStore) -> None:
+        if await replica.read(list(expected_values)) != list(expected_values.values()):
+            raise LeadershipLostError(f"a replica of the metadata store is not at commit {position.commit_number}")
+
+    async with store.open_replicas() as replicas:
+        majority_size = compute_majority_size(len(replicas))
+        try:
+            await gather_quorum(check_replica, replicas, required_count=majority_size, initial_count=len(replicas))
+        except QuorumError as error:
+            if any(isinstance(item, LeadershipLostError) for item in error.errors):
+                raise LeadershipLostError(str(error)) from error
 
 
 def _get_entry_key(commit_number: int, part_index: int = 0) -> str:
@@ -136,6 +173,8 @@ class CommitLog:
         # The position of the last `read_state`, and the key and value of the last part that it has applied.
         self._read_position: Position | None = None
         self._last_read_part: tuple[str, bytes] | None = None
+        # The key of the last applied entry that has no checksum.
+        self._last_legacy_key = ""
         # During a compaction: the number of its first commit, and the keys that it has yet to write again.
         self._compaction_start: int | None = None
         self._uncompacted_keys: list[str] = []
@@ -192,7 +231,11 @@ class CommitLog:
             changes.extend(self._apply_entries(items))  # After an error, it has the entries that were applied.
             if last_entry is not None:
                 number = int.from_bytes(last_entry[:_INTEGER_BYTES])
-                if number <= self.position.commit_number and last_entry != self._encode_last_entry(number):
+                # A release before 0.4.0 that has written the log since has left LAST_ENTRY_KEY as it was.
+                is_current = number <= self.position.commit_number and self._last_legacy_key < _get_entry_key(
+                    number + 1
+                )
+                if is_current and last_entry != self._encode_last_entry(number):
                     raise _CorruptLogError(f"the state of commit {number} does not match its checksum")
         except _CorruptLogError:
             self._discarded_keys |= dict.fromkeys(itertools.chain(*changes))
@@ -218,7 +261,7 @@ class CommitLog:
 
     def _discard_state(self) -> None:
         self._discarded_keys |= dict.fromkeys(self.state)
-        self.state, self._last_read_part = {}, None
+        self.state, self._last_read_part, self._last_legacy_key = {}, None, ""
         self._state_bytes = self._state_checksum = self._log_bytes = 0
 
     def _encode_last_entry(self, commit_number: int) -> bytes:
@@ -226,6 +269,7 @@ class CommitLog:
 
     async def depose_leader(self) -> None:
         """Take the leader's key, so that of two concurrent restores only one can continue. The state stays valid."""
+        await confirm_position(self.store, self.position)
         await self._write({}, [], self._create_restore_position())
 
     async def stop_serving(self) -> None:
@@ -253,6 +297,8 @@ class CommitLog:
                 raise _CorruptLogError(f"the entry {parts[0][0]} cannot be decoded: {error}") from error
             self._apply_changes(changes)
             self._log_bytes += len(data) + ENTRY_OVERHEAD_BYTES
+            if not parts[0][1].startswith(_CHECKSUM_TAG):
+                self._last_legacy_key = parts[0][0]
             # A takeover's entry is the same in every history, so it could not reveal that the store was rolled back.
             if data != _EMPTY_ENTRY:
                 self._last_read_part = parts[-1]

@@ -17,7 +17,7 @@ from expunge.cluster.deployment import Deployment
 from expunge.cluster.supervisor import Supervisor
 from expunge.config import ProcessSettings
 from expunge.errors import ExpungeError, UnavailableError
-from expunge.storage.commit_log import LOG_END_KEY, LOG_START_KEY
+from expunge.storage.commit_log import LOG_END_KEY, LOG_START_KEY, CorruptPositionError, read_position
 from expunge.storage.metadata import MetadataStore
 from expunge.storage.metadata_backends import open_metadata_store
 
@@ -77,11 +77,12 @@ async def _wait_until_usable(store: MetadataStore, settings: ProcessSettings) ->
     while True:
         try:
             await store.read_range(LOG_START_KEY, LOG_END_KEY)
+            await read_position(store)
             # SQLite answers reads while another process holds its write lock.
             await store.compare_and_write({}, {})
             return
-        except UnavailableError:
-            if settings.sqlite_path:
+        except UnavailableError as error:
+            if settings.sqlite_path or isinstance(error, CorruptPositionError):
                 raise
             await asyncio.sleep(_RETRY_DELAY_SECONDS)
 

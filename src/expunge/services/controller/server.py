@@ -34,7 +34,7 @@ from expunge.services.identity import (
     describe_object_store,
 )
 from expunge.services.store.concurrency import run_until_stopped
-from expunge.storage.commit_log import CommitLog, LeadershipLostError, Position, read_position
+from expunge.storage.commit_log import CommitLog, LeadershipLostError, Position, confirm_position, read_position
 from expunge.storage.ledger import Ledger
 from expunge.storage.metadata_backends import open_metadata_store
 from expunge.storage.quorum_view import open_quorum_view
@@ -174,8 +174,9 @@ class Controller:
 
     async def _check_state(self, position: Position) -> Position:
         """Return the position from which this controller may take over, or raise RolledBackError."""
+        await confirm_position(self._store, position)
         try:
-            await self._check_rollback()
+            await self._check_rollback(position)
             await self._check_identity()
             position = await self._guard.check_state(position, self._create_leader_id())
         except ExpungeError as error:
@@ -184,10 +185,12 @@ class Controller:
         self._refusal = None
         return position
 
-    async def _check_rollback(self) -> None:
+    async def _check_rollback(self, position: Position) -> None:
         """A watermark is written after its commit, so a store that is read later and is behind it was rolled back."""
         commit_watermark, _ = await self._ledger.read_watermark()
         commit_number = (await read_position(self._store)).commit_number
+        if commit_number != position.commit_number:
+            raise LeadershipLostError("another controller has committed, or an unconfirmed replica has answered")
         node_directory = Path(self._settings.node_directory)
         if commit_number == 0 and (reason := describe_pending_restore(node_directory.parent)):
             raise RolledBackError(reason)
