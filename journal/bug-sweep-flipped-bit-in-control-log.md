@@ -32,8 +32,7 @@ Rejected: comparing a key's group with its shard index in the store, which cover
 ## Cost
 
 17 bytes for each entry, one more key in each commit, two hashes for each changed value, and one more read whenever the log is read. Earlier
-releases cannot read the new entries. The leader's key, the commit number and the keys that predictors read still have no checksum; damage to
-those was not tested.
+releases cannot read the new entries. [The keys outside the log](bug-etcd-damaged-commit-number-splits-cluster.md) are protected otherwise.
 
 ## Tests
 

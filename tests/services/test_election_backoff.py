@@ -3,6 +3,8 @@
 import asyncio
 from unittest.mock import AsyncMock, Mock
 
+from msgspec.structs import replace
+
 from expunge.config import ProcessSettings
 from expunge.errors import UnavailableError
 from expunge.services.controller import server
@@ -16,7 +18,8 @@ MAX_TERM_COUNT = 8
 
 async def test_two_controllers_that_resign_do_not_alternate(tmp_path, monkeypatch):
     config, leader_names = create_config(), []
-    *resigning_nodes, slow_node = config.cluster.nodes[:3]
+    *_, slow_node = nodes = tuple(replace(config.cluster.nodes[0], name=name) for name in "abc")
+    config = replace(config, cluster=replace(config.cluster, nodes=nodes))
 
     def create_leadership(settings, *arguments):
         async def run_term():
@@ -33,7 +36,7 @@ async def test_two_controllers_that_resign_do_not_alternate(tmp_path, monkeypatc
     monkeypatch.setattr(server, "Leadership", create_leadership)
     monkeypatch.setattr(server, "TAKEOVER_SECONDS", 0.5)
     controllers = []
-    for node in (*resigning_nodes, slow_node):
+    for node in nodes:
         settings = ProcessSettings(
             role="controller",
             node=node,
