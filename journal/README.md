@@ -161,7 +161,6 @@ iteration, individual erasure and ingest job.
 - [A single rounded id string in a request is accepted](bug-ingest-accepts-few-rounded-ids.md)
 - [A slow build that holds the GIL delays the promoted ensemble](bug-jobs-gil-blocks-other-ensembles.md)
 - [Steady erasures starve the audit of an unpromoted ensemble](bug-jobs-steady-erasures-starve-unpromoted-audit.md)
-- [A leader that accepts no new connections keeps leading](bug-leader-accepts-no-new-connections.md)
 - [`erase --file` misreads a line that has exactly the form of another kind](bug-lists-line-has-the-form-of-another-kind.md)
 - [An erasure loses `requested_at` with the metadata store](bug-restore-loses-requested-at.md)
 - [Without an archive, a restore can change the times of a purged erasure](bug-restore-purge-without-an-archive.md)
@@ -218,6 +217,7 @@ iteration, individual erasure and ingest job.
 - [Steady erasures block a rollback and a build](bug-ensembles-steady-erasures-block-rollback.md)
 - [An erasure started although part of its request was invalid](bug-erasure-starts-before-request-is-checked.md)
 - [Long node names corrupt the start counters](bug-etcd-counter-file-padding.md)
+- [One flipped bit of the commit number in one etcd member gives two leaders](bug-etcd-damaged-commit-number-splits-cluster.md)
 - [A recent copy of an etcd member's disk keeps its identity](bug-etcd-interrupted-counter.md)
 - [Managed etcd follows `HTTPS_PROXY`](bug-etcd-proxy-variable.md)
 - [An empty node that starts without a leader answers 500](bug-gateway-empty-node-error.md)
@@ -278,9 +278,12 @@ iteration, individual erasure and ingest job.
 - [Periodic erasures stop a build, `retrained` and every purge](bug-jobs-periodic-erasures-stop-unpromoted-jobs.md)
 - [A slow build stops the training of the promoted ensemble](bug-jobs-slow-build-blocks-training.md)
 - [Small Arrow requests keep all new records out of the vote](bug-jobs-small-arrow-bodies-pause-training.md)
+- [A leader that accepts no new connections keeps leading](bug-leader-accepts-no-new-connections.md)
+- [Two controllers that cannot do the work alternate as leader](bug-leader-alternates-across-cut-link.md)
 - [Queued status requests overload each new leader](bug-leader-status-backlog.md)
 - [Four large ensembles crash every leader](bug-leader-transaction-limit.md)
 - [A leader that nobody can call is never replaced](bug-leader-unreachable.md)
+- [A leader that alone has lost the ledger archive keeps leading](bug-leader-without-archive.md)
 - [An idle leader that is cut off from the ledger keeps leading](bug-leader-without-ledger.md)
 - [`erase --file` refused a title that starts with a year](bug-lists-ambiguous-ordinary-list-is-refused.md)
 - [An argument with two ids erased neither](bug-lists-argument-with-two-ids.md)
@@ -351,6 +354,7 @@ iteration, individual erasure and ingest job.
 - [`rotate-secrets retire` reports success without a rotation](bug-secrets-retire-without-rotation.md)
 - [A predictor abandoned the active version for a later one](bug-serving-active-version-abandoned.md)
 - [A forward clock step gave 503 for up to a second](bug-serving-clock-step.md)
+- [A predictor trusts a damaged version in the metadata store](bug-serving-damaged-version-in-store.md)
 - [A connection that a firewall had dropped was never replaced](bug-serving-dropped-idle-connection.md)
 - [An error in the load of a later version ended the predictor](bug-serving-load-error-ends-predictor.md)
 - [One long request and one erasure ended a predictor's lease](bug-serving-long-request-ends-lease.md)
@@ -377,6 +381,7 @@ iteration, individual erasure and ingest job.
 - [The rolling restart's test counts errors from before the cluster existed](bug-tests-staggered-founding.md)
 - [A wave after corrections deadlocks the trainers](bug-trainers-deadlock-after-corrections.md)
 - [Erasing many records of one user freezes every trainer](bug-trainers-quadratic-record-lookup.md)
+- [A second upgrade after a return to 0.3.0 leaves the cluster down](bug-upgrade-again-after-return.md)
 - [A worker serves without TLS beyond loopback](bug-workers-plaintext-beyond-loopback.md)
 - [A worker receives the admin token or a node's private key](bug-workers-receive-secrets.md)
 - [A retired token keeps working on a worker](bug-workers-retired-token-accepted.md)

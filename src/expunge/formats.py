@@ -221,6 +221,8 @@ class ShardCopy(Message, frozen=True):
 # The metadata store, and the history of versions
 
 VERSION_KEY = "serving/version"
+# The checksum of the value of VERSION_KEY. Releases before 0.4.0 did not write it.
+VERSION_CHECKSUM_KEY = "serving/version-checksum"
 
 
 def get_voter_page_key(page_index: int) -> str:
@@ -238,6 +240,8 @@ class VersionHeader(Message, frozen=True):
     reserved_countdown: tuple[float, float] | None = None
     reserved: int = 0
     catalog: Catalog | None = None
+    # By index, the checksum of the stored value of each page that release 0.4.0 or a later one has written.
+    page_checksums: dict[int, bytes] = field(default_factory=dict)
 
 
 class VoterPage(Message, frozen=True):

@@ -10,7 +10,9 @@ from expunge.control.activation import VersionSnapshot
 from expunge.control.shard_table import ShardTable
 from expunge.control.state import Shard
 from expunge.control.write_batch import WriteBatch, load_values
+from expunge.data.checksums import compute_checksum
 from expunge.formats import (
+    VERSION_CHECKSUM_KEY,
     VERSION_KEY,
     Message,
     ModelReference,
@@ -48,8 +50,10 @@ class VersionTracker:
         self._replaced: dict[int, VoterRecord | None] = {}
         self._changed_pages: set[int] = set()
         self._pages: dict[int, VoterPage] = {}
+        self._page_checksums: dict[int, bytes] = {}
         if VERSION_RECORD_KEY in stored:
             self.header = msgspec.msgpack.decode(stored[VERSION_RECORD_KEY], type=VersionHeader)
+            self._page_checksums |= self.header.page_checksums
             self._pages = {index: self._create_page(index) for index in range(len(self.header.page_versions))}
         self.apply_catalog()
         if VERSION_RECORD_KEY not in stored:
@@ -93,14 +97,22 @@ class VersionTracker:
     def start_version(self, version: int, changed_pages: set[int]) -> None:
         for page_index in changed_pages:
             self._pages[page_index] = self._create_page(page_index)
-            self._write_batch.publish(get_voter_page_key(page_index), compress_large_page(self._pages[page_index]))
+            page = compress_large_page(self._pages[page_index])
+            self._page_checksums[page_index] = self._publish_value(get_voter_page_key(page_index), page)
         page_versions = [
             version if index in changed_pages else self.header.page_versions[index] for index in self._pages
         ]
         self._changed_pages = set()
-        self.header = VersionHeader(version, page_versions, self._threshold, catalog=self._shards.stored_catalog)
-        self._write_batch.publish(VERSION_KEY, self.header)
+        catalog, checksums = self._shards.stored_catalog, dict(self._page_checksums)
+        self.header = VersionHeader(version, page_versions, self._threshold, catalog=catalog, page_checksums=checksums)
+        self._write_batch.publish(VERSION_CHECKSUM_KEY, self._publish_value(VERSION_KEY, self.header))
         self._write_batch.save(VERSION_RECORD_KEY, self.header)
+
+    def _publish_value(self, key: str, value: object) -> bytes:
+        """Return the checksum of the stored form of `value`."""
+        data = msgspec.msgpack.encode(value)
+        self._write_batch.publish(key, msgspec.Raw(data))
+        return compute_checksum([data])
 
     def create_snapshot(self) -> VersionSnapshot:
         return VersionSnapshot(self.header, dict(self._pages))

@@ -6,8 +6,16 @@ import logging
 import msgspec
 
 from expunge.control.lease import Lease
+from expunge.data.checksums import compute_checksum
 from expunge.errors import UnavailableError
-from expunge.formats import VERSION_KEY, VersionHeader, decode_voter_page, get_voter_page_key
+from expunge.formats import (
+    VERSION_CHECKSUM_KEY,
+    VERSION_KEY,
+    VersionHeader,
+    VoterPage,
+    decode_voter_page,
+    get_voter_page_key,
+)
 from expunge.services.predictor.committed_versions import EMPTY_PAGE
 from expunge.services.predictor.rounds import RoundRunner
 from expunge.services.predictor.versions import VersionLoader
@@ -22,6 +30,20 @@ READ_TIMEOUT_SECONDS = 2
 
 def decode_header(value: bytes | None) -> VersionHeader:
     return VersionHeader(0, []) if value is None else msgspec.msgpack.decode(value, type=VersionHeader)
+
+
+async def read_version_pages(store: MetadataReader, indexes: list[int]) -> tuple[VersionHeader, dict[int, VoterPage]]:
+    """Return the committed header and its pages of `indexes`. Neither etcd nor SQLite verifies what it reads."""
+    keys = [VERSION_CHECKSUM_KEY, VERSION_KEY, *map(get_voter_page_key, indexes)]
+    header_checksum, header_value, *page_values = await store.read(keys)
+    if header_checksum not in (None, msgspec.msgpack.encode(compute_checksum([header_value or b""]))):
+        raise UnavailableError(f"{VERSION_KEY} does not match its checksum in the metadata store")
+    header, pages = decode_header(header_value), {}
+    for index, value in zip(indexes, page_values, strict=True):
+        if header.page_checksums.get(index) not in (None, compute_checksum([value or b""])):
+            raise UnavailableError(f"{get_voter_page_key(index)} does not match its checksum in the metadata store")
+        pages[index] = EMPTY_PAGE if value is None else decode_voter_page(value)
+    return header, pages
 
 
 class PageReader:
@@ -72,10 +94,5 @@ class PageReader:
 
     async def _read_pages(self, page_indexes: list[int]) -> VersionHeader | None:
         """Start to load the committed version, or return its header if it needs other pages than `page_indexes`."""
-        header_value, *page_values = await self._store.read([VERSION_KEY, *map(get_voter_page_key, page_indexes)])
-        pages = {
-            index: EMPTY_PAGE if value is None else decode_voter_page(value)
-            for index, value in zip(page_indexes, page_values, strict=True)
-        }
-        header = decode_header(header_value)
+        header, pages = await read_version_pages(self._store, page_indexes)
         return None if self._loader.add_version(header, pages) else header
