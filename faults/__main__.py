@@ -173,13 +173,16 @@ def record_history(*, config: Path, output: Path, seed: int = 0, seconds: float 
     with Client(cluster.list_urls("gateway"), token=token, timeout_seconds=RECOVERY_TIMEOUT_SECONDS) as client:
         check_cluster_is_empty(client)
 
+    stop = asyncio.Event()
+
+    async def wait_for_stop() -> None:
+        logging.info("the workload is running")
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(stop.wait(), seconds)
+
     async def run_workload() -> None:
-        stop = asyncio.Event()
         asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, stop.set)
-        async with Workload(cluster_config, token, seed, history).run_clients():
-            logging.info("the workload is running")
-            with contextlib.suppress(TimeoutError):
-                await asyncio.wait_for(stop.wait(), seconds)
+        await Workload(cluster_config, token, seed, history).run_clients(wait_for_stop)
 
     try:
         asyncio.run(run_workload())

@@ -168,27 +168,30 @@ class Campaign:
         scenario, start_round = self._options.scenario, self._start_round(["start"])
         start_round.impaired_services.update(f"{node.name}/predictor" for node in self._cluster.nodes)
         try:
-            async with self._workload.run_clients(scenario and partial(scenario.run, self._cluster)):
-                searches = asyncio.create_task(self._search_disks_repeatedly())
-                declarations = asyncio.create_task(self._declare_destroyed_disks())
-                try:
-                    await self._wait_until_ready()
-                    start_round.ended_at = time.monotonic()
-                    if self._options.operator_fault_count:
-                        await self._workload.lengthen_ledger(_EXTRA_ERASURE_COUNT)
-                    await asyncio.sleep(_WARM_UP_SECONDS)
-                    await self._inject_rounds()
-                    await self._wait_until_repaired()
-                finally:
-                    for task in (declarations, searches):
-                        task.cancel()
-                        with contextlib.suppress(asyncio.CancelledError):
-                            await task
+            script = scenario and partial(scenario.run, self._cluster)
+            await self._workload.run_clients(partial(self._inject_faults, start_round), script)
             for node in self._cluster.nodes + self._cluster.workers:
                 await self._search_disk(node, node.disk_directory)
             await self._search_bucket()
         finally:
             await self._cluster.close()
+
+    async def _inject_faults(self, start_round: Round) -> None:
+        searches = asyncio.create_task(self._search_disks_repeatedly())
+        declarations = asyncio.create_task(self._declare_destroyed_disks())
+        try:
+            await self._wait_until_ready()
+            start_round.ended_at = time.monotonic()
+            if self._options.operator_fault_count:
+                await self._workload.lengthen_ledger(_EXTRA_ERASURE_COUNT)
+            await asyncio.sleep(_WARM_UP_SECONDS)
+            await self._inject_rounds()
+            await self._wait_until_repaired()
+        finally:
+            for task in (declarations, searches):
+                task.cancel()
+                with contextlib.suppress(asyncio.CancelledError):
+                    await task
 
     async def _inject_rounds(self) -> None:
         round_index = 0

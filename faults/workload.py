@@ -9,8 +9,8 @@ import itertools
 import random
 import time
 from collections import defaultdict, deque
-from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine
-from contextlib import asynccontextmanager, suppress
+from collections.abc import Awaitable, Callable, Coroutine
+from contextlib import suppress
 from functools import partial
 from typing import TypeVar
 
@@ -94,9 +94,8 @@ class Workload:
         self._tasks = asyncio.TaskGroup()
         self._last_status: ClusterStatus | None = None
 
-    @asynccontextmanager
-    async def run_clients(self, script: Script | None = None) -> AsyncIterator[None]:
-        """Send the workload during the block, then drain it. A RecoveryError ends the run and joins the history.
+    async def run_clients(self, inject_faults: Callable[[], Awaitable[None]], script: Script | None = None) -> None:
+        """Send the workload during `inject_faults`, then drain it. A RecoveryError ends the run and joins the history.
 
         `script` makes the first calls of the first erasure.
         """
@@ -107,7 +106,7 @@ class Workload:
                     self._history.add_event(PublicKey(pem=(await self.clients.sdk.get_receipt_key()).public_key_pem))
                     await self.wait_for("the first erasure", self._erase_trained_user(script))
                     self._start_schedules()
-                    yield
+                    await inject_faults()
                     await self.wait_for("the end of the workload", self._drain_writes())
                 except* (RecoveryError, ExpungeError) as errors:
                     for error in errors.exceptions:

@@ -224,6 +224,7 @@ iteration, individual erasure and ingest job.
 - [A slow upload or stalled downloads block a gateway's ingests or backups](bug-gateway-slow-clients.md)
 - [Slow large uploads refuse each other on every retry](bug-gateway-uploads-refuse-each-other.md)
 - [Waiting erasures fill a gateway, even after their clients have left](bug-gateway-waiting-erasures.md)
+- [The fault harness gives no report if the first erasure times out](bug-harness-timeout-before-the-first-fault.md)
 - [A failed backup counts as recent, a corrected clock stops audits, and a failed audit raises no alert](bug-health-backups-audits-and-clock-errors.md)
 - [A predictor that reached no grantors was not reported](bug-health-refusing-predictor.md)
 - [A start or a restore ignored the absence of its ledger archive](bug-identity-absent-archive-ignored.md)
