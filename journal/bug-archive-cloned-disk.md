@@ -1,7 +1,7 @@
 # A cloned disk at the same path writes its original's archive
 
 With a shared ledger archive, a block-level clone of the directory of `up` at the same path on another machine counts as the original, which then applies its
-trial erasures. So does any copy there that was made before the first start of 0.4.0, or that shares the default archive. Start a copy at another path.
+trial erasures. So does any copy there that was made before the first start of 0.5.0, or that shares the default archive. Start a copy at another path.
 
 Status: open.
 

@@ -25,10 +25,11 @@ class Format:
 
 
 # The requests between processes. A process talks only to those of the same version.
-PROTOCOL_VERSION = 4
+PROTOCOL_VERSION = 5
 
 # The leader's state in the metadata store. Version 4 has checksums of the log, and compresses large voter pages.
-CONTROL_STATE_FORMAT = Format(4)
+# Version 5 has checksums of the served version, and records open ingests and unread disks.
+CONTROL_STATE_FORMAT = Format(5)
 # A leader that finds an older control state migrates every shard's objects.
 FIRST_FORMAT_WITH_CURRENT_OBJECTS = 3
 
