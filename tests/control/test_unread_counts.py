@@ -8,6 +8,7 @@ from expunge.control.state import UNREAD_DATA_KEY
 from expunge.protocol import PollSweep, RemoveNode, UnreadData
 from tests.control.test_health_verdict import send_reports
 from tests.support.control import NODES, ControlDriver
+from tests.support.recovery import collect_evidence, execute_plan, plan_restore
 
 
 @pytest.mark.parametrize("has_unread_data", [False, True])
@@ -58,4 +59,13 @@ def test_new_leader_knows_of_unread_records_before_their_store_reports():
     driver = ControlDriver()
     send_reports(driver, has_predictor=False, has_unread_data=True)
     driver.replace_leader()
+    assert has_partial_counts(driver)
+
+
+@pytest.mark.xfail(reason="journal/bug-receipts-absent-disks-after-empty-start.md", raises=AssertionError, strict=True)
+def test_restore_keeps_the_finding_of_an_absent_disk_with_unread_records():
+    driver = ControlDriver()
+    driver.run_iteration(PollSweep(NODES[0], NODES[0].name, last_attempt_id=2**39, has_unread_data=True))
+    evidence, _ = plan_restore(collect_evidence(driver))
+    execute_plan(driver, evidence)
     assert has_partial_counts(driver)

@@ -1,5 +1,7 @@
 """S3 can answer a listing with status 200 and an error document."""
 
+import contextlib
+
 import pytest
 
 from expunge.cluster.credentials import generate_secrets
@@ -58,3 +60,22 @@ def test_repeated_error_documents_are_not_an_absent_owner_or_an_empty_prefix(moc
         with pytest.raises(UnavailableError, match="incomplete"):
             read()
     assert records.read_owners() == {} and not records.has_objects("cluster")
+
+
+@pytest.mark.xfail(reason="journal/bug-archive-listing-needs-write-access.md", raises=AssertionError, strict=True)
+async def test_archive_without_the_end_key_is_listed_with_read_only_credentials(mock_s3):
+    mock_s3.objects["expunge/archive/entries/1"] = b""
+    mock_s3.intercept_request = lambda request: None if request.command == "GET" else (403, "AccessDenied")
+    names = None
+    with contextlib.suppress(UnavailableError):
+        names = await BucketFiles(mock_s3.config, "archive").list_names("entries")
+    assert names == ["1"]
+
+
+@pytest.mark.xfail(reason="journal/bug-s3-foreign-key-fails-listings.md", raises=AssertionError, strict=True)
+def test_owners_are_listed_beside_a_foreign_key_with_an_empty_segment(mock_s3):
+    mock_s3.objects["expunge/logs//a.txt"] = b""
+    owners = None
+    with contextlib.suppress(UnavailableError):
+        owners = OwnerRecords(mock_s3.config, generate_secrets()).read_owners()
+    assert owners == {}
