@@ -1,8 +1,8 @@
 # One client's failing inputs delay other predictions by seconds
 
-If a slow plug-in raises on dozens of requests a second, the valid requests that a predictor admits wait for seconds. The others get 429.
+If a slow plug-in raised on dozens of requests a second, the valid requests that a predictor admitted waited for seconds.
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -20,23 +20,22 @@ batch.
 
 ## Fix
 
-Partial: the queue no longer grows without a bound, but the bisection of an admitted batch has no time limit. None was attempted.
+A bisection ends after 0.5 s and the 2 log2(n) + 1 calls that isolate one failing request. Its unanswered requests get 429.
 
 Once a bisection has run for 0.5 s and a request is queued, further short requests get 429 until it ends. Removing the bisection was
 rejected: every valid request then gets 500, which clients do not retry.
 
-In the original case, 90 valid requests are answered and 210 get 429, and the maximum latency is 5.2 s. Its script still reports a failure,
-because it requires every valid request to be answered within 3 s. The failing requests alone need 1.2 s of calls each second, so that load
-exceeds the queue's capacity.
+With that refusal alone, the original load had a maximum latency of 5 s. It is now 1 s: 62 valid requests are answered, and 238 get 429.
+The failing requests alone need 1.2 s of calls each second, so that load exceeds the capacity.
 
 The first version of the test pipelined two requests, which did not share a batch, so it failed with the fix too.
 
 ## Cost
 
-Valid requests get 429 as well, since a failing input is known only after its call. An admitted request may still wait for two bisections,
-which is seconds with a slow model and many failing inputs.
+Valid requests get 429 as well, since a failing input is known only after its call. At 20 ms a call, that was seen with 10 failing
+and 60 valid requests a second, and with 5 and 500. Without the time limit, 102 requests of the original load were answered.
 
 ## Tests
 
 - tests/services/test_predictor_isolation.py::test_requests_are_refused_while_a_bisection_exceeds_the_burst_time
-- tests/services/test_predictor_isolation.py::test_batch_with_many_failing_inputs_is_answered_or_refused_within_few_calls (expected failure)
+- tests/services/test_predictor_isolation.py::test_batch_with_many_failing_inputs_is_answered_or_refused_within_few_calls

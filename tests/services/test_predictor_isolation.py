@@ -291,7 +291,6 @@ async def test_requests_are_refused_while_a_bisection_exceeds_the_burst_time(tmp
         assert (await running.predict_texts()).status == 200
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-serving-failing-inputs-overload.md")
 async def test_batch_with_many_failing_inputs_is_answered_or_refused_within_few_calls(tmp_path, monkeypatch):
     pack_inputs, failed_batches, may_start = scoring.pack_inputs, [], asyncio.Event()
     serve_requests, queues, texts = ScoringQueue._serve_short_requests, [], ["invalid", "hello"] * 16

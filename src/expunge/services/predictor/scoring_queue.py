@@ -216,7 +216,7 @@ class ScoringQueue:
             self._tasks.create_task(self._serve_short_requests())
         max_seconds = BURST_SECONDS if now < self._short_busy_since + BURST_SECONDS else STANDING_SECONDS
         is_full = self._short_queue_seconds >= max(max_seconds, STANDING_BATCH_COUNT * self._get_batch_seconds())
-        if is_full or (self._short_requests and now > self._bisection_start_time + BURST_SECONDS):
+        if is_full or (self._short_requests and self._is_bisection_overdue(now)):
             self._refusals.refuse_requests(group)
         else:
             self._short_requests.append((group, seconds))
@@ -229,15 +229,27 @@ class ScoringQueue:
         self._short_busy_since = None
 
     async def _answer_short_batch(self, groups: list[RequestGroup]) -> None:
-        """Bisect a batch on which the model fails, so that only the requests that cause the error get it."""
-        is_answered = await self._score_short_batch(groups)
-        for _ in range(ITERATIONS_BETWEEN_BATCHES):
-            await asyncio.sleep(0)
-        if not is_answered:
-            self._bisection_start_time = min(self._bisection_start_time, read_lease_clock())
-            parts = [part for group in groups for part in group.split_requests(1)]
-            await self._answer_short_batch(parts[: len(parts) // 2])
-            await self._answer_short_batch(parts[len(parts) // 2 :])
+        """Bisect a batch on which the model fails, so that only the requests that cause the error get it.
+
+        After BURST_SECONDS, and the calls that isolate one failing request, the unanswered requests get 429.
+        """
+        batches, call_count = [groups], 0
+        min_call_count = 1 + 2 * math.ceil(math.log2(_count_requests(groups)))
+        while batches and (call_count < min_call_count or not self._is_bisection_overdue(read_lease_clock())):
+            batch = batches.pop()
+            call_count += 1
+            if not await self._score_short_batch(batch):
+                self._bisection_start_time = min(self._bisection_start_time, read_lease_clock())
+                parts = [part for group in batch for part in group.split_requests(1)]
+                batches += [parts[len(parts) // 2 :], parts[: len(parts) // 2]]
+            for _ in range(ITERATIONS_BETWEEN_BATCHES):
+                await asyncio.sleep(0)
+        for batch in batches:
+            for group in batch:
+                self._refusals.refuse_requests(group)
+
+    def _is_bisection_overdue(self, now: float) -> bool:
+        return now > self._bisection_start_time + BURST_SECONDS
 
     async def _score_short_batch(self, groups: list[RequestGroup]) -> bool:
         """Answer `groups`. Return False, and answer nothing, if the model fails on the inputs of several requests."""
