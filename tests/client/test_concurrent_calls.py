@@ -1,12 +1,14 @@
 """Any number of concurrent calls uses a bounded number of connections."""
 
 import asyncio
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
 from expunge import AsyncClient
 from expunge.api import Prediction
-from expunge.client.predictors import MAX_CONCURRENT_PREDICTIONS
+from expunge.client.predictors import MAX_CONCURRENT_ATTEMPTS, MAX_CONCURRENT_PREDICTIONS
+from expunge.client.version_order import UNRESERVED_ATTEMPT_COUNT, VersionOrder
 from expunge.errors import UnavailableError
 from tests.support.fake_cluster import TOKEN, create_erasure_reply, create_prediction_reply
 from tests.support.waiting import wait_until_async
@@ -117,3 +119,72 @@ async def test_replies_of_another_route_do_not_defer_the_timeout_of_queued_calls
         calls = (client.erase([f"u{index}"], wait="queued") for index in range(10))
         assert {type(error) for error in await asyncio.gather(*calls, return_exceptions=True)} == {UnavailableError}
     assert len(cluster.list_requests("/v1/erasures")) <= 2
+
+
+async def test_named_ensembles_leave_descriptors_to_the_promoted_one(cluster, client, monkeypatch):
+    predictor, may_answer, file_limit = cluster.predictors[0], asyncio.Event(), 1024
+    monkeypatch.setattr("resource.getrlimit", lambda _: (file_limit, file_limit))
+
+    async def answer_request(request):
+        if request.decode_body().get("ensemble"):
+            await may_answer.wait()
+        return create_prediction_reply(cluster.version)
+
+    await client.predict(["a"])
+    predictor.handler = answer_request
+    shadow_calls = asyncio.gather(*(client.predict(["a"], ensemble=name, timeout_seconds=120) for name in "bc" * 200))
+    await wait_until_async(lambda: len(predictor.requests) > 64)
+    with pytest.raises(UnavailableError):
+        await client.predict(["a"], ensemble="b", timeout_seconds=2)
+    await client.predict(["a"])
+    open_count = len(predictor.requests)
+    may_answer.set()
+    await shadow_calls
+    # With three predictors, hedging multiplies the connections.
+    assert MAX_CONCURRENT_ATTEMPTS * open_count <= file_limit / 2
+
+
+@pytest.mark.parametrize("timeout_seconds", [120, 0])
+async def test_overtaken_shadow_prediction_does_not_delay_the_default_ensemble(timeout_seconds):
+    order, replies, tokens = VersionOrder(1), asyncio.Queue(), []
+
+    async def request_shadow(min_version):
+        tokens.append(min_version)
+        await replies.get()
+        return Mock(version=min_version)
+
+    shadow_call = asyncio.create_task(order.get_shadow_prediction(request_shadow, timeout_seconds))
+    for version in range(2, UNRESERVED_ATTEMPT_COUNT + 3):
+        await wait_until_async(lambda token=version - 1: token in tokens)
+        call = asyncio.create_task(order.get_prediction(AsyncMock(return_value=Mock(version=version))))
+        await wait_until_async(call.done)
+        assert call.result().version == version
+        replies.put_nowait(None)
+    replies.put_nowait(None)
+    if timeout_seconds:
+        assert (await shadow_call).version == version
+    else:
+        with pytest.raises(UnavailableError, match="separate client"):
+            await shadow_call
+
+
+async def test_new_versions_are_returned_while_a_shadow_prediction_is_pending(cluster, client):
+    predictor, replies, shadow_versions = cluster.predictors[0], asyncio.Queue(), []
+
+    async def answer_request(request):
+        version = cluster.version
+        if request.decode_body().get("ensemble"):
+            shadow_versions.append(version)
+            await replies.get()
+        return create_prediction_reply(version)
+
+    await client.predict(["a"])
+    predictor.handler = answer_request
+    shadow_call = asyncio.create_task(client.predict(["a"], ensemble="next", timeout_seconds=120))
+    for _ in range(UNRESERVED_ATTEMPT_COUNT + 2):
+        await wait_until_async(lambda: cluster.version in shadow_versions)
+        cluster.version += 1
+        assert (await asyncio.wait_for(client.predict(["a"]), 15)).version == cluster.version
+        replies.put_nowait(None)
+    replies.put_nowait(None)
+    assert (await shadow_call).version == cluster.version

@@ -206,6 +206,8 @@ class AsyncClient:
         if timeout_seconds is None:
             timeout_seconds = self._gateways.timeout_seconds
         request_prediction = functools.partial(self._predictors.request_prediction, body, ensemble, timeout_seconds)
+        if ensemble != self._ensemble:
+            return await self._version_order.get_shadow_prediction(request_prediction, timeout_seconds)
         return await self._version_order.get_prediction(request_prediction)
 
     async def ingest(self, records: Iterable[Record], *, verbatim_ids: bool = False) -> IngestResult:

@@ -4,11 +4,12 @@ import asyncio
 import contextlib
 import functools
 import random
+import sys
 import time
-from collections import defaultdict
 from collections.abc import Sequence
 
 from expunge.api import Prediction, PredictorList
+from expunge.catalog import MAX_ENSEMBLE_COUNT
 from expunge.client.endpoints import EndpointPool
 from expunge.client.failover import FailoverCall, RetryPolicy
 from expunge.client.gateways import Gateways
@@ -26,6 +27,20 @@ INITIAL_SECONDS_PER_BYTE = 1e-5
 MAX_CONCURRENT_ATTEMPTS = 3
 # For each ensemble. Further predictions queue within their timeouts, or their connections would starve the event loop.
 MAX_CONCURRENT_PREDICTIONS = 256
+# The connections of all predictions that name an ensemble take at most this share of RLIMIT_NOFILE.
+NAMED_ENSEMBLE_FILE_SHARE = 0.5
+
+
+def _compute_concurrency_limit(ensemble: str | None) -> int:
+    if ensemble is None or sys.platform == "win32":
+        return MAX_CONCURRENT_PREDICTIONS
+    import resource  # Windows has neither this module nor the limit.
+
+    file_limit, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
+    if file_limit == resource.RLIM_INFINITY:
+        return MAX_CONCURRENT_PREDICTIONS
+    call_count = int(NAMED_ENSEMBLE_FILE_SHARE * file_limit / (MAX_ENSEMBLE_COUNT * MAX_CONCURRENT_ATTEMPTS))
+    return max(1, min(call_count, MAX_CONCURRENT_PREDICTIONS))
 
 
 class Predictors:
@@ -37,11 +52,10 @@ class Predictors:
         self._pool = EndpointPool("predictor", urls, random.getrandbits(16))
         # Any other URL may be a worker's or be forwarded to one, so it never gets the client's own token.
         self._node_urls: set[str] = set()
-        # By the bit length of the body's size: a large batch is slow on every predictor, and must not be sent to three.
-        self._mean_latency_seconds: dict[int, float] = {}
-        self._ensemble_semaphores: defaultdict[str | None, asyncio.Semaphore] = defaultdict(
-            lambda: asyncio.Semaphore(MAX_CONCURRENT_PREDICTIONS)
-        )
+        # By ensemble and the bit length of the body's size: a slow model or a large batch is slow on every predictor,
+        # and must not be sent to three.
+        self._mean_latency_seconds: dict[tuple[str | None, int], float] = {}
+        self._ensemble_semaphores: dict[str | None, asyncio.Semaphore] = {}
         self._discovery_lock = asyncio.Lock()
         self._refresh_task: asyncio.Task[None] | None = None
 
@@ -50,6 +64,8 @@ class Predictors:
     ) -> Prediction:
         if not self._pool.endpoints:
             await self._discover_predictors(timeout_seconds)
+        if ensemble not in self._ensemble_semaphores:
+            self._ensemble_semaphores[ensemble] = asyncio.Semaphore(_compute_concurrency_limit(ensemble))
         semaphore, start_time = self._ensemble_semaphores[ensemble], time.monotonic()
         try:
             async with asyncio.timeout(timeout_seconds if semaphore.locked() else None):
@@ -57,17 +73,17 @@ class Predictors:
         except TimeoutError:
             raise UnavailableError(f"the preceding predictions did not end within {timeout_seconds:.3g} s") from None
         try:
-            return await self._run_call(body, timeout_seconds, min_version, time.monotonic() - start_time)
+            return await self._run_call(body, ensemble, timeout_seconds, min_version, time.monotonic() - start_time)
         finally:
             semaphore.release()
 
     async def _run_call(
-        self, body: bytes, timeout_seconds: float, min_version: int | None, queued_seconds: float
+        self, body: bytes, ensemble: str | None, timeout_seconds: float, min_version: int | None, queued_seconds: float
     ) -> Prediction:
         headers = JSON_HEADERS if min_version is None else {**JSON_HEADERS, "Expunge-Min-Version": str(min_version)}
-        size_class = len(body).bit_length()
-        send = functools.partial(self._send, size_class, HttpRequest("POST", "/v1/predict", body, headers))
-        latency_seconds = self._mean_latency_seconds.get(size_class, len(body) * INITIAL_SECONDS_PER_BYTE)
+        latency_key = (ensemble, len(body).bit_length())
+        send = functools.partial(self._send, latency_key, HttpRequest("POST", "/v1/predict", body, headers))
+        latency_seconds = self._mean_latency_seconds.get(latency_key, len(body) * INITIAL_SECONDS_PER_BYTE)
         # The upper bound leaves a hedge the time to finish.
         hedge_delay_seconds = max(
             MIN_HEDGE_DELAY_SECONDS, min(HEDGE_LATENCY_FACTOR * latency_seconds, timeout_seconds / 2)
@@ -75,15 +91,15 @@ class Predictors:
         policy = RetryPolicy(timeout_seconds, hedge_delay_seconds, MAX_CONCURRENT_ATTEMPTS)
         return decode_reply(await FailoverCall(self._pool, send, policy).run(queued_seconds), Prediction)
 
-    async def _send(self, size_class: int, request: HttpRequest, base_url: str) -> bytes:
+    async def _send(self, latency_key: tuple[str | None, int], request: HttpRequest, base_url: str) -> bytes:
         if base_url not in self._node_urls:
             authorization = self._session.prediction_authorization
             request = request._replace(headers={**request.headers, "Authorization": authorization})
         start_time = time.monotonic()
         reply = await self._session.send(request, base_url)
         latency_seconds = time.monotonic() - start_time
-        mean_seconds = self._mean_latency_seconds.get(size_class, latency_seconds)
-        self._mean_latency_seconds[size_class] = mean_seconds + LATENCY_SMOOTHING * (latency_seconds - mean_seconds)
+        mean_seconds = self._mean_latency_seconds.get(latency_key, latency_seconds)
+        self._mean_latency_seconds[latency_key] = mean_seconds + LATENCY_SMOOTHING * (latency_seconds - mean_seconds)
         return reply
 
     async def _discover_predictors(self, timeout_seconds: float) -> None:

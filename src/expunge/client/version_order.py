@@ -3,13 +3,18 @@
 A reply that a newer one has overtaken is requested again. A slow request among fast ones could be overtaken for ever,
 so its last attempt holds a reservation: a lower bound of its version. No reply above a reservation is returned, and
 the lowest reservation never waits for another, so every request finishes.
+
+A shadow prediction names another ensemble than the client's own. Predictions of the client's own ensemble ignore its
+reservation, because a slow shadow model would otherwise delay all of them (P4).
 """
 
 import asyncio
+import math
+import time
 from collections.abc import Awaitable, Callable
 
 from expunge.api import Prediction
-from expunge.errors import InvariantError
+from expunge.errors import InvariantError, UnavailableError
 
 UNRESERVED_ATTEMPT_COUNT = 2
 
@@ -24,6 +29,7 @@ class VersionOrder:
         self._sends_token = min_version is not None
         self._returned_version = 0
         self._reservations: dict[object, int] = {}
+        self._shadow_reservations: dict[object, int] = {}
         self._reservations_changed = asyncio.Event()
 
     def copy_token(self) -> "VersionOrder":
@@ -35,27 +41,44 @@ class VersionOrder:
     async def observe_version(self, version: int) -> None:
         """Call this before returning `version` in an erasure or a status. It overtakes the older predictions too."""
         self._raise_token(version)
-        await self._admit_version(version)
+        await self._admit_version(version, waits_for_shadows=True)
 
     def _raise_token(self, version: int) -> None:
         self.min_version = max(self.min_version or 0, version)
 
     async def get_prediction(self, request_prediction: RequestPrediction) -> Prediction:
         """Call `request_prediction` until its reply is in order, three times at most with the version token."""
+        return await self._request_in_order(request_prediction, math.inf, is_shadow=False)
+
+    async def get_shadow_prediction(self, request_prediction: RequestPrediction, timeout_seconds: float) -> Prediction:
+        """Like `get_prediction`, which does not wait for this call, so it is repeated for up to `timeout_seconds`."""
+        return await self._request_in_order(request_prediction, timeout_seconds, is_shadow=True)
+
+    async def _request_in_order(
+        self, request_prediction: RequestPrediction, timeout_seconds: float, is_shadow: bool
+    ) -> Prediction:
+        deadline = time.monotonic() + timeout_seconds
         for _ in range(UNRESERVED_ATTEMPT_COUNT):
             prediction = await self._request(request_prediction)
-            if await self._admit_version(prediction.version):
+            if await self._admit_version(prediction.version, waits_for_shadows=is_shadow):
                 return prediction
-        key = object()
-        self._reservations[key] = self.min_version or 0
+        key, reservations = object(), self._shadow_reservations if is_shadow else self._reservations
         try:
-            prediction = await self._request(request_prediction)
-            self._reservations[key] = prediction.version
-            self._notify_waiters()
-            await self._admit_version(prediction.version)
-            return prediction
+            while True:
+                reservations[key] = self.min_version or 0
+                self._notify_waiters()
+                prediction = await self._request(request_prediction)
+                reservations[key] = prediction.version
+                self._notify_waiters()
+                if await self._admit_version(prediction.version, waits_for_shadows=is_shadow):
+                    return prediction
+                if time.monotonic() >= deadline:
+                    raise UnavailableError(
+                        f"replies with newer versions overtook this prediction for {timeout_seconds:.3g} s;"
+                        " use a separate client for this ensemble"
+                    )
         finally:
-            del self._reservations[key]
+            del reservations[key]
             self._notify_waiters()
 
     async def _request(self, request_prediction: RequestPrediction) -> Prediction:
@@ -72,9 +95,10 @@ class VersionOrder:
         self._raise_token(prediction.version)
         return prediction
 
-    async def _admit_version(self, version: int) -> bool:
+    async def _admit_version(self, version: int, waits_for_shadows: bool) -> bool:
         """Wait until no reservation is below `version`. Return False if a higher version has been returned."""
-        while self._reservations and min(self._reservations.values()) < version:
+        shadow_reservations = self._shadow_reservations if waits_for_shadows else {}
+        while min([version, *self._reservations.values(), *shadow_reservations.values()]) < version:
             await self._reservations_changed.wait()
         self._returned_version = max(self._returned_version, version)
         return version == self._returned_version
