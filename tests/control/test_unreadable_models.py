@@ -94,3 +94,26 @@ def test_vote_floor_holds_until_the_deadline_is_near(driver):
         driver.advance_time(1)
     assert driver.list_dropped_shards() == list(range(5))
     assert driver.machine.activation.active_version == driver.served_version
+
+
+@pytest.mark.parametrize(
+    ("lost_count", "has_lease", "expected_count"),
+    [
+        pytest.param(
+            15,
+            False,
+            15,
+            marks=pytest.mark.xfail(
+                reason="journal/bug-serving-floor-after-power-loss.md", raises=AssertionError, strict=True
+            ),
+        ),
+        (16, False, 0),
+        (15, True, 0),
+    ],
+)
+def test_vote_floor_does_not_keep_every_predictor_stopped(driver, lost_count, has_lease, expected_count):
+    report_models(driver, range(lost_count), has_lease=has_lease)
+    driver.advance_time(MAX_UNREADABLE_SECONDS - 1)
+    assert driver.list_dropped_shards() == []
+    driver.advance_time(2)
+    assert driver.list_dropped_shards() == list(range(expected_count))
