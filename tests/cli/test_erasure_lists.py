@@ -535,3 +535,26 @@ def test_title_needs_no_flag_although_its_numbers_are_users(erase_list, title, u
 def test_line_with_the_form_of_another_kind_is_read_correctly_or_refused(erase_list, text, expected_ids):
     with contextlib.suppress(InvalidInputError):
         assert erase_list(text, SEQUENTIAL_IDS) == expected_ids
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-lists-summed-subtotal-is-erased.md")
+@pytest.mark.parametrize("label", ["DE Total", "DE Ergebnis"])
+def test_subtotal_that_sums_its_group_is_not_erased(client, erase_list, label):
+    with contextlib.suppress(InvalidInputError):
+        erase_list(f"country,user_id\nDE,281\nDE,311\n{label},592\nFR,958\nFR,77\nFR,612\n", SEQUENTIAL_IDS)
+    assert "592" not in client.erased_ids
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-lists-joined-id-is-skipped.md")
+@pytest.mark.parametrize("line", ["Also erase user#2811", "Dringend Nr.2811", "Also 2811+2812", "Jimmy Page,28"])
+def test_joined_id_above_the_header_is_not_skipped(erase_list, line):
+    with contextlib.suppress(InvalidInputError):
+        assert erase_list(f"{line}\nuser_id,name\n281,Ann\n311,Bob\n", SEQUENTIAL_IDS) > {"281", "311"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-lists-unusual-name-is-refused.md")
+@pytest.mark.parametrize("name", ["王伟", "ed fox"])
+def test_last_request_with_an_unusual_name_is_erased(client, erase_list, name):
+    with contextlib.suppress(InvalidInputError):
+        erase_list(f"user_id,name\n281,Ann Lee\n311,Bo Ng\n105,Cy Orr\n958,Di Roy\n500,{name}\n", SEQUENTIAL_IDS)
+    assert client.erased_ids == {"281", "311", "105", "958", "500"}

@@ -1,0 +1,31 @@
+# An integer of over 64 bits in a new ensemble gets 500
+
+A request for a new ensemble gets 500 instead of 400 if it has an integer of over 64 bits.
+
+Status: open.
+
+## Found by
+
+The independent test of the clients.
+
+## How it showed
+
+`create_ensemble` with the seed 2^64 failed without a reason. 0.3.0 names the field.
+
+## Cause
+
+The request's digest is computed from MessagePack, which has no such integer, before the request is validated.
+
+## Fix
+
+None was attempted.
+
+## Cost
+
+None.
+
+## Tests
+
+Expected to fail:
+
+- tests/system/test_ensemble_bodies.py::test_seed_above_64_bits_is_invalid_input
