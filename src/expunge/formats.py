@@ -221,7 +221,7 @@ class ShardCopy(Message, frozen=True):
 # The metadata store, and the history of versions
 
 VERSION_KEY = "serving/version"
-# The checksum of the value of VERSION_KEY. Releases before 0.4.0 did not write it.
+# The checksum of the value of VERSION_KEY. Releases before 0.5.0 did not write it.
 VERSION_CHECKSUM_KEY = "serving/version-checksum"
 
 
@@ -240,7 +240,7 @@ class VersionHeader(Message, frozen=True):
     reserved_countdown: tuple[float, float] | None = None
     reserved: int = 0
     catalog: Catalog | None = None
-    # By index, the checksum of the stored value of each page that release 0.4.0 or a later one has written.
+    # By index, the checksum of the stored value of each page that release 0.5.0 or a later one has written.
     page_checksums: dict[int, bytes] = field(default_factory=dict)
 
 

@@ -133,7 +133,8 @@ def test_recovery_commits_the_batch_of_an_ingest_that_was_open_at_the_snapshot(s
     cluster = start_cluster(create_archive_config(tmp_path / "archive"), node_count=2)
     rolled_back_names = ["node-0", "node-1/ledger", "metadata"]
     ingest_records(cluster)
-    wait_until(lambda: list(tmp_path.glob("archive/*/*/changes/1")))
+    # An ingest that the client has repeated counts as two changes.
+    change_path = max(wait_until(lambda: list(tmp_path.glob("archive/*/*/changes/[1-9]"))))
     # No job leaves a later object on node-1, and the ingest stays open until that node has the second copy.
     stop_processes(cluster, role="trainer")
     stop_processes(cluster, "node-1", "store")
@@ -147,7 +148,7 @@ def test_recovery_commits_the_batch_of_an_ingest_that_was_open_at_the_snapshot(s
         for role in ("store", "controller", "gateway"):
             cluster.signal_processes(signal.SIGCONT, role=role)
         ingest.result()
-    wait_until(lambda: not list(tmp_path.glob("archive/*/*/changes/1")))
+    wait_until(lambda: not change_path.exists())
     kill_cluster(cluster)
     for path in find_canary(tmp_path / "node-0", "late"):
         path.unlink()  # The snapshot precedes the first copy.

@@ -218,7 +218,7 @@ class LedgerArchive:
     # Reading
 
     async def read_disk_list(self) -> list[MemberRecord]:
-        """The list is empty in an archive of a release before 0.4.0."""
+        """The list is empty in an archive of a release before 0.5.0."""
         return await self._read_setting(_DISK_LIST_NAME, list[MemberRecord]) or []
 
     async def read_reservation(self) -> int:
