@@ -2,7 +2,7 @@
 
 A request for a new ensemble gets 500 instead of 400 if it has an integer of over 64 bits.
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -18,14 +18,12 @@ The request's digest is computed from MessagePack, which has no such integer, be
 
 ## Fix
 
-None was attempted.
+The gateway answers 400 if the body has an integer that MessagePack cannot encode.
 
 ## Cost
 
 None.
 
 ## Tests
-
-Expected to fail:
 
 - tests/system/test_ensemble_bodies.py::test_seed_above_64_bits_is_invalid_input

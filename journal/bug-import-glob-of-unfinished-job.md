@@ -2,7 +2,7 @@
 
 `import job/*` loads the part files of a Spark job that still has others under `_temporary`. Give the directory itself, which is refused.
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -18,14 +18,12 @@ The independent test of the clients.
 
 ## Fix
 
-None was attempted.
+The check for part files under `_temporary` also applies if that directory is itself the argument.
 
 ## Cost
 
 None.
 
 ## Tests
-
-Expected to fail:
 
 - tests/data/test_whole_input_checks.py::test_entries_of_an_unfinished_job_are_refused

@@ -2,7 +2,7 @@
 
 The SDK repeats an erasure that got `damaged_id` for `timeout_seconds`. If a repeat skips the search, `erase` returns without the error.
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -18,14 +18,12 @@ With records under `7.0`, `erase(["7"])` raised only after 30 s. While another c
 
 ## Fix
 
-None was attempted.
+The SDK raises `DamagedIdError` at once, as it does other conflicts.
 
 ## Cost
 
 None.
 
 ## Tests
-
-Expected to fail:
 
 - tests/client/test_damaged_id_replies.py::test_damaged_id_is_not_retried

@@ -10,7 +10,6 @@ from tests.support.fake_cluster import create_error_reply
 SERVER_COUNT = 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-sdk-retries-damaged-id.md")
 async def test_damaged_id_is_not_retried(cluster, client):
     cluster.gateways[0].replies += [create_error_reply(409, "damaged_id"), create_error_reply(400, "invalid_input")]
     with contextlib.suppress(ExpungeError):

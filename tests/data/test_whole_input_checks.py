@@ -37,7 +37,6 @@ def test_uuid_order_is_decided_for_the_whole_file(tmp_path):
     assert [record["user_id"] for record in read_row_groups(tmp_path, {"user_id": column})] == user_ids
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-import-glob-of-unfinished-job.md")
 def test_entries_of_an_unfinished_job_are_refused(tmp_path):
     (tmp_path / "_temporary").mkdir()
     for name in ("part-00000.csv", "_temporary/part-00001.csv"):

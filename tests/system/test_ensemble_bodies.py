@@ -6,7 +6,6 @@ from expunge.errors import ExpungeError, InvalidInputError
 from tests.support.system import create_config
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-ensembles-large-integer.md")
 def test_seed_above_64_bits_is_invalid_input(start_cluster):
     with start_cluster(create_config(), node_count=1).create_client() as client, pytest.raises(ExpungeError) as error:
         client.create_ensemble("next", {"ensemble": {"seed": 2**64}})

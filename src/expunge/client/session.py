@@ -19,6 +19,7 @@ from expunge.client.prediction_tokens import derive_prediction_token
 from expunge.client.unknown_fields import remove_unknown_fields
 from expunge.errors import (
     ConflictError,
+    DamagedIdError,
     ExpungeError,
     InvalidInputError,
     NoCleanModelError,
@@ -77,6 +78,7 @@ def create_reply_error(base_url: str, response: aiohttp.ClientResponse, body: by
     if response.status not in RETRYABLE_STATUSES or type(error) in (
         NoCleanModelError,
         ConflictError,
+        DamagedIdError,
         StateChangedError,
     ):
         return error

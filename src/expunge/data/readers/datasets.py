@@ -23,7 +23,7 @@ def list_record_files(path: Path) -> list[Path]:
     """Return the record files under the directory `path`, or else `path` unless it is a marker such as _SUCCESS."""
     if path.is_dir():
         _check_not_in_table({path.resolve()}, path)
-        if any((path / "_temporary").rglob("part-*")):
+        if any((path if path.name == "_temporary" else path / "_temporary").rglob("part-*")):
             raise InvalidInputError(f"{path}: {_UNFINISHED_REASON}")
         files, _ = _split_directory(path)
         if name := next(filter(None, (_find_marker_directory(file, path) for file in files)), None):

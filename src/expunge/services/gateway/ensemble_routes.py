@@ -105,7 +105,10 @@ class EnsembleRoutes:
         body = decode_body(await read_body(request, MAX_BODY_BYTES), api.EnsembleBody)
         revision = await self._fetch_revision(request)
         catalog = await self._context.fetch_catalog()
-        digest = hashlib.sha256(msgspec.msgpack.encode(body, order="sorted")).digest()
+        try:
+            digest = hashlib.sha256(msgspec.msgpack.encode(body, order="sorted")).digest()
+        except OverflowError:
+            raise InvalidInputError("every integer in the body must fit in 64 bits") from None
         # A repeated request must give the same specification, also after another ensemble was promoted.
         repeated_ensembles = (item for item in catalog.ensembles if item.name == name and item.request_digest == digest)
         source = next(repeated_ensembles, catalog.get_ensemble(None))
