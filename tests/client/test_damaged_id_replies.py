@@ -2,8 +2,6 @@
 
 import contextlib
 
-import pytest
-
 from expunge.errors import ExpungeError
 from tests.support.fake_cluster import create_error_reply
 
