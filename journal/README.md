@@ -155,10 +155,8 @@ iteration, individual erasure and ingest job.
 - [A restore cannot read an archive of 0.3.0 with read-only keys](bug-archive-listing-needs-write-access.md)
 - [A replaced cluster's snapshot misses the erasures of its replacement](bug-archive-snapshot-misses-replacement.md)
 - [The segments in a backup can identify a purged user](bug-backup-delta-segments-identify-purged-user.md)
-- [An integer of over 64 bits in a new ensemble gets 500](bug-ensembles-large-integer.md)
 - [The search for damaged spellings of an erased id is partial](bug-ids-damaged-spelling-search-is-partial.md)
 - [A data file that was copied out of a Delta table imports with its deleted rows](bug-import-copied-delta-file.md)
-- [`import job/*` loads the output of an unfinished job](bug-import-glob-of-unfinished-job.md)
 - [A text export with an undated correction needs `--keep-undated`](bug-import-some-exports-need-a-flag.md)
 - [`import` misreads ten-digit dates in a large sorted file](bug-import-sorted-compact-dates.md)
 - [A compact date of ten digits is read as a Unix time](bug-import-ten-digit-date-is-misread.md)
@@ -177,7 +175,6 @@ iteration, individual erasure and ingest job.
 - [Without an archive, a second restore of one backup repeats versions](bug-restore-twice-repeats-versions.md)
 - [An old record that was corrected before retention was enabled never expires](bug-retention-earlier-undated-correction.md)
 - [Another program's key in the S3 prefix stops ingest](bug-s3-foreign-key-fails-listings.md)
-- [The SDK retries `damaged_id`, and can then report success](bug-sdk-retries-damaged-id.md)
 - [The vote floor stops predictions after a power loss](bug-serving-floor-after-power-loss.md)
 - [Predictions stop if grantors restart while no leader can commit](bug-serving-restarted-grantors.md)
 - [Without a leader, a restarted predictor may not start serving](bug-serving-start-without-leader.md)
@@ -221,6 +218,7 @@ iteration, individual erasure and ingest job.
 - [An erasure during a build gets no counts](bug-ensembles-deletion-loses-counts.md)
 - [A promoted model whose training fails cannot be replaced](bug-ensembles-failing-promoted-model-blocks-build.md)
 - [An unpromoted plug-in that fails stops every purge](bug-ensembles-failing-training-blocks-purges.md)
+- [An integer of over 64 bits in a new ensemble gets 500](bug-ensembles-large-integer.md)
 - [An abandoned request undoes a later change](bug-ensembles-late-request-undoes-change.md)
 - [`inf` and dates in `[model.options]` are changed without a word](bug-ensembles-options-change-in-json.md)
 - [A pending promotion stops predictions](bug-ensembles-pending-promotion-stops-predictions.md)
@@ -256,6 +254,7 @@ iteration, individual erasure and ingest job.
 - [UUID bytes in the order of .NET were stored as another id](bug-ids-dotnet-uuid-bytes-are-misread.md)
 - [An erasure over HTTP did not report records under a damaged spelling of its id](bug-ids-http-erasure-misses-damaged-spelling.md)
 - [A byte order mark in a cell merges several users' rows](bug-import-byte-order-mark-merges-rows.md)
+- [`import job/*` loads the output of an unfinished job](bug-import-glob-of-unfinished-job.md)
 - [`import job/*` read a directory that `import job` skips](bug-import-glob-reads-marker-directory.md)
 - [`import` ignores a partition above a plain subdirectory](bug-import-ignores-partition-above-subdirectory.md)
 - [`import --keep-undated` ignores an original in another file](bug-import-keep-undated-ignores-originals.md)
@@ -363,6 +362,7 @@ iteration, individual erasure and ingest job.
 - [A client fails on a new field of the training specification](bug-sdk-new-reply-field.md)
 - [A client returns a prediction below a version that it has already returned](bug-sdk-prediction-older-than-erasure.md)
 - [The SDK retries a refused change for 30 s](bug-sdk-retries-conflict.md)
+- [The SDK retries `damaged_id`, and can then report success](bug-sdk-retries-damaged-id.md)
 - [Slow shadow predictions stop a client's promoted predictions](bug-sdk-shadow-predictions-block-promoted.md)
 - [Shadow traffic stalled a client's own predictions](bug-sdk-shadow-traffic-stalls-predictions.md)
 - [The SDK fails with three frozen servers, although others answer](bug-sdk-three-silent-attempts.md)
@@ -388,6 +388,7 @@ iteration, individual erasure and ingest job.
 - [A cluster that had lost its state and its archive could delete the records of a node that started late](bug-sweep-late-disk-after-lost-archive.md)
 - [A recovery deleted the later records of a node that was not rolled back](bug-sweep-later-records-of-one-node.md)
 - [A node that started after a recovery from empty disks deleted all its records](bug-sweep-node-that-starts-after-a-recovery.md)
+- [The repaired copy of a recovered batch stops purges](bug-sweep-repaired-batch-counts-as-unread.md)
 - [A start after a rollback of the nodes deleted every record of a replaced ensemble](bug-sweep-replaced-ensemble-on-old-disks.md)
 - [With S3, an undone restore left records that purges did not reach](bug-sweep-undone-restore.md)
 - [A test reads the gateway's log before it is written](bug-tests-audit-line-race.md)

@@ -28,6 +28,8 @@ class SweepGuard:
         self._initial_keys = set(filter(_holds_records, initial_keys))
         # The groups whose manifests this process has read at least once.
         self._verified_groups: set[str] = set()
+        # The batches of open ingests that a recovery has committed. A repair copies them to disks that it has not read.
+        self._recovered_keys: set[str] = set()
 
     def list_unverified_groups(self) -> list[str]:
         """Return the groups whose manifests must be read before the records that predate this process are deleted."""
@@ -35,6 +37,8 @@ class SweepGuard:
         return [group for group, item in groups if item.unread_manifests and group not in self._verified_groups]
 
     def record_read_manifests(self) -> None:
+        if (view := self._references.view).unread_data is not None:
+            self._recovered_keys.update([batch.key for batch in view.batches if self.is_unread(batch.key)])
         if self.list_unverified_groups():
             groups = self._references.groups.items()
             self._verified_groups.update(
@@ -50,6 +54,8 @@ class SweepGuard:
         view = self._references.view
         # `remove-node` has discarded a draining disk.
         if view.unread_data is None or (view.is_draining and self._disk_id is not None) or not _holds_records(key):
+            return False
+        if key in self._recovered_keys:
             return False
         _, attempt_id = parse_object_key(key)
         ranges = view.unread_data.list_attempt_ranges(self._disk_id)
