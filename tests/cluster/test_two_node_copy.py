@@ -1,0 +1,27 @@
+"""A copy of two nodes with external etcd that keeps one address of its original."""
+
+from contextlib import suppress
+
+import pytest
+
+from expunge.config import NodeConfig
+from expunge.control.membership import MemberRecord
+from expunge.control.status import _describe_previous_directory
+from expunge.errors import InvalidInputError
+from expunge.storage.archive_ownership import is_archive_owner
+from expunge.storage.owner import create_hosts_location
+from tests.cluster.test_quorum_keeper import start_keeper
+
+
+@pytest.mark.xfail(reason="journal/bug-identity-two-node-copy-keeps-one-address.md", raises=AssertionError, strict=True)
+async def test_edited_address_without_moved_flag_does_not_own_the_archive(tmp_path):
+    recorded = create_hosts_location(start_keeper(tmp_path, "a", node_names="ab").quorum, ()).owner
+    with suppress(InvalidInputError):  # A refused start also protects the original.
+        quorum = start_keeper(tmp_path, "a", "b", node_names="ab").quorum
+        assert not is_archive_owner(create_hosts_location(quorum, ()), recorded)
+
+
+@pytest.mark.xfail(reason="journal/bug-identity-copy-advises-deleting-original.md", raises=AssertionError, strict=True)
+def test_status_does_not_advise_unconditional_deletion_of_a_previous_directory():
+    original, copy = (MemberRecord(NodeConfig("a"), "disk", path) for path in ("/original/a", "/copy/a"))
+    assert "Delete it." not in _describe_previous_directory(original.get_directory_id(), original, copy)
