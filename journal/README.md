@@ -152,7 +152,6 @@ iteration, individual erasure and ingest job.
 ## Open bugs
 
 - [A cloned disk at the same path writes its original's archive](bug-archive-cloned-disk.md)
-- [A restore cannot read an archive of 0.3.0 with read-only keys](bug-archive-listing-needs-write-access.md)
 - [A replaced cluster's snapshot misses the erasures of its replacement](bug-archive-snapshot-misses-replacement.md)
 - [The segments in a backup can identify a purged user](bug-backup-delta-segments-identify-purged-user.md)
 - [The status of a copy advises deleting the directory of its original](bug-identity-copy-advises-deleting-original.md)
@@ -177,7 +176,6 @@ iteration, individual erasure and ingest job.
 - [Without an archive, a restore can change the times of a purged erasure](bug-restore-purge-without-an-archive.md)
 - [Without an archive, a second restore of one backup repeats versions](bug-restore-twice-repeats-versions.md)
 - [An old record that was corrected before retention was enabled never expires](bug-retention-earlier-undated-correction.md)
-- [Another program's key in the S3 prefix stops ingest](bug-s3-foreign-key-fails-listings.md)
 - [The vote floor stops predictions after a power loss](bug-serving-floor-after-power-loss.md)
 - [Predictions stop if grantors restart while no leader can commit](bug-serving-restarted-grantors.md)
 - [Without a leader, a restarted predictor may not start serving](bug-serving-start-without-leader.md)
@@ -190,6 +188,7 @@ iteration, individual erasure and ingest job.
 - [An original's backup missed the erasures of its replacement](bug-archive-backup-misses-replacement.md)
 - [The archive's `changes/` leaks files, and a versioned bucket is checked six times a second](bug-archive-change-files-and-bucket-checks.md)
 - [A copied directory at the same path on another machine wrote its original's archive](bug-archive-copy-at-same-path.md)
+- [A restore cannot read an archive of 0.3.0 with read-only keys](bug-archive-listing-needs-write-access.md)
 - [A backup from before the archive gets the erasures of a copied directory](bug-archive-old-backup-reads-copy.md)
 - [Disks from before the archive miss later erasures at another location](bug-archive-older-disks-elsewhere.md)
 - [A second rehearsal at one path has the first one's erasures](bug-archive-second-rehearsal.md)
@@ -357,6 +356,7 @@ iteration, individual erasure and ingest job.
 - [Paused retention raises no alert](bug-retention-pause-raises-no-alert.md)
 - [A new retention limit expires records without a confirmation](bug-retention-removed-limit-stays-accepted.md)
 - [One start without the data disk applied an unconfirmed retention limit](bug-retention-unmounted-start-confirms-limit.md)
+- [Another program's key in the S3 prefix stops ingest](bug-s3-foreign-key-fails-listings.md)
 - [Thousands of concurrent `erase` calls deliver no erasure](bug-sdk-concurrent-erasures.md)
 - [`Client.erase` of a data frame erased its column labels](bug-sdk-data-frame-erases-column-labels.md)
 - [Predictor discovery keeps queued SDK calls from timing out](bug-sdk-discovery-defers-timeouts.md)

@@ -1,9 +1,8 @@
 # A restore cannot read an archive of 0.3.0 with read-only keys
 
-A restore with read-only keys refuses an archive bucket that 0.3.0 wrote last. Create the empty object `PREFIX/zz-end-of-listing`
-instead of passing `--skip-archive-check`.
+A restore with read-only keys refused an archive bucket that 0.3.0 wrote last.
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -20,11 +19,11 @@ A rehearsal had its own archive bucket, and read access to the original's. It fa
 
 ## Fix
 
-None yet.
+[A listing stays within its directory](bug-s3-foreign-key-fails-listings.md), and writes nothing unless the prefix is empty or S3 sends error documents.
 
 ## Cost
 
-None.
+See that entry.
 
 ## Tests
 

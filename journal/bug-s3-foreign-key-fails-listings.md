@@ -1,9 +1,8 @@
 # Another program's key in the S3 prefix stops ingest
 
-If the S3 `prefix` also holds a key such as `logs//a.txt`, ingest gets 503. With an empty prefix, that can be any key of the bucket.
-Move other programs' objects out of the prefix before you upgrade from 0.3.0.
+If the S3 `prefix` also held a key such as `logs//a.txt`, ingest got 503. With an empty prefix, that could be any key of the bucket.
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -21,11 +20,17 @@ parse. The ownership check before writes and deletions needs such a listing.
 
 ## Fix
 
-None yet.
+A listing stays within its directory. It is repeated from the key before its last until a reply has that last key and no later one, which an error
+document cannot imitate. An empty directory is confirmed by the entries of its nearest ancestor that has any. The listing beyond the directory
+remains for the cases that these leave open: an empty prefix, error documents, and a service that still lists an emptied directory.
+
+Rejected: checking `ListBucketResult` in the raw reply. obstore exposes neither the reply nor its credentials, and signs no query parameters.
 
 ## Cost
 
-None.
+Two requests instead of one, and one more for each empty ancestor. Confirming that a top-level directory is absent reads all top-level entries
+of the prefix, and fails if one of them is named `.` or has a control character. The entries of an ancestor count as complete unless they end
+on a full page, so a short page and two error documents in one listing could still hide a directory.
 
 ## Tests
 

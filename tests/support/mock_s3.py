@@ -14,6 +14,7 @@ from expunge.config import S3Config
 XML_DECLARATION = '<?xml version="1.0" encoding="UTF-8"?>\n'
 ROLE_CREDENTIALS = {"AccessKeyId": "ROLEKEY", "SecretAccessKey": "secret", "Expiration": "2099-01-01T00:00:00Z"}
 SESSION_TOKEN = "session-token"
+PAGE_SIZE = 1000
 
 
 class MockS3(ThreadingHTTPServer):
@@ -49,13 +50,7 @@ class RequestHandler(BaseHTTPRequestHandler):
                 objects.pop(key, None)
             self.send_xml(200, "DeleteResult", "".join(f"<Deleted><Key>{key}</Key></Deleted>" for key in keys))
         elif "list-type" in self.query:
-            items = [
-                f"<Contents><Key>{key}</Key><Size>{len(data)}</Size>"
-                "<LastModified>2026-01-01T00:00:00Z</LastModified></Contents>"
-                for key, data in sorted(objects.copy().items())
-                if key.startswith(self.query.get("prefix", [""])[0])
-            ]
-            self.send_xml(200, "ListBucketResult", "".join(items))
+            self.send_listing()
         elif self.key not in objects:
             self.send_error_document(404, "NoSuchKey")
         elif match := re.fullmatch(r"bytes=(\d+)-(\d+)", self.headers.get("Range", "")):
@@ -66,6 +61,27 @@ class RequestHandler(BaseHTTPRequestHandler):
             self.send_body(200, objects[self.key], {})
 
     do_GET = do_PUT = do_POST = handle_request  # noqa: N815
+
+    def send_listing(self) -> None:
+        query = {name: values[0] for name, values in self.query.items()}
+        prefix, offset = query.get("prefix", ""), query.get("continuation-token") or query.get("start-after", "")
+        items = {}
+        for key, data in sorted(self.server.objects.copy().items()):
+            if not key.startswith(prefix):
+                continue
+            name, delimiter, _ = key.removeprefix(prefix).partition("/")
+            if delimiter and "delimiter" in query:
+                items[f"{prefix}{name}/"] = f"<CommonPrefixes><Prefix>{prefix}{name}/</Prefix></CommonPrefixes>"
+            else:
+                items[key] = (
+                    f"<Contents><Key>{key}</Key><Size>{len(data)}</Size>"
+                    "<LastModified>2026-01-01T00:00:00Z</LastModified></Contents>"
+                )
+        keys = [key for key in items if key > offset]
+        content = "".join(items[key] for key in keys[:PAGE_SIZE])
+        if len(keys) > PAGE_SIZE:
+            content += f"<NextContinuationToken>{keys[PAGE_SIZE - 1]}</NextContinuationToken>"
+        self.send_xml(200, "ListBucketResult", content)
 
     def send_credentials(self, path: str) -> None:
         if "Action" in self.query:
