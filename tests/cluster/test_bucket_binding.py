@@ -186,10 +186,26 @@ def test_released_cluster_keeps_its_prefix_after_a_rehearsal(bind_prefix, mock_s
         bind_prefix("copy", "def", node_name and "d", stored_names="abc")
 
 
-@pytest.mark.parametrize("node_name", [None, "d"])
-def test_copy_of_a_running_released_cluster_is_refused(bind_prefix, nodes, node_name):
-    with listen_as_store(nodes["a"]), pytest.raises(InvalidInputError, match=f"adopt-prefix {LEGACY_NAME}"):
+@pytest.mark.parametrize(
+    ("node_name", "has_owner_record", "expected_cause"),
+    [
+        (None, False, "recorded no owner of the bucket prefix"),
+        (None, True, "belongs to the cluster at"),
+        ("d", False, "belongs to the cluster at"),
+        ("d", True, "belongs to the cluster at"),
+    ],
+)
+def test_copy_of_a_running_released_cluster_is_refused(
+    bind_prefix, mock_s3, nodes, tmp_path, node_name, has_owner_record, expected_cause
+):
+    if has_owner_record:
+        assert bind_prefix("data", "abc", "a", stored_names="abc") == LEGACY_NAME
+    records = OwnerRecords(mock_s3.config, SECRETS)
+    expected_owners, pattern = records.read_owners(), f"{expected_cause}.*adopt-prefix {LEGACY_NAME}"
+    with listen_as_store(nodes["a"]), pytest.raises(InvalidInputError, match=pattern):
         bind_prefix("copy", "def", node_name, stored_names="abc")
+    assert records.read_owners() == expected_owners
+    assert not list((tmp_path / "copy").iterdir())
 
 
 @pytest.mark.parametrize("names", ["def", "abc"])

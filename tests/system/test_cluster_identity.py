@@ -143,10 +143,9 @@ def test_snapshot_from_before_a_move_to_other_addresses_gets_the_later_erasures(
     shutil.copytree(tmp_path / "c", tmp_path / "snapshot")
     old_port, nodes.ports["c"] = nodes.ports["c"], nodes.ports["x"]
     nodes.launch_nodes("c", "c")
-    wait_until(lambda: nodes.supervisors["c"].poll() or (tmp_path / "c" / "cluster.json").exists())
-    if nodes.supervisors["c"].poll():
-        assert "--moved" in nodes.read_log("c")
-        nodes.start_nodes("c", "c", "--moved")
+    assert nodes.supervisors["c"].wait(WAIT_SECONDS) == 1
+    assert "--moved" in nodes.read_log("c")
+    nodes.start_nodes("c", "c", "--moved")
     purge_user_without_records(nodes, "u1")
     nodes.stop_nodes("c")
     replace_directory(tmp_path / "c", tmp_path / "snapshot")

@@ -1,6 +1,7 @@
 """Rollbacks of every disk, and of the ledger alone, on real processes."""
 
 import contextlib
+import re
 import shutil
 import signal
 import subprocess
@@ -14,7 +15,7 @@ from expunge import Client
 from expunge.errors import ExpungeError
 from expunge.formats import EPOCH_SHIFT
 from tests.cluster.test_restore import CRASHING_COMMAND
-from tests.support.commands import get_json_output
+from tests.support.commands import get_json_output, run_expunge
 from tests.support.disks import create_canary, find_canary, read_files, replace_directory
 from tests.support.garage import format_s3_config
 from tests.support.machines import NODE_NAMES, MachineCluster
@@ -69,6 +70,12 @@ def list_problem_codes(cluster):
             return [problem.code for problem in client.get_status().problems]
         except ExpungeError as error:
             return [error.code]
+
+
+def list_refused_archive_ids(result):
+    """Return the ids of the ledger archives for which the restore with `result` has required a decision."""
+    assert result.returncode == 1 and "--include-archive" in result.stderr
+    return set(re.findall(r"[0-9a-f]{16}-\d+", result.stderr))
 
 
 def wait_for_refusal(cluster, expected_code):
@@ -140,25 +147,26 @@ def test_backup_from_before_the_archive_gets_the_erasures_of_the_original_in_a_n
     purge_user(cluster, "u0")
     base_port = cluster.read_description().gateway_urls[0].rpartition(":")[2]
     cluster.stop()
-    (flags := ["--include-archive"]).extend(path.name for path in (tmp_path / "archive").glob("*/owners/*"))
+    (original_id,) = (path.name for path in (tmp_path / "archive").glob("*/owners/[!.]*"))
     # The second copy also finds the archive of the first, whose erasure it must not apply.
     for copy_index in (1, 2):
         (data_directory := tmp_path / f"cluster-{copy_index}").mkdir()
         shutil.copy(cluster.data_directory / "secrets.json", data_directory)
-        get_json_output(
-            *("restore", "--backup", tmp_path / "backup", "--allow-lost-ledger", "--config", tmp_path / "copy.toml"),
-            *("--data-directory", data_directory, "--nodes", "1", "--base-port", base_port, *flags),
-        )
+        arguments = ["restore", "--backup", tmp_path / "backup", "--allow-lost-ledger", "--nodes", "1"]
+        arguments += ["--config", tmp_path / "copy.toml", "--data-directory", data_directory, "--base-port", base_port]
+        copy_ids = {path.name for path in (tmp_path / "archive").glob("*/owners/[!.]*")} - {original_id}
+        assert len(copy_ids) == copy_index - 1
+        # No erasure is left out or applied without a decision about its archive.
+        assert list_refused_archive_ids(run_expunge(*arguments)) == {original_id, *copy_ids}
+        arguments += ["--include-archive", original_id]
+        if copy_ids:
+            assert list_refused_archive_ids(run_expunge(*arguments)) == copy_ids
+        get_json_output(*arguments, *(f"--ignore-archive={archive_id}" for archive_id in copy_ids))
         copy = start_cluster(cluster.config_text, node_count=1)
         assert copy.data_directory == data_directory
         purge_user(copy, f"u{copy_index}")
         check_erased_users(copy, ["u0", f"u{copy_index}"])
         copy.stop()
-        flags += [
-            f"--ignore-archive={path.name}"
-            for path in (tmp_path / "archive").glob("*/owners/*")
-            if path.name != flags[1]
-        ]
 
 
 def test_snapshots_of_three_machines_recover_from_a_bucket(tmp_path, garage):
