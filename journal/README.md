@@ -154,9 +154,7 @@ iteration, individual erasure and ingest job.
 - [A cloned disk at the same path writes its original's archive](bug-archive-cloned-disk.md)
 - [A replaced cluster's snapshot misses the erasures of its replacement](bug-archive-snapshot-misses-replacement.md)
 - [The segments in a backup can identify a purged user](bug-backup-delta-segments-identify-purged-user.md)
-- [The status of a copy advises deleting the directory of its original](bug-identity-copy-advises-deleting-original.md)
 - [A restore misses the erasures of a replacement at the path of a rehearsal](bug-identity-replacement-at-rehearsal-path.md)
-- [A copy of two nodes that keeps one address writes the archive of its original](bug-identity-two-node-copy-keeps-one-address.md)
 - [The search for damaged spellings of an erased id is partial](bug-ids-damaged-spelling-search-is-partial.md)
 - [A data file that was copied out of a Delta table imports with its deleted rows](bug-import-copied-delta-file.md)
 - [A text export with an undated correction needs `--keep-undated`](bug-import-some-exports-need-a-flag.md)
@@ -244,6 +242,7 @@ iteration, individual erasure and ingest job.
 - [Under `up`, `adopt-prefix` for a lost cluster brought erased users back](bug-identity-adoption-after-first-start.md)
 - [`adopt-prefix` transferred the records, and not their erasures](bug-identity-adoption-leaves-archive.md)
 - [A cluster that was founded again with the same secrets served a purged user](bug-identity-cluster-founded-again.md)
+- [The status of a copy advises deleting the directory of its original](bug-identity-copy-advises-deleting-original.md)
 - [A copied data directory took over the running original](bug-identity-copy-takes-over-original.md)
 - [Empty disks applied an archive of 0.2.0 under the default id rules](bug-identity-default-id-rules.md)
 - [A moved data directory, or an omitted `shard_count`, hid archived erasures](bug-identity-moved-directory-or-layout.md)
@@ -253,6 +252,7 @@ iteration, individual erasure and ingest job.
 - [After two machine replacements, the third node was locked out of the bucket](bug-identity-replacements-lock-out-store.md)
 - [After two machine replacements, the ledger archive was not found or had split](bug-identity-replacements-lose-archive.md)
 - [A symbolic link at a moved directory's old path split the archive](bug-identity-symbolic-link-splits-archive.md)
+- [A copy of two nodes that keeps one address writes the archive of its original](bug-identity-two-node-copy-keeps-one-address.md)
 - [UUID bytes in the order of .NET were stored as another id](bug-ids-dotnet-uuid-bytes-are-misread.md)
 - [An erasure over HTTP did not report records under a damaged spelling of its id](bug-ids-http-erasure-misses-damaged-spelling.md)
 - [A byte order mark in a cell merges several users' rows](bug-import-byte-order-mark-merges-rows.md)

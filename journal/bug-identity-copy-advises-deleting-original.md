@@ -3,7 +3,7 @@
 If a copy of the data directories of `expunge node` starts at other paths, its status can say that purges wait for a
 directory of the original, and "Delete it". That would destroy the data of the original.
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -20,7 +20,11 @@ uses a previous directory.
 
 ## Fix
 
-None has been tried. The advice must distinguish a move from a copy.
+The message says that the directory must stay if this cluster is a copy, and advises the deletion only otherwise. `remove-node NAME@ID`
+releases the purges in both cases, and deletes nothing.
+
+The leader cannot decide this itself. A node that was moved with `cp` and a copy of that node report the same disk id at a new path,
+and in both cases the old directory still exists. Not waiting for it would report `purged` while a moved node's old files remain.
 
 ## Cost
 
@@ -28,4 +32,4 @@ None.
 
 ## Tests
 
-`tests/cluster/test_two_node_copy.py` has the expected failure.
+- `tests/cluster/test_two_node_copy.py::test_status_does_not_advise_unconditional_deletion_of_a_previous_directory`

@@ -3,7 +3,7 @@
 A stopped cluster of two nodes with external etcd is copied, and the copy starts with one old and one new address,
 without `--moved`. Its erasures then reach the original (P7). It may also own the S3 prefix of the original.
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -21,12 +21,14 @@ has not been reproduced.
 
 ## Fix
 
-None has been tried. The edit could require `--moved`.
+An edited address moves a member of `expunge node` only with `--moved`, in a cluster of any size. With two nodes, the one that keeps
+its address is refused too, because it would otherwise form a quorum with the original's other node.
 
 ## Cost
 
-None.
+To [move one of two nodes](bug-quorum-two-nodes-cannot-move.md), both start once with `--moved`.
 
 ## Tests
 
-`tests/cluster/test_two_node_copy.py` has the expected failure.
+- `tests/cluster/test_two_node_copy.py::test_edited_address_without_moved_flag_does_not_own_the_archive`
+- `tests/cluster/test_quorum_keeper.py::test_one_of_two_nodes_moves_only_with_the_flag`

@@ -18,12 +18,13 @@ That fix let the configuration move only a whole quorum.
 
 ## Fix
 
-In a cluster of fewer than three nodes, the configuration moves a single member again. A copy shares no address with its original, so it gains nothing.
+`node --moved` moves a single member too. The first fix applied the edit without a flag, on the assumption that a copy shares no address
+with its original. [A copy that kept one](bug-identity-two-node-copy-keeps-one-address.md) then took the original's archive.
 
 ## Cost
 
-In such a cluster, a wrong address on one node reaches the other.
+Both nodes start once with the flag. A wrong address on one of them then reaches the other.
 
 ## Tests
 
-tests/cluster/test_quorum_keeper.py::test_configuration_moves_one_of_two_nodes fails without the fix.
+- `tests/cluster/test_quorum_keeper.py::test_one_of_two_nodes_moves_only_with_the_flag`

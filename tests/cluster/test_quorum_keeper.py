@@ -7,11 +7,12 @@ import pytest
 from expunge.cluster.credentials import generate_secrets, write_secrets
 from expunge.cluster.deployment import Deployment, resolve_node_deployment, store_deployment, write_quorum_file
 from expunge.cluster.quorum_keeper import QuorumKeeper
-from expunge.config import PORTS_PER_NODE, BucketPrefix, ClusterConfig, Config, NodeConfig, Quorum
+from expunge.config import PORTS_PER_NODE, BucketPrefix, ClusterConfig, Config, NodeConfig, Quorum, load_config
 from expunge.errors import ForbiddenError, InvalidInputError
 from expunge.storage.archive_ownership import is_archive_owner
 from expunge.storage.bucket_owners import is_prefix_owner
 from expunge.storage.owner import create_hosts_location
+from tests.support.disks import read_files
 
 
 @pytest.mark.parametrize("is_restoring", [False, True])
@@ -53,23 +54,40 @@ async def test_configuration_does_not_move_single_members(tmp_path, name, moved_
     assert start_keeper(tmp_path, name, moved_names).quorum == expected_quorum
 
 
-async def test_moved_copy_takes_nothing_from_its_original(tmp_path):
-    original = start_keeper(tmp_path, "a")
+def check_refused_copy(directory, original_quorum, name, moved_names, node_names):
+    """Assert that a start without --moved is refused, and stores nothing that owns the archive or the prefix."""
+    expected_files = read_files(directory / "data", "*")
+    with pytest.raises(InvalidInputError, match="start each node once with --moved"):
+        start_keeper(directory, name, moved_names, node_names)
+    assert read_files(directory / "data", "*") == expected_files
+    config = load_config(directory / "config.toml")
+    assert Deployment(directory / "data", config, generate_secrets(), name).read_quorum() == original_quorum
+
+
+@pytest.mark.parametrize("name", ["a", "d"])
+async def test_moved_copy_takes_nothing_from_its_original(tmp_path, name):
+    original = start_keeper(tmp_path, name)
     with pytest.raises(InvalidInputError, match="one member at a time"):
-        start_keeper(tmp_path, "a", "ab")
-    with pytest.raises(InvalidInputError, match="--moved"):
-        start_keeper(tmp_path, "a", "abcd")
-    moved_quorum = start_keeper(tmp_path, "a", "abcd", is_moved=True).quorum
+        start_keeper(tmp_path, name, "ab" + name)
+    check_refused_copy(tmp_path, original.quorum, name, "abcd", "abcd")
+    moved_quorum = start_keeper(tmp_path, name, "abcd", is_moved=True).quorum
+    assert [node.host for node in moved_quorum.members] == ["127.0.1.1", "127.0.1.2", "127.0.1.3"]
+    # Only the generation that --moved raises confers the ownership, and not the addresses.
+    recorded = create_hosts_location(original.quorum, ()).owner
+    location = create_hosts_location(Quorum(original.quorum.generation, moved_quorum.members), ())
+    assert not is_archive_owner(location, recorded)
+    assert not is_prefix_owner(BucketPrefix("prefix", recorded.locations), location, recorded)
     with pytest.raises(ForbiddenError):
-        await original.receive_quorum(Quorum(2, moved_quorum.members))
-    assert original.quorum.generation == 1
+        await original.receive_quorum(moved_quorum)
+    assert (original.quorum.generation, moved_quorum.generation) == (1, 2)
 
 
 @pytest.mark.parametrize("name", ["a", "b"])
-async def test_configuration_moves_one_of_two_nodes(tmp_path, name):
-    start_keeper(tmp_path, name, node_names="ab")
-    quorum = start_keeper(tmp_path, name, "b", node_names="ab").quorum
+async def test_one_of_two_nodes_moves_only_with_the_flag(tmp_path, name):
+    check_refused_copy(tmp_path, start_keeper(tmp_path, name, node_names="ab").quorum, name, "b", "ab")
+    quorum = start_keeper(tmp_path, name, "b", node_names="ab", is_moved=True).quorum
     assert (quorum.generation, [node.host for node in quorum.members]) == (2, ["127.0.0.1", "127.0.1.2"])
+    assert start_keeper(tmp_path, name, "b", node_names="ab").quorum == quorum
 
 
 async def test_cluster_that_moves_as_a_whole_keeps_its_archive_and_prefix(tmp_path):

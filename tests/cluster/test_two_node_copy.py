@@ -2,8 +2,6 @@
 
 from contextlib import suppress
 
-import pytest
-
 from expunge.config import NodeConfig
 from expunge.control.membership import MemberRecord
 from expunge.control.status import _describe_previous_directory
@@ -13,7 +11,6 @@ from expunge.storage.owner import create_hosts_location
 from tests.cluster.test_quorum_keeper import start_keeper
 
 
-@pytest.mark.xfail(reason="journal/bug-identity-two-node-copy-keeps-one-address.md", raises=AssertionError, strict=True)
 async def test_edited_address_without_moved_flag_does_not_own_the_archive(tmp_path):
     recorded = create_hosts_location(start_keeper(tmp_path, "a", node_names="ab").quorum, ()).owner
     with suppress(InvalidInputError):  # A refused start also protects the original.
@@ -21,7 +18,9 @@ async def test_edited_address_without_moved_flag_does_not_own_the_archive(tmp_pa
         assert not is_archive_owner(create_hosts_location(quorum, ()), recorded)
 
 
-@pytest.mark.xfail(reason="journal/bug-identity-copy-advises-deleting-original.md", raises=AssertionError, strict=True)
 def test_status_does_not_advise_unconditional_deletion_of_a_previous_directory():
     original, copy = (MemberRecord(NodeConfig("a"), "disk", path) for path in ("/original/a", "/copy/a"))
-    assert "Delete it." not in _describe_previous_directory(original.get_directory_id(), original, copy)
+    message = _describe_previous_directory(original.get_directory_id(), original, copy)
+    assert "Delete it." not in message
+    assert "If this cluster is a copy, that directory belongs to its original, and must stay." in message
+    assert f"remove-node {original.get_directory_id()}" in message

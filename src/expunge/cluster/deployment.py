@@ -142,11 +142,9 @@ class Deployment:
         if stored is None or cluster.has_managed_etcd():  # Managed etcd stores the addresses.
             return quorum
         # The higher generation of a move replaces the peers' records, and owns the archive and the bucket prefix.
-        if set(quorum.members).isdisjoint(cluster.nodes):
-            applies_edits = self.node_name is None  # The location of `expunge up` is its path.
-        else:  # `quorum add` moves a single member, but needs a majority without it.
-            applies_edits = len(stored.config.cluster.nodes) < MIN_QUORUM_SIZE
-        if not applies_edits and not self.is_moved:
+        # The location of `expunge up` is its path, so its addresses confer no ownership.
+        has_new_ports = self.node_name is None and set(quorum.members).isdisjoint(cluster.nodes)
+        if not has_new_ports and not self.is_moved:
             return quorum
         edited_nodes = {
             node.name: node for node in cluster.nodes if self.is_moved or node not in stored.config.cluster.nodes
@@ -440,24 +438,26 @@ def _check_node_changes(deployment: Deployment, stored_nodes: tuple[NodeConfig, 
     quorum = deployment.read_quorum()
     # `nodes` may also be short while a lost member of a larger cluster is being replaced.
     was_larger = len(quorum.members) + (quorum.generation > FIRST_QUORUM_GENERATION) >= MIN_QUORUM_SIZE
-    if not (quorum.is_founded() and was_larger) and len(stored_nodes) < MIN_QUORUM_SIZE and names != stored_names:
+    has_fixed_nodes = not (quorum.is_founded() and was_larger) and len(stored_nodes) < MIN_QUORUM_SIZE
+    if has_fixed_nodes and names != stored_names:
         raise InvalidInputError(
             f"the cluster in {directory} has fewer than {MIN_QUORUM_SIZE} nodes, and cannot change them from"
             f" {stored_names} to {names}"
         )
-    local_nodes = {node for node in nodes if deployment.node_name in (None, node.name)}
-    has_moved = any(node.name in stored_names and node not in stored_nodes for node in local_nodes)
+    checked_nodes = {node for node in nodes if has_fixed_nodes or deployment.node_name in (None, node.name)}
+    has_moved = any(node.name in stored_names and node not in stored_nodes for node in checked_nodes)
     members = quorum.members
-    # A node that keeps its address may only have missed the changes, and learns them from its peers.
+    # In a larger cluster, a node that keeps its address may only have missed the changes, and learns them later.
     if has_moved and len(set(members) & set(nodes)) < compute_majority_size(len(members)):
         addresses = [f"{node.name} at {node.host}:{node.base_port}" for node in members]
         message = (
-            f"the cluster in {directory} cannot change the addresses of its quorum, {addresses}, in its"
-            " configuration: move one member at a time, with `expunge quorum add`"
+            f"the cluster in {directory} cannot change the addresses of its quorum, {addresses}, in its configuration"
         )
+        if not has_fixed_nodes:  # `quorum add` needs a majority without the moved member.
+            message += ": move one member at a time, with `expunge quorum add`"
         if not deployment.config.cluster.has_managed_etcd():
             message += (
-                ". If the whole cluster has moved, start each node once with --moved. For a copy, restore a backup"
+                ". If the stopped cluster has moved, start each node once with --moved. For a copy, restore a backup"
                 " into empty directories instead, because --moved takes the original's ledger archive and bucket prefix"
             )
         raise InvalidInputError(message)

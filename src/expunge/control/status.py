@@ -152,8 +152,9 @@ def _describe_previous_directory(directory_id: str, previous: MemberRecord, curr
             f" point, empty that. Once its files are destroyed, run {command}."
         )
     return (
-        f"Purges wait for {previous.directory} on {node.host}, which {node.name} no longer uses. Delete it. If this"
-        f" problem remains, then run {command}."
+        f"Purges wait for {previous.directory} on {node.host}, which {node.name} no longer uses. If this cluster is a"
+        " copy, that directory belongs to its original, and must stay. Otherwise delete it. If this problem remains,"
+        f" then run {command}."
     )
 
 
