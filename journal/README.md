@@ -152,6 +152,8 @@ iteration, individual erasure and ingest job.
 ## Open bugs
 
 - [A cloned disk at the same path writes its original's archive](bug-archive-cloned-disk.md)
+- [An archive that moves to the same bucket name at another endpoint leaves no pointer](bug-archive-copied-bucket-gets-no-pointer.md)
+- [Behind a symbolic link, empty disks do not find the ledger archive](bug-archive-link-to-new-disk.md)
 - [A replaced cluster's snapshot misses the erasures of its replacement](bug-archive-snapshot-misses-replacement.md)
 - [The segments in a backup can identify a purged user](bug-backup-delta-segments-identify-purged-user.md)
 - [A restore misses the erasures of a replacement at the path of a rehearsal](bug-identity-replacement-at-rehearsal-path.md)
@@ -174,6 +176,7 @@ iteration, individual erasure and ingest job.
 - [Without an archive, a restore can change the times of a purged erasure](bug-restore-purge-without-an-archive.md)
 - [Without an archive, a second restore of one backup repeats versions](bug-restore-twice-repeats-versions.md)
 - [An old record that was corrected before retention was enabled never expires](bug-retention-earlier-undated-correction.md)
+- [A node joins with another bucket of the same name](bug-s3-same-bucket-name-at-another-endpoint.md)
 - [The vote floor stops predictions after a power loss](bug-serving-floor-after-power-loss.md)
 - [Predictions stop if grantors restart while no leader can commit](bug-serving-restarted-grantors.md)
 - [Without a leader, a restarted predictor may not start serving](bug-serving-start-without-leader.md)
