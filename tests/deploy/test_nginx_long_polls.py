@@ -1,0 +1,49 @@
+"""The SDK's long polls through the shipped nginx configuration."""
+
+import os
+import shutil
+from concurrent.futures import ThreadPoolExecutor, wait
+
+import pytest
+
+from expunge import Client
+from expunge.client.async_client import LONG_POLL_SECONDS
+from tests.deploy.test_nginx import create_server_config, run_nginx, suspend_role
+from tests.support.commands import get_json_output
+from tests.support.fake_serving import find_free_port
+from tests.support.machines import NODE_NAMES, MachineCluster
+from tests.support.waiting import WAIT_SECONDS
+
+pytestmark = pytest.mark.skipif(not shutil.which("nginx") and not os.environ.get("CI"), reason="nginx is not on PATH")
+
+TIMEOUT_SECONDS = 10
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with MachineCluster(tmp_path) as cluster:
+        arguments = ["--config", tmp_path / "expunge.toml", "--output", tmp_path / "certificates"]
+        get_json_output("init-certificates", *arguments, "--shared-name", "expunge.example.com")
+        for name in NODE_NAMES:
+            shutil.copytree(tmp_path / "certificates" / name, tmp_path / name / "etc" / "tls", dirs_exist_ok=True)
+        cluster.start_nodes()
+        yield cluster
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-nginx-long-poll-times-out.md")
+def test_erase_behind_nginx_outlasts_its_timeout_while_queued(cluster, tmp_path):
+    user_ids, port = [f"u{index}" for index in range(200)], find_free_port()
+    with cluster.create_client() as client:
+        client.ingest({"user_id": user_id, "text": "hello", "label": 0} for user_id in user_ids)
+        client.wait_until_settled(WAIT_SECONDS)
+    url, token = f"https://127.0.0.1:{port}", cluster.secrets.erase_token
+    with (
+        run_nginx(tmp_path, port, create_server_config(cluster, port)),
+        Client(url, token, ca_file=cluster.ca_file, timeout_seconds=TIMEOUT_SECONDS) as client,
+        ThreadPoolExecutor(1) as executor,
+    ):
+        # Without trainers, the vote floor keeps an erasure in every shard queued.
+        with suspend_role(cluster, "trainer", NODE_NAMES):
+            erasure = executor.submit(client.erase, user_ids[:100])
+            wait([erasure], TIMEOUT_SECONDS + LONG_POLL_SECONDS + 3)
+        assert erasure.exception(WAIT_SECONDS) is None
