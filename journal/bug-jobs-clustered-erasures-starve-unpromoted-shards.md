@@ -1,9 +1,9 @@
 # Steady erasures in some shards starve the other shards of an unpromoted ensemble
 
-While steady erasures in some shards take all the slots of an unpromoted ensemble, its other shards do not train. Its build does not
-finish, and expiry can stop in every ensemble.
+While steady erasures in some shards took all the slots of an unpromoted ensemble, its other shards did not train. Its build did not
+finish, and expiry could stop in every ensemble.
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -26,7 +26,15 @@ the cutoff.
 
 ## Fix
 
-None was attempted.
+An audit or ingest job that was queued 5 s before the first waiting retrain starts ahead of it, but only once after each start of retrains.
+A wave's retrains are all queued at its start, so later ingest jobs do not overtake them. The shard whose expiry was starved now finishes it,
+so the retention manager needed no change.
+
+Rejected: one queue in order of arrival. A build queues all its shards at once, so every retrain, and with it every purge, would wait for the build.
+
+## Cost
+
+During a build, up to every second job of the unpromoted slots is not a retrain.
 
 ## Tests
 

@@ -9,10 +9,7 @@ from tests.control.test_retention import configure_retention, record_cutoff
 from tests.control.test_unpromoted_ensembles import create_driver
 from tests.support.control import ControlDriver
 
-STARVATION = pytest.mark.xfail(
-    reason="journal/bug-jobs-clustered-erasures-starve-unpromoted-shards.md", raises=AssertionError, strict=True
-)
-pytestmark = pytest.mark.parametrize("first_erased_index", [0, pytest.param(1, marks=STARVATION)])
+pytestmark = pytest.mark.parametrize("first_erased_index", [0, 1])
 
 
 def run_erasure_stream(driver, first_erased_index, duration_seconds):

@@ -5,6 +5,7 @@
 2. A retrain of the promoted ensemble takes any of these slots at once. Its other jobs take those of long jobs.
 3. A share of the slots is guaranteed, so that builds and purges finish under any load (P7, P8). Where that is less
    than one slot, it is a share of the time. Recurring waves let some jobs finish, however short each wave is.
+4. Within those slots, retrains go first. Audits and ingest jobs that they have starved get every second start.
 """
 
 import dataclasses
@@ -41,6 +42,8 @@ REWRITE_SLOT_SHARE = 1 / 2
 MAX_BUILD_PURGE_DELAY_SECONDS = 120
 # After a failed train job of a crashing shard, no such shard trains for this long.
 CRASH_RETRY_SECONDS = 30
+# An audit or ingest job is starved once it was queued this long before the first waiting retrain.
+MAX_QUEUE_TIME_GAP_SECONDS = 5
 # Copy jobs wait from this many batches on, which leaves the rest of the capacity to ingest.
 MAX_COPY_BATCH_COUNT = MAX_UNCOMPACTED_BATCHES // 2
 
@@ -86,6 +89,8 @@ class BackgroundDispatcher:
         self._rewrite_wait_time = math.inf
         # The only shard with `is_crashing` that may start a train job.
         self._retried_shard: Shard | None = None
+        # Whether a retrain has started since the last starved job.
+        self._may_start_starved_job = True
         self._erasure_jobs = JobQueue(trainers)
         self._ingest_jobs = JobQueue(trainers)
         self._copy_jobs = JobQueue(trainers)
@@ -340,10 +345,26 @@ class BackgroundDispatcher:
 
     def _start_training_jobs(self, max_count: float) -> None:
         count = self._start_queued_jobs("copy", self._copy_jobs, self._is_copy_due, max_count)
-        count += self._start_queued_jobs("train", self._erasure_jobs, self._is_erasure_job_due, max_count - count)
+        if self._may_start_starved_job and count < max_count and self._start_starved_job():
+            self._may_start_starved_job = False
+            count += 1
+        retrain_count = self._start_queued_jobs(
+            "train", self._erasure_jobs, self._is_erasure_job_due, max_count - count
+        )
+        self._may_start_starved_job |= retrain_count > 0
+        count += retrain_count
         count += self._start_queued_jobs("audit", self._audit_jobs, self._is_audit_due, max_count - count)
         count += self._start_queued_jobs("train", self._ingest_jobs, self._is_ingest_job_due, max_count - count)
         self._remaining_job_count += count * SLOT_RETURN_PER_JOB
+
+    def _start_starved_job(self) -> int:
+        audit_time, ingest_time = self._audit_jobs.get_first_queue_time(), self._ingest_jobs.get_first_queue_time()
+        retrain_time = self._erasure_jobs.get_first_queue_time()
+        if not self._erasure_jobs or min(audit_time, ingest_time) + MAX_QUEUE_TIME_GAP_SECONDS > retrain_time:
+            return 0
+        if audit_time < ingest_time:
+            return self._start_queued_jobs("audit", self._audit_jobs, self._is_audit_due, 1)
+        return self._start_queued_jobs("train", self._ingest_jobs, self._is_ingest_job_due, 1)
 
     def _start_queued_jobs(
         self, kind: JobKind, queue: JobQueue, is_due: Callable[[Shard], bool], max_count: float

@@ -6,6 +6,7 @@ not set the pace. Selecting a job takes time in proportion to the free nodes, wh
 """
 
 import bisect
+import math
 from collections import Counter
 from collections.abc import Callable, Mapping
 from typing import NamedTuple
@@ -45,6 +46,9 @@ class JobQueue:
 
     def get_first_shard(self) -> Shard:
         return self._entries[self._priorities[0].shard_index].shard
+
+    def get_first_queue_time(self) -> float:
+        return self._entries[self._priorities[0].shard_index].queue_time if self else math.inf
 
     def append_shard(self, shard: Shard, now: float) -> None:
         """Queue `shard` behind the others, unless it is already queued.
