@@ -164,7 +164,6 @@ iteration, individual erasure and ingest job.
 - [A compact date of ten digits is read as a Unix time](bug-import-ten-digit-date-is-misread.md)
 - [`import` refuses standard UUID bytes because of one block](bug-import-uuid-block-is-refused.md)
 - [A single rounded id string in a request is accepted](bug-ingest-accepts-few-rounded-ids.md)
-- [Steady erasures in some shards starve the other shards of an unpromoted ensemble](bug-jobs-clustered-erasures-starve-unpromoted-shards.md)
 - [A slow build that holds the GIL delays the promoted ensemble](bug-jobs-gil-blocks-other-ensembles.md)
 - [Steady erasures starve the audit of an unpromoted ensemble](bug-jobs-steady-erasures-starve-unpromoted-audit.md)
 - [`erase --file` skips an id that is joined to another word](bug-lists-joined-id-is-skipped.md)
@@ -283,6 +282,7 @@ iteration, individual erasure and ingest job.
 - [Rounded ids are stored, so an erasure of the real id misses them](bug-ingest-stores-rounded-ids.md)
 - [A very large `revision` gave 500, and a correction check refused `verbatim_ids`](bug-inputs-unbounded-preconditions.md)
 - [Fractions are rounded, and extreme values raise internal errors](bug-inputs-unconvertible-values.md)
+- [Steady erasures in some shards starve the other shards of an unpromoted ensemble](bug-jobs-clustered-erasures-starve-unpromoted-shards.md)
 - [An unpromoted plug-in that crashes its trainer delays erasures](bug-jobs-crashing-unpromoted-plug-in.md)
 - [The disk reserve stops a build that fits](bug-jobs-disk-reserve-stops-build.md)
 - [Erasures during a slow wave empty the vote at its deadline](bug-jobs-early-fences-empty-vote.md)

@@ -135,6 +135,8 @@ async def test_managed_member_refuses_clients_without_the_secrets(cluster, store
 
 
 async def test_existing_cluster_with_tls_keeps_prefixes_apart_and_is_not_compacted(cluster, store):
+    # The two other members may have stored the key before this one has started and written its certificates.
+    revision = (await cluster.read_status(0)).header.revision
     tls_directory = cluster.get_directory(0) / "etcd-tls"
     other_store = open_external_store(
         cluster.settings[0],
@@ -142,7 +144,6 @@ async def test_existing_cluster_with_tls_keeps_prefixes_apart_and_is_not_compact
         etcd_prefix="/other/",
         etcd_tls=TlsConfig(*(str(tls_directory / name) for name in ("cert.pem", "key.pem", "trusted-ca.pem"))),
     )
-    revision = (await cluster.read_status(0)).header.revision
     for value in (b"a", b"b", b"c"):
         assert await other_store.compare_and_write({}, {"key": value})
         await other_store.compact()
