@@ -166,9 +166,7 @@ iteration, individual erasure and ingest job.
 - [A single rounded id string in a request is accepted](bug-ingest-accepts-few-rounded-ids.md)
 - [A slow build that holds the GIL delays the promoted ensemble](bug-jobs-gil-blocks-other-ensembles.md)
 - [Steady erasures starve the audit of an unpromoted ensemble](bug-jobs-steady-erasures-starve-unpromoted-audit.md)
-- [`erase --file` skips an id that is joined to another word](bug-lists-joined-id-is-skipped.md)
 - [`erase --file` misreads a line that has exactly the form of another kind](bug-lists-line-has-the-form-of-another-kind.md)
-- [`erase --file` erases a subtotal that sums its group](bug-lists-summed-subtotal-is-erased.md)
 - [`erase --file` refuses a request with an unusual name as a total](bug-lists-unusual-name-is-refused.md)
 - [Behind nginx, `erase` times out while its erasure is queued](bug-nginx-long-poll-times-out.md)
 - [After a start on empty disks, a receipt omits the records on an absent disk](bug-receipts-absent-disks-after-empty-start.md)
@@ -306,6 +304,8 @@ iteration, individual erasure and ingest job.
 - [An idle leader that is cut off from the ledger keeps leading](bug-leader-without-ledger.md)
 - [`erase --file` refused a title that starts with a year](bug-lists-ambiguous-ordinary-list-is-refused.md)
 - [An argument with two ids erased neither](bug-lists-argument-with-two-ids.md)
+- [`erase --file` took a header for an id](bug-lists-header-is-erased-as-an-id.md)
+- [`erase --file` skipped an id that is joined to another word](bug-lists-joined-id-is-skipped.md)
 - [`erase --file` misreads joined tables of user names, punctuated ids and some footers](bug-lists-joined-names-and-footers-are-misread.md)
 - [`erase --file` misread a number with an unknown label](bug-lists-labeled-number-is-misread.md)
 - [`erase --file` skipped listed users](bug-lists-listed-users-are-skipped.md)
@@ -315,6 +315,7 @@ iteration, individual erasure and ingest job.
 - [A valid list with an address in a comment was refused](bug-lists-quoted-address-is-refused.md)
 - [`erase --results` counts two spellings of one user twice](bug-lists-results-count-a-user-twice.md)
 - [`erase --file` erased the numbers of subtotals, and misread two kinds of joined files](bug-lists-subtotals-are-erased.md)
+- [`erase --file` erased a subtotal that sums its group](bug-lists-summed-subtotal-is-erased.md)
 - [`erase --file` misread joined tables of lower-case words, and a swapped first row](bug-lists-swapped-columns-of-one-form.md)
 - [`erase --file` took an unusual id above the header for a title](bug-lists-unusual-id-above-header.md)
 - [`audit --records` fails a correct plug-in, and `plan` approves a refused placement](bug-models-audit-threads-and-planned-placement.md)

@@ -1,6 +1,6 @@
 # `erase --file` misreads a line that has exactly the form of another kind
 
-A footer whose label can be a name or a note, such as `Samtals,500` below first names, erases user 500 if 500 is neither the count nor the sum. A row with swapped cells is misread if both columns have one form, or its note is a user. Above the header, an id is skipped if it reads as a date (`Also erase 2026`), or has no records and another form than the listed ids.
+A footer whose label can be a name or a note, such as `Samtals,500` below first names, erases user 500 if 500 is about as long as the ids and is neither a count nor a sum. A row with swapped cells is misread if both columns have one form and similar lengths, or its note is a user. Above the header, an id is skipped if it reads as a date or a code (`Also erase 2026`, `Nr28`), or has no records and is not alone in its cell or has another form than the listed ids.
 
 Status: open.
 
@@ -14,18 +14,27 @@ The fix for [labeled numbers](bug-lists-labeled-number-is-misread.md).
 
 ## Cause
 
-Each line has a twin with the same form and the same stored users, which must be read the other way: the requests `Eva,500` and `502,311`, and the titles
-`Erasure requests 2026` and `Löschliste`.
+Each file has two valid readings, with the same stored users:
+
+| File, with `/` for a line break | One reading | The other |
+|---|---|---|
+| `name,user_id/Ann,281/Bob,311/Max,500` | Max asks for an erasure. | The maximum is 500. |
+| `user_id,ticket/281,501/502,311` | User 502 has ticket 311. | User 311 has ticket 502. |
+| `Erase 2026/user_id/311` | The title names the year. | User 2026 is listed too. |
+| `April,/user_id,note/gus7,` | The title names the month. | User April, who has no records yet, is listed too. |
 
 ## Fix
 
-None is possible from the file and the records: a rule that refuses these lines also refuses every list of first names or ticket numbers, or every title with a year or
-of one word.
+Fixed: the length of a number decides where its form does not. A last row is refused if it has a label of its own and its number has three digits fewer
+than every id. So is a row at which a column of long numbers and one of short numbers exchange their lengths.
+
+Open: the files above. Refusing them would refuse every list of first names or ticket numbers, and every title with a year or of one word.
 
 ## Cost
 
-None.
+About one of 1,000 lists with names ends with so short an id by chance. That request must be given as an argument.
 
 ## Tests
 
-tests/cli/test_erasure_lists.py::test_line_with_the_form_of_another_kind_is_read_correctly_or_refused is expected to fail.
+- tests/cli/test_erasure_lists.py::test_subtotal_or_header_among_the_requests_is_refused
+- tests/cli/test_erasure_lists.py::test_line_with_the_form_of_another_kind_is_read_correctly_or_refused (expected to fail)

@@ -126,7 +126,8 @@ def test_any_list_erases_exactly_its_users_or_none(client, erase_list, random):
     numbers = {name: str(index) for index, name in enumerate(names)}
     header = random.choice([{name: name for name in names}] * 2 + [translations, numbers, None])
     rows = [[request[name] for name in names] for request in requests]
-    mistake, split_index = random.choice(["", "late header", "second table", "total"]), random.randrange(len(rows))
+    mistakes = ["", "late header", "second table", "total", "joined files"]
+    mistake, split_index = random.choice(mistakes), random.randrange(len(rows))
     if mistake == "second table" and header:
         other_names = random.sample(names, len(names))
         is_translated = split_index and other_names.index("user_id") != id_index and random.random() < 0.5
@@ -138,6 +139,8 @@ def test_any_list_erases_exactly_its_users_or_none(client, erase_list, random):
             ["Number of requests", "Samtals"]
         )
         rows.append([total[name] for name in names])
+    if mistake == "joined files":
+        rows[split_index][-1] += random.choice(["user_id", "User ID", "UserId"]) * (len(names) == 1)
     if header:
         header_index = split_index * (mistake == "late header")
         if random.random() < 0.5:
@@ -279,6 +282,8 @@ NO_HEADER = POSITION | {"no_header": True}
         ("ann,\nuser_id,reason\n2907,gdpr\n", ["ann"], {}, "line 1 is above the header"),
         ("2811 by letter\nuser_id,reason\n2907,gdpr\n", ["2811"], {}, "line 1 is above the header"),
         ("gdpr;2811\nuser_id,reason\n2907,gdpr\n", ["2811"], {}, "line 1 is above the header"),
+        ("Erasure requests\nKunde|Name\n2811|Ann\n2907|Bob\n", [], POSITION, "line 1 may be a title"),
+        ("agent,name,user_id\nu1,Ann,u2\nVorname,Kunde,Bearbeiter\nCem,u3,u4\n", [], {}, "line 3 may start a table"),
         ("ann,gdpr\n2907,gdpr\n", ["ann"], POSITION, "line 1 may be a request"),
         ('user_id,note\n11,"asked\n12, by mail\n13, screen of 15"\n', [], {}, "looks like another request"),
         ("user_id\nauth0|1\nauth0|2\n2811 gdpr\n", ["auth0|1", "auth0|2", "2811"], {}, "line 4 has several fields"),
@@ -424,6 +429,10 @@ def test_columns_that_mix_the_same_forms_need_no_flag(erase_list, seed):
         ("name,user_id\nAnn,281\nBo,297\nDE Total,578\nCem,315\nDan,441\nEva,512\n", "line 4 looks like a total"),
         ("user_id,ticket\n2811,501\n#,Konto\n503,1105\n", "line 3 may start a table"),
         ("user_id\n2811\n3907user_id\n2907\n", "line 3 ends with the heading"),
+        ("user_id\nann1\nbob2User ID\ncem3\n", "line 3 ends with the heading"),
+        ('user_id\nann1\nbob2"Customer ID"\ncem3\n', "line 3 ends with the heading"),
+        ("name,user_id\nAnn,48211907\nBob,31177205\nSamtals,500\n", "line 4 looks like a total"),
+        ("user_id,ticket\n48211907,501\n502,31177205\n", "line 3 may start a table"),
     ],
 )
 def test_subtotal_or_header_among_the_requests_is_refused(client, erase_list, text, expected_message):
@@ -515,6 +524,13 @@ def test_unusual_id_above_the_header_is_refused(erase_list, text, stored_ids):
         "Received 1 to 15 March",
         "Regulation (EU) 2016/679",
         "List of 2 users",
+        "Exported 31.03.2026 18:00 UTC+1",
+        "Exported 2026-03-31T18:05:00.123Z",
+        "Erasure requests KW12 v1.2",
+        "erasures_2026_03.csv",
+        "Batch REQ-2026-117",
+        "Calendar week,12",
+        "2026年3月31日",
     ],
 )
 @pytest.mark.parametrize("user_ids", [("2811", "2907"), ("GusBerg", "ann7")])
@@ -537,7 +553,6 @@ def test_line_with_the_form_of_another_kind_is_read_correctly_or_refused(erase_l
         assert erase_list(text, SEQUENTIAL_IDS) == expected_ids
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-lists-summed-subtotal-is-erased.md")
 @pytest.mark.parametrize("label", ["DE Total", "DE Ergebnis"])
 def test_subtotal_that_sums_its_group_is_not_erased(client, erase_list, label):
     with contextlib.suppress(InvalidInputError):
@@ -545,16 +560,87 @@ def test_subtotal_that_sums_its_group_is_not_erased(client, erase_list, label):
     assert "592" not in client.erased_ids
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-lists-joined-id-is-skipped.md")
 @pytest.mark.parametrize("line", ["Also erase user#2811", "Dringend Nr.2811", "Also 2811+2812", "Jimmy Page,28"])
 def test_joined_id_above_the_header_is_not_skipped(erase_list, line):
     with contextlib.suppress(InvalidInputError):
         assert erase_list(f"{line}\nuser_id,name\n281,Ann\n311,Bob\n", SEQUENTIAL_IDS) > {"281", "311"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-lists-unusual-name-is-refused.md")
-@pytest.mark.parametrize("name", ["王伟", "ed fox"])
+UNUSUAL_NAME_FAILURE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-lists-unusual-name-is-refused.md"
+)
+
+
+@pytest.mark.parametrize("name", ["王伟", "محمد علي", pytest.param("ed fox", marks=UNUSUAL_NAME_FAILURE)])
 def test_last_request_with_an_unusual_name_is_erased(client, erase_list, name):
     with contextlib.suppress(InvalidInputError):
         erase_list(f"user_id,name\n281,Ann Lee\n311,Bo Ng\n105,Cy Orr\n958,Di Roy\n500,{name}\n", SEQUENTIAL_IDS)
     assert client.erased_ids == {"281", "311", "105", "958", "500"}
+
+
+@pytest.mark.parametrize("name", ["王伟", "ed fox", "Cher"])
+@pytest.mark.parametrize("columns", [["user_id", "name"], ["name", "user_id"]])
+@pytest.mark.parametrize("row_index", [0, 4])
+def test_request_with_an_unusual_name_and_a_long_id_is_erased(erase_list, name, columns, row_index):
+    requests = [("28117", "Ann Lee"), ("31190", "Bo Ng"), ("10562", "Cy Orr"), ("95803", "Di Roy")]
+    requests.insert(row_index, ("50044", name))
+    rows = [columns, *(list(request if columns[0] == "user_id" else request[::-1]) for request in requests)]
+    assert erase_list(format_rows(Random(0), rows, ",")) == {user_id for user_id, _ in requests}
+
+
+def generate_options(random, names, has_header):
+    """Return true flags for a table with the columns `names`, and its delimiter."""
+    delimiter, position = random.choice(",;\t|"), str(names.index("user_id") + 1)
+    return delimiter, {
+        "user_id_column": random.choice([None, "user_id", position]) if has_header else position,
+        "no_header": not has_header,
+        "delimiter": random.choice([None, delimiter]),
+        **{flag: random.random() < 0.2 for flag in ("trim_ids", "verbatim_ids", "multiline_quotes")},
+    }
+
+
+@seeded
+@given(random=st.randoms(use_true_random=True))
+def test_list_with_subtotals_erases_no_unlisted_user(client, erase_list, random):
+    names = ["user_id", "group", *random.sample(["name", "date"], random.randint(0, 2))]
+    random.shuffle(names)
+    numbers = random.sample(range(100, random.choice([3000, 10**8])), 15)
+    label_format = random.choice(["{} Total", "{} Ergebnis", "Totaal {}", "Samtals", "小计"])
+    aggregate, is_above, rows, listed_ids = random.choice([sum, len]), random.random() < 0.3, [], set()
+    for key in ["DE", "FR", "IT"][: random.randint(1, 3)]:
+        group = [numbers.pop() for _ in range(random.randint(2, 5))]
+        listed_ids.update(map(str, group))
+        requests = [
+            {"user_id": str(number), "group": key, "name": random.choice(NAMES), "date": "2026-03-02"}
+            for number in group
+        ]
+        # The operator may have deleted some of the subtotals.
+        if random.random() < 0.6:
+            subtotal = {"user_id": str(aggregate(group)), "group": label_format.format(key)}
+            requests.insert(0 if is_above else len(requests), subtotal)
+        rows += [[request.get(name, "") for name in names] for request in requests]
+    has_header = random.random() < 0.8
+    delimiter, options = generate_options(random, names, has_header)
+    text = format_rows(random, [*generate_titles(random, len(names)), names] * has_header + rows, delimiter)
+    note(f"{text=}, {options=}")
+    try:
+        assert erase_list(text, SEQUENTIAL_IDS, **options) == listed_ids
+    except InvalidInputError:
+        assert client.erased_ids == set()
+
+
+@seeded
+@given(random=st.randoms(use_true_random=True))
+def test_stored_id_that_is_joined_to_a_word_above_the_header_is_refused(client, erase_list, random):
+    names, requests, _ = generate_table(random)
+    skipped_id = requests[0]["agent"]
+    separators = ["#", ".", "+", "-", "_", ":", "=", "/", "->", "№", "请删除", *[""] * skipped_id.isdecimal()]
+    word = random.choice(["user", "Nr", "Kunde"]) + random.choice(separators) + skipped_id
+    line = random.choice(["{}", "Also erase {}", "{} by letter", "Dringend ({})."]).format(word)
+    rows = [*generate_titles(random, len(names)), names, *([request[name] for name in names] for request in requests)]
+    rows.insert(random.randint(0, rows.index(names)), [line])
+    delimiter, options = generate_options(random, names, has_header=True)
+    note(f"{(text := format_rows(random, rows, delimiter))=}, {options=}")
+    with pytest.raises(InvalidInputError):
+        erase_list(text, [skipped_id], **options)
+    assert client.erased_ids == set()

@@ -8,6 +8,8 @@ from collections.abc import Iterable
 STRUCTURED_TEXT = re.compile(r"[\d@]")
 NUMBER_FORM = "9"
 MAX_SAMPLE_COUNT = 200
+# Of sequential ids, 99% have at most this many digits fewer than another one.
+MAX_LENGTH_DIFFERENCE = 2
 _NUMBER = re.compile(r"[+-]?\d+")
 _PUNCTUATION = re.compile(r"[\W_]")
 

@@ -8,7 +8,7 @@ from collections import Counter
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
-from expunge.data.id_forms import STRUCTURED_TEXT, compute_coarse_form
+from expunge.data.id_forms import MAX_LENGTH_DIFFERENCE, STRUCTURED_TEXT, compute_coarse_form
 
 DELIMITERS = ",\t;|"
 REQUEST_ADVICE = "If it is a request, delete it and pass its id as an argument"
@@ -42,11 +42,32 @@ def find_column_changes(requests: Sequence[Row], id_index: int) -> Iterator[Ambi
     id_forms = list(map(compute_coarse_form, ids))
     for cells in columns:
         for index, other_ids, confirming_ids, competing_ids in _compare_columns(requests, ids, id_forms, cells):
-            message = (
-                f"line {requests[index].line_number} may start a table with another column order; give each table as a"
-                f" file of its own. {REQUEST_ADVICE}"
-            )
+            message = _describe_column_change(requests[index])
             yield Ambiguity(message, other_ids, [ids[index], *confirming_ids], competing_ids)
+        if (swapped_index := _find_swapped_numbers(ids, cells)) is not None:
+            yield Ambiguity(_describe_column_change(requests[swapped_index]), None)
+
+
+def _describe_column_change(row: Row) -> str:
+    return (
+        f"line {row.line_number} may start a table with another column order; give each table as a file of its own."
+        f" {REQUEST_ADVICE}"
+    )
+
+
+def _find_swapped_numbers(ids: list[str], cells: list[str]) -> int | None:
+    """Return the first row at which two columns of numbers, one long and one short, exchange their lengths.
+
+    Among sequential ids both numbers are users, so a lookup cannot show this.
+    """
+    if not all(map(str.isdecimal, (*ids, *cells))):
+        return None
+    length_pairs = [(len(user_id), len(cell)) for user_id, cell in zip(ids, cells, strict=True)]
+    if max(map(min, length_pairs)) + MAX_LENGTH_DIFFERENCE > min(map(max, length_pairs)):
+        return None
+    has_swapped_pair = not set(length_pairs).isdisjoint(pair[::-1] for pair in length_pairs)
+    is_id_longer = [id_length > cell_length for id_length, cell_length in length_pairs]
+    return is_id_longer.index(not is_id_longer[0]) if has_swapped_pair else None
 
 
 def _compare_columns(
@@ -98,9 +119,11 @@ def _compare_columns(
         has_new_form = bool(previous_forms) or form != column_form
         next_form = cell_forms[index + 1]
         has_moved_form = next_form in previous_forms - {form}
-        is_mixed = (next_form in earlier_cell_forms or form_pairs[next_form, next_form] > 0) and (
-            form in earlier_cell_forms or id_form_counts[id_forms[index]] > 1
-        )
+        # Below a single word among generated ids, a third column with such ids may have become the id column.
+        is_single_word = not has_user_names and id_form_counts[id_forms[index]] == 1
+        is_mixed = (
+            next_form in earlier_cell_forms or (form_pairs[next_form, next_form] > 0 and not is_single_word)
+        ) and (form in earlier_cell_forms or id_form_counts[id_forms[index]] > 1)
         may_move = not (has_user_names and keeps_order)
         if may_move and (
             (has_moved_form and not is_mixed and (are_similar_words or not has_user_names))

@@ -7,20 +7,26 @@ title of an unknown kind can therefore cause a refusal, but cannot hide a stored
 import re
 from collections.abc import Iterator, Sequence
 
-from expunge.data.id_forms import NUMBER_FORM, compute_form
+from expunge.data.id_forms import MAX_LENGTH_DIFFERENCE, NUMBER_FORM, compute_form
+from expunge.data.id_lists import SUBJECT_PATTERN
 from expunge.data.ids import trim_id
 from expunge.data.list_ambiguities import DELIMITERS, Ambiguity, Row
 from expunge.errors import InvalidInputError
 
 _FIELD_SEPARATOR = re.compile(f"[{DELIMITERS}]")
 _WORD = re.compile(r"""[^\s,;"'()]+""")
-# `Urgent:28` has two parts, and `@ann:example.org` is looked up as a word too.
-_WORD_PART = re.compile(r"[^:|/=&]+")
+# An id may be any sequence of the parts of a word, such as `auth0|7` in `user#auth0|7`.
+_WORD_PART = re.compile(r"[a-zA-Z0-9]+|[^\W_a-zA-Z0-9]+|[@+]")
+# The parts that form one code, date or address, such as `Q1`, `UTC+1`, `31.03.2026` or `user-28`.
+_COMPOUND = re.compile(r"(?:[\w@-]|(?<=\d)\.(?=\d)|(?<=[^\W\d])\+)+")
+_SUBJECT_PREFIX = re.compile(rf"(?:{SUBJECT_PATTERN}|u?id)[_-]?(?:id[_-]?)?\d+", re.IGNORECASE)
+# A shorter number within a compound is a day, a version or the like.
+_MIN_JOINED_ID_LENGTH = 3
 # The punctuation around an id, and the fraction of an integer that was written as a float.
 _ID_AFFIX = re.compile(r"^\W{1,3}|(?:\.0{1,9})?\W{0,3}$")
 _MAX_ID_WORD_COUNT = 5
-# Of sequential ids, 99% have at most this many digits fewer than another one.
-_MAX_LENGTH_DIFFERENCE = 2
+# A UUID has five parts, and an address few more.
+_MAX_ID_PART_COUNT = 8
 _MONTH = (
     "jan(?:uary)?|feb(?:ruary)?|mar(?:ch)?|apr(?:il)?|may|june?|july?|aug(?:ust)?|sept?(?:ember)?|oct(?:ober)?"
     "|nov(?:ember)?|dec(?:ember)?"
@@ -32,7 +38,7 @@ _EXPLAINED_NUMBERS = re.compile(
     r"(?<![\w@.#-])(?:"
     + "|".join(
         [
-            r"[0-2]?\d:[0-5]\d(?::[0-5]\d)?",
+            r"[0-2]?\d:[0-5]\d(?::[0-5]\d)?(?:\.\d+)?",
             rf"(?:[0-3]?\d/){{1,2}}{_YEAR}|(?:[0-3]?\d/){{2}}\d\d|{_YEAR}(?:/\d{{1,3}}){{1,2}}",
             rf"{_YEAR} (?=(?:\w+ ){{0,2}}(?:{_LIST_NAME}))\w+",
             rf"year\W+{_YEAR}",
@@ -40,8 +46,9 @@ _EXPLAINED_NUMBERS = re.compile(
             rf"(?:(?:{_DAY_OR_WEEK}(?:\.|st|nd|rd|th)? )(?:\w+ )?|(?<=[^:\t] )|(?<=\()){_YEAR}",
             rf"{_DAY_OR_WEEK}[,/] ?{_YEAR}",
             rf"(?:[0-3]?\d ?(?:-|–|to) ?)?[0-3]?\d (?:{_MONTH})",
-            rf"(?:{_MONTH}|week|[ck]w|month|quarter|art(?:icle)?|page|part|batch|version)[.:\s]+\d\d?"
-            r"(?: (?:of|to) \d\d?)?",
+            # A cell that may end with a person's name, such as `Jimmy Page`, does not explain the next one.
+            rf"(?:(?:week|[ck]w|month|quarter|article|part|batch|version|(?<![^\t])page)[.:\s]+"
+            rf"|(?:{_MONTH}|art|page)(?:[. ]*:\s*|[. ]+))\d\d?(?: (?:of|to) \d\d?)?",
             r"\A\d\d?\. (?=[^\W\d])\w",
         ]
     )
@@ -55,7 +62,7 @@ def check_skipped_rows(rows: Sequence[Row], requests: Sequence[Row], id_index: i
     if not rows or not requests:
         return []
     user_ids = {row.cells[id_index] for row in requests}
-    id_forms, min_length = set(map(compute_form, user_ids)), min(map(len, user_ids)) - _MAX_LENGTH_DIFFERENCE
+    id_forms, min_length = set(map(compute_form, user_ids)), min(map(len, user_ids)) - MAX_LENGTH_DIFFERENCE
     other_forms = {compute_form(cell) for index, cell in enumerate(requests[0].cells) if index != id_index}
     id_cases = {(user_id.istitle(), user_id.isupper()) for user_id in user_ids if user_id.isalpha()}
     has_capitalized_id = any(item.isalpha() and item[0].isupper() and not item.isupper() for item in user_ids)
@@ -111,6 +118,23 @@ def _iterate_candidates(text: str, word_counts: set[int]) -> Iterator[str]:
     yield from map(trim_id, _FIELD_SEPARATOR.split(text))
     words = _WORD.findall(text)
     phrases = [" ".join(words[start : start + count]) for count in word_counts for start in range(len(words))]
-    parts = [part for word in words for part in (*_WORD_PART.findall(word), word.partition(":")[2])]
-    for phrase in (*phrases, *parts):
+    for phrase in (*phrases, *(word.partition(":")[2] for word in words)):
         yield from (phrase, phrase.rstrip(".:!?"), _strip_affixes(phrase))
+    for phrase in phrases:
+        parts = list(_WORD_PART.finditer(phrase))
+        for index, first_part in enumerate(parts):
+            sequences = (phrase[first_part.start() : part.end()] for part in parts[index : index + _MAX_ID_PART_COUNT])
+            yield from (sequence for sequence in sequences if compute_form(sequence) != NUMBER_FORM)
+    for compound in _COMPOUND.findall(text):
+        yield from _list_joined_numbers(compound)
+
+
+def _list_joined_numbers(compound: str) -> list[str]:
+    """Return the numbers of `compound` that may be ids: `2811` for `Kunde-2811`, and none for `2026-W12`."""
+    numbers = re.findall(r"\d+", compound)
+    if _strip_affixes(compound) in numbers or _SUBJECT_PREFIX.fullmatch(compound):
+        return numbers[:1]
+    is_hash_or_address = "@" in compound or (len(numbers) > 1 and any(map(str.isalpha, compound)))
+    if is_hash_or_address or any(re.fullmatch(_YEAR, number) for number in numbers):
+        return []
+    return [number for number in numbers if len(number) >= _MIN_JOINED_ID_LENGTH]

@@ -5,12 +5,15 @@ A total's label can be in any language, so a row is recognized by its structure 
 
 import math
 import re
+import statistics
+import unicodedata
 from collections.abc import Callable, Sequence
 
-from expunge.data.id_forms import STRUCTURED_TEXT, compute_form
+from expunge.data.id_forms import MAX_LENGTH_DIFFERENCE, STRUCTURED_TEXT, compute_form
 from expunge.data.id_lists import SUBJECT_PATTERN
 from expunge.data.list_ambiguities import REQUEST_ADVICE, Row
 from expunge.data.readers.columns import SIMILAR_NAMES, normalize_name
+from expunge.data.readers.subtotals import MIN_DISTINCTIVE_SUM, find_subtotal
 from expunge.errors import InvalidInputError
 
 TOTAL_LABEL = re.compile(
@@ -29,8 +32,8 @@ _USUAL_SHARE = 0.75
 _MIN_SIGN_COUNT = 2
 # Among fewer ids, such as 1, 2 and 3, one is the sum of the others by chance.
 _MIN_SUMMED_ID_COUNT = 4
-# From this value on, the sum of three ids is no coincidence either.
-_MIN_SUM_OF_THREE_IDS = 100
+# A tally of requests is far below the typical id, unless the ids have fewer digits than this.
+_MIN_LONG_ID_LENGTH = 5
 _MAX_SUBTOTAL_CANDIDATES = 8
 _MIN_REPEAT_COUNT = 20
 _MAX_FOOTER_ROWS = 5
@@ -95,6 +98,7 @@ def check_no_labeled_rows(names: Sequence[str], rows: Sequence[Row], id_index: i
         if len(requests) < max(2, len(edge_rows)) or not numbered_rows:
             continue
         forms, label_indexes = {}, []
+        numbered_rows = [row for row in numbered_rows if not _has_unusual_name(row, names, requests, id_index)]
         for index in set(range(len(rows[0].cells))) - {id_index}:
             has_name_heading = bool(names and _NAME_HEADING.fullmatch(normalize_name(names[index])))
             if has_form := _find_column_form([row.cells[index].strip() for row in requests], has_name_heading):
@@ -110,23 +114,51 @@ def check_no_labeled_rows(names: Sequence[str], rows: Sequence[Row], id_index: i
                     )
 
 
+def _has_unusual_name(row: Row, names: Sequence[str], requests: Sequence[Row], id_index: int) -> bool:
+    """Return whether the text of `row` is a name, because its script or its number rules out a label."""
+    text = " ".join(cell for index, cell in enumerate(row.cells) if index != id_index).strip()
+    if not text or STRUCTURED_TEXT.search(text) or text.endswith((":", "：")) or TOTAL_LABEL.fullmatch(text):
+        return False
+    texts = [" ".join(cell for index, cell in enumerate(cells) if index != id_index) for cells, _ in requests]
+    if all(_has_structured_cell(request, id_index) for request in requests):
+        return False  # A request has a ticket, a date or an address.
+    # A label is in the language of the headings or the requests.
+    if _list_scripts(text).isdisjoint(_list_scripts("".join([*names, *texts]))):
+        return True
+    id_length = statistics.median_low(len(cells[id_index].strip()) for cells, _ in requests)
+    has_id_length = len(row.cells[id_index].strip()) == id_length >= _MIN_LONG_ID_LENGTH
+    return has_id_length and len(text.split()) <= max(len(item.split()) for item in texts)
+
+
+def _list_scripts(text: str) -> set[str]:
+    """Return names such as LATIN and CJK for the letters of `text`."""
+    return {unicodedata.name(character, "").partition(" ")[0] for character in set(text) if character.isalpha()}
+
+
 def check_no_subtotals(rows: Sequence[Row], id_index: int) -> None:
-    """Refuse a row, at any position, whose label ends a group of requests."""
+    """Refuse a row, at any position, that sums or counts a group of requests, or whose label ends one."""
+    numbers = [int(text) if _NUMBER.fullmatch(text := row.cells[id_index].strip()) else None for row in rows]
+    if row := _find_labeled_subtotal(rows, id_index) or find_subtotal(rows, numbers, id_index):
+        raise InvalidInputError(
+            f"line {row.line_number} looks like a total of a group; delete every such line. {REQUEST_ADVICE}"
+        )
+
+
+def _find_labeled_subtotal(rows: Sequence[Row], id_index: int) -> Row | None:
     numbered_rows = [(index, row) for index, row in enumerate(rows) if _NUMBER.fullmatch(row.cells[id_index].strip())]
     for column_index in set(range(len(rows[0].cells))) - {id_index}:
         # A column with fewer other values may be a scope of `Total` or `Partial`.
         has_labels = len({row.cells[column_index] for row in rows}) > _MIN_NAME_COUNT
         # For each cell, the index of its last row, and whether that row counts its group.
         groups: dict[str, tuple[int, bool]] = {}
-        for index, (cells, line_number) in numbered_rows:
+        for index, (cells, _) in numbered_rows:
             label, number = cells[column_index].strip(), int(cells[id_index].strip())
             previous_index, was_count = groups.get(label, (-1, False))
             is_count = number == index - previous_index - 1 > 0
             groups[label] = index, is_count
             if (is_count and was_count and label) or ((is_count or has_labels) and _SUBTOTAL_LABEL.fullmatch(label)):
-                raise InvalidInputError(
-                    f"line {line_number} looks like a total of a group; delete every such line. {REQUEST_ADVICE}"
-                )
+                return rows[index]
+    return None
 
 
 def _find_column_form(cells: list[str], has_name_heading: bool) -> Callable[[str], bool] | None:
@@ -176,7 +208,7 @@ def _is_total(rows: Sequence[Row], row_index: int, id_index: int) -> bool:
     )
     other_ids = [row[id_index].strip() for row in other_rows]
     number, numbers = int(user_id), [int(other_id) for other_id in other_ids if _NUMBER.fullmatch(other_id)]
-    min_summed_count = 3 if is_last and number >= _MIN_SUM_OF_THREE_IDS else _MIN_SUMMED_ID_COUNT
+    min_summed_count = 3 if is_last and number >= MIN_DISTINCTIVE_SUM else _MIN_SUMMED_ID_COUNT
     if (has_total_label and is_last) or (len(numbers) >= min_summed_count and number == sum(numbers)):
         return True
     has_empty_cell = any(not cell and is_usual(index, bool) for index, cell in other_cells.items())
@@ -197,6 +229,10 @@ def _is_total(rows: Sequence[Row], row_index: int, id_index: int) -> bool:
     return sign_count >= _MIN_SIGN_COUNT and (is_last or is_count or has_total_label)
 
 
+def _has_structured_cell(row: Row, id_index: int) -> bool:
+    return any(STRUCTURED_TEXT.search(cell) for index, cell in enumerate(row.cells) if index != id_index)
+
+
 def _is_labeled_count(
     rows: Sequence[Row], row_index: int, id_index: int, other_numbers: list[int], *, is_count: bool
 ) -> bool:
@@ -212,7 +248,8 @@ def _is_labeled_count(
     precedes_footer = is_count and number == row_index == len(rows) - 2
     is_final_count = precedes_footer or (is_last and is_exact and not ends_sequence)
     is_outlier = not other_numbers or is_only_small_number or (len(other_numbers) > 2 and number == sum(other_numbers))
-    if not (is_count or (is_last and (is_exact or is_outlier))):
+    is_far_shorter = len(other_numbers) > 1 and len(str(min(other_numbers))) - len(str(number)) > MAX_LENGTH_DIFFERENCE
+    if not (is_count or (is_last and (is_exact or is_outlier or is_far_shorter))):
         return False
     other_rows = [row.cells for index, row in enumerate(rows) if index != row_index]
     # The rows with a small number may be subtotals with the same label.
@@ -222,7 +259,8 @@ def _is_labeled_count(
         column = {cells[index] for cells in requests}
         if cell in column or not any(map(str.isalpha, cell)):
             continue
-        if is_final_count and not STRUCTURED_TEXT.search(cell):
+        has_short_tally = is_last and is_far_shorter and not _has_structured_cell(rows[row_index], id_index)
+        if has_short_tally or (is_final_count and not STRUCTURED_TEXT.search(cell)):
             return True
         if (is_final_count or is_outlier or index < id_index) and compute_form(cell) not in map(compute_form, column):
             return True

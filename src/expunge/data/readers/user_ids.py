@@ -41,6 +41,7 @@ _FIRST_LINE_HEADING = re.compile(
     r"|e-?mail(?: address)?|name|column ?1)s?\W*",
     re.IGNORECASE,
 )
+_JOINED_HEADING_PATTERN = rf"""(?i:[^\s"]"?(?:user[ _-]?|(?:{SUBJECT_PATTERN})[ _])id)"?"""
 # A first line that lacks a shape that all other lines have is probably a heading.
 _ID_SHAPES = [re.compile(pattern) for pattern in (r"\A-?\d+\Z", r"\d", r"@", r"\A\S+\Z", r"\A[^A-Z]+\Z")]
 
@@ -156,6 +157,7 @@ def _read_table(text: str, mapping: UserIdMapping, is_required: bool) -> UserIdF
             ambiguities += _check_unnamed_header(rows[header_index], request_rows, column_index, mapping)
         if mapping.delimiter is None and column_count > 1:
             ambiguities += _compare_delimiters(text, delimiter, request_rows, column_index, mapping)
+    _check_no_joined_heading(entries, names[column_index].strip() if names else "")
     ambiguities += _check_no_second_header(names, request_rows, column_index)
     if column_count > 1:
         ambiguities += find_column_changes(request_rows, column_index)
@@ -186,7 +188,9 @@ def _check_unnamed_header(header: Row, requests: list[Row], id_index: int, mappi
         and len({compute_coarse_form(entry.user_id) for entry in entries}) == 1
         and not any(_is_numbering(row.cells) for row in requests)
     )
-    if not (is_only_header or _is_heading(heading, [])):
+    # A title of one cell hides the separator, so the real header would be read as one id.
+    precedes_header = any(map(entries[0].user_id.count, DELIMITERS)) and _is_heading(entries[0].user_id, entries[1:])
+    if precedes_header or not (is_only_header or _is_heading(heading, [])):
         raise InvalidInputError(
             f"line {header.line_number} may be a title above the header; give --user-id-column with the heading's text"
         )
@@ -235,9 +239,6 @@ def _check_no_second_header(names: list[str], requests: list[Row], id_index: int
     sorted_names, ambiguities = sorted(names), []
     for index, (cells, line_number) in enumerate(requests):
         user_id = cells[id_index].strip()
-        # `cat` of a file without a final line break. A shorter heading, such as `id`, can end an id.
-        if len(names) == 1 and "userid" in headings and user_id != names[0] and user_id.endswith(names[0]):
-            raise InvalidInputError(f"line {line_number} ends with the heading; remove the heading from that line")
         if STRUCTURED_TEXT.search(user_id) and user_id not in names:
             continue
         message = (
@@ -262,6 +263,21 @@ def _check_no_second_header(names: list[str], requests: list[Row], id_index: int
         if next_ids:
             ambiguities.append(Ambiguity(message, next_ids, [user_id]))
     return ambiguities
+
+
+def _check_no_joined_heading(entries: list[UserIdEntry], heading: str) -> None:
+    """Refuse an id that ends with `heading` or a spelling of user_id, as after `cat` without a final line break."""
+    patterns = [_JOINED_HEADING_PATTERN]
+    if heading[:1].isalpha():
+        # A heading in lower case, such as `id` or `user`, can end a user name.
+        patterns.append((r"\d" if heading.islower() else ".") + re.escape(heading))
+    joined_heading = re.compile(rf"(?:{'|'.join(patterns)})\Z")
+    matches = [entry for entry in entries if joined_heading.search(entry.user_id)]
+    # A suffix that all ids have is part of them.
+    if matches and not 1 < len(matches) == len(entries):
+        raise InvalidInputError(
+            f"line {matches[0].line_number} ends with the heading; remove the heading from that line. {REQUEST_ADVICE}"
+        )
 
 
 def _check_no_joined_rows(text: str, rows: list[Row], first_request: int, id_index: int, delimiter: str) -> None:
@@ -314,6 +330,7 @@ def _read_lines(text: str, mapping: UserIdMapping) -> UserIdFile:
             f"line {entries[0].line_number} looks like a heading. If it is one, give --user-id-column with its text."
             " If it is an id, give --no-header"
         )
+    _check_no_joined_heading(entries, "")
     _check_requests(entries, [Row([user_id], number) for user_id, number in entries], 0, mapping, is_table=False)
     return UserIdFile(entries, "one on each line, no header")
 
