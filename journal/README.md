@@ -175,6 +175,8 @@ iteration, individual erasure and ingest job.
 - [Without an archive, a second restore of one backup repeats versions](bug-restore-twice-repeats-versions.md)
 - [An old record that was corrected before retention was enabled never expires](bug-retention-earlier-undated-correction.md)
 - [A node joins with another bucket of the same name](bug-s3-same-bucket-name-at-another-endpoint.md)
+- [A shadow prediction outlasts its timeout](bug-sdk-shadow-prediction-exceeds-timeout.md)
+- [Shadow traffic delays a client's `erase` and `get_status`](bug-sdk-shadow-traffic-delays-erase.md)
 - [The vote floor stops predictions after a power loss](bug-serving-floor-after-power-loss.md)
 - [Predictions stop if grantors restart while no leader can commit](bug-serving-restarted-grantors.md)
 - [Without a leader, a restarted predictor may not start serving](bug-serving-start-without-leader.md)
