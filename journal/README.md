@@ -156,6 +156,7 @@ iteration, individual erasure and ingest job.
 - [Behind a symbolic link, empty disks do not find the ledger archive](bug-archive-link-to-new-disk.md)
 - [A replaced cluster's snapshot misses the erasures of its replacement](bug-archive-snapshot-misses-replacement.md)
 - [The segments in a backup can identify a purged user](bug-backup-delta-segments-identify-purged-user.md)
+- [An access request omits the records under a damaged spelling of the id](bug-export-omits-damaged-spelling.md)
 - [A restore misses the erasures of a replacement at the path of a rehearsal](bug-identity-replacement-at-rehearsal-path.md)
 - [The search for damaged spellings of an erased id is partial](bug-ids-damaged-spelling-search-is-partial.md)
 - [A data file that was copied out of a Delta table imports with its deleted rows](bug-import-copied-delta-file.md)
@@ -163,6 +164,7 @@ iteration, individual erasure and ingest job.
 - [`import` misreads ten-digit dates in a large sorted file](bug-import-sorted-compact-dates.md)
 - [A compact date of ten digits is read as a Unix time](bug-import-ten-digit-date-is-misread.md)
 - [`import` refuses standard UUID bytes because of one block](bug-import-uuid-block-is-refused.md)
+- [`import --wait` fails with `ingest_token` after it has stored the records](bug-import-wait-fails-with-ingest-token.md)
 - [A single rounded id string in a request is accepted](bug-ingest-accepts-few-rounded-ids.md)
 - [A slow build that holds the GIL delays the promoted ensemble](bug-jobs-gil-blocks-other-ensembles.md)
 - [Steady erasures starve the audit of an unpromoted ensemble](bug-jobs-steady-erasures-starve-unpromoted-audit.md)
@@ -175,12 +177,14 @@ iteration, individual erasure and ingest job.
 - [Without an archive, a second restore of one backup repeats versions](bug-restore-twice-repeats-versions.md)
 - [An old record that was corrected before retention was enabled never expires](bug-retention-earlier-undated-correction.md)
 - [A node joins with another bucket of the same name](bug-s3-same-bucket-name-at-another-endpoint.md)
+- [The search for damaged ids delays the submission of other erasures](bug-sdk-id-search-delays-erasures.md)
 - [A shadow prediction outlasts its timeout](bug-sdk-shadow-prediction-exceeds-timeout.md)
 - [Shadow traffic delays a client's `erase` and `get_status`](bug-sdk-shadow-traffic-delays-erase.md)
 - [The vote floor stops predictions after a power loss](bug-serving-floor-after-power-loss.md)
 - [Predictions stop if grantors restart while no leader can commit](bug-serving-restarted-grantors.md)
 - [Without a leader, a restarted predictor may not start serving](bug-serving-start-without-leader.md)
 - [A node that misses a recovery keeps the batches of open ingests as unread data](bug-sweep-late-node-keeps-recovered-batch.md)
+- [`ingest_token` can find out who is erased and which records are stored](bug-tokens-correction-check-reveals-users.md)
 
 ## Fixed bugs
 

@@ -1,0 +1,95 @@
+"""What clients with scoped tokens are told, and how many erasures they submit at once."""
+
+import asyncio
+import contextlib
+import threading
+from datetime import UTC, datetime
+
+import pytest
+
+from expunge import AsyncClient, Client
+from expunge.api import RecordKey
+from expunge.client.gateways import MAX_CONCURRENT_CALLS
+from tests.support.commands import run_expunge
+from tests.support.garage import format_s3_config
+from tests.support.machines import REPOSITORY_DIRECTORY
+from tests.support.system import create_config
+from tests.support.waiting import WAIT_SECONDS
+
+# With one search timeout for each MAX_CONCURRENT_CALLS erasures, the submission takes 60 s.
+ERASURE_COUNT = 12 * MAX_CONCURRENT_CALLS
+SUBMISSION_TIMEOUT_SECONDS = 25
+
+
+def create_string_id_config(extra=""):
+    return create_config(extra=extra).replace("[ensemble]\n", '[ensemble]\nuser_id_type = "string"\n')
+
+
+def create_user_records(user_ids):
+    record = {"record_id": "r1", "text": "hello", "label": 0, "created_at": datetime.now(UTC)}
+    return [record | {"user_id": user_id} for user_id in user_ids]
+
+
+def create_environment(description, token):
+    return {"EXPUNGE_GATEWAY_URLS": description.gateway_urls[0], "EXPUNGE_TOKEN": token}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-sdk-id-search-delays-erasures.md")
+async def test_slow_id_search_does_not_keep_other_erasures_in_the_client(start_cluster, mock_s3):
+    description = start_cluster(create_string_id_config(format_s3_config(mock_s3.config)), 1).read_description()
+    reads_resumed = threading.Event()
+
+    def stall_read(request):
+        if request.command == "GET" and not request.query:
+            reads_resumed.wait(WAIT_SECONDS)
+
+    async with AsyncClient(description.gateway_urls, description.token) as client:
+        await client.ingest(create_user_records(range(ERASURE_COUNT)))
+        await client.wait_until_settled(WAIT_SECONDS)
+        mock_s3.intercept_request = stall_read
+        calls = asyncio.gather(*(client.erase([index], wait="queued") for index in range(ERASURE_COUNT)))
+        erasure_count = 0
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(SUBMISSION_TIMEOUT_SECONDS):
+                while (erasure_count := (await client.get_erasure_report()).erasure_count) < ERASURE_COUNT:
+                    await asyncio.sleep(0.5)
+        reads_resumed.set()
+        await calls
+    assert erasure_count == ERASURE_COUNT
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-import-wait-fails-with-ingest-token.md")
+def test_import_with_wait_and_ingest_token_succeeds_or_stores_nothing(start_cluster, tmp_path):
+    cluster = start_cluster(create_config(), node_count=1)
+    description, path = cluster.read_description(), tmp_path / "records.csv"
+    path.write_text("user_id,text,label\nu1,hello,0\nu2,free money,1\n")
+    result = run_expunge(
+        "import", path, "--wait", environment=create_environment(description, description.ingest_token)
+    )
+    with cluster.create_client() as client:
+        assert result.returncode == 0 or client.preview_erasure(["u1"]).total_matched_records == 0, result.stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-tokens-correction-check-reveals-users.md")
+def test_correction_check_hides_erased_users_or_the_token_table_states_it(start_cluster):
+    cluster = start_cluster(create_config(extra="[retention]\nmax_age_days = 365\n"), node_count=1)
+    description = cluster.read_description()
+    with cluster.create_client() as client:
+        client.ingest(create_user_records(["stored", "erased"]))
+        client.erase(["erased"])
+    with Client(description.gateway_urls, description.ingest_token) as client:
+        check = client.check_corrections([RecordKey("stored", "unknown"), RecordKey("erased", "unknown")])
+    lines = (REPOSITORY_DIRECTORY / "docs" / "deployment.md").read_text().splitlines()
+    token_row = next(line for line in lines if line.startswith("| `ingest_token`"))
+    assert check.missing_indexes == [0, 1] or "erased" in token_row
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-export-omits-damaged-spelling.md")
+def test_user_export_reports_records_under_a_damaged_spelling(start_cluster, tmp_path):
+    cluster = start_cluster(create_string_id_config(), node_count=1)
+    description = cluster.read_description()
+    with cluster.create_client() as client:
+        client.ingest(create_user_records(["7", "7.0"]), verbatim_ids=True)
+    environment = create_environment(description, description.export_token)
+    result = run_expunge("export", "--user-id", "7", "--output", tmp_path / "records.json", environment=environment)
+    assert result.returncode != 0 or "damaged" in result.stdout + result.stderr
