@@ -320,6 +320,7 @@ iteration, individual erasure and ingest job.
 - [`erase --file` erased users who were not listed](bug-lists-other-users-are-erased.md)
 - [A valid list with an address in a comment was refused](bug-lists-quoted-address-is-refused.md)
 - [`erase --results` counts two spellings of one user twice](bug-lists-results-count-a-user-twice.md)
+- [`erase --file` refused the second of two requests as a total](bug-lists-second-request-is-refused.md)
 - [`erase --file` erased the numbers of subtotals, and misread two kinds of joined files](bug-lists-subtotals-are-erased.md)
 - [`erase --file` erased a subtotal that sums its group](bug-lists-summed-subtotal-is-erased.md)
 - [`erase --file` misread joined tables of lower-case words, and a swapped first row](bug-lists-swapped-columns-of-one-form.md)

@@ -1,6 +1,6 @@
 # The search for damaged spellings of an erased id is partial
 
-An erasure over HTTP or the SDK does not report records under `2201.0` if it has over 10,000 ids, or the search fails or takes over 5 s. `expunge erase` and receipts have no such limit. Only `check-ids` finds uncommon spellings.
+An erasure over HTTP or the SDK does not report records under `2201.0` if the search fails, is overloaded or times out (after 5 to 25 s). `expunge erase` and receipts have no such limit. Only `check-ids` finds uncommon spellings.
 
 Status: open.
 
@@ -10,7 +10,7 @@ The fix for [erasures over HTTP](bug-ids-http-erasure-misses-damaged-spelling.md
 
 ## How it showed
 
-A request with 10,001 ids gets 200, and the gateway logs that it did not search.
+A request with 10,001 ids got 200, and the gateway logged that it did not search. It still does so while no store answers.
 
 ## Cause
 
@@ -18,12 +18,17 @@ The search reads a shard for each guessed spelling. An acknowledgment must not d
 
 ## Fix
 
-Not tried: an index of damaged ids under the hash of the repaired id. It needs a new stored format, a migration that scans all records, and a purge of its own.
+Fixed: a list of any length is searched. Each guessed spelling was first matched against the patterns of damage, which only the stored ones now are.
+A list of over 1,000 ids has its own queue and a longer timeout, so it cannot delay the search of a single id.
+
+Open: a search that cannot finish. An error in place of the 200 was rejected: on a `string` cluster it would withhold every acknowledgment while one shard is
+unreadable. An index of damaged ids under the hash of the repaired id would be unreadable then too, unless the ledger held it.
 
 ## Cost
 
-None.
+On a `string` cluster, the reply to a long list waits for the search: 6 s for 100,000 integers and 0.6 s for 10,000, on one node with 20,000 records.
 
 ## Tests
 
-tests/system/test_erasure_scope.py::test_erasure_of_a_long_list_does_not_succeed_while_a_damaged_spelling_has_records is expected to fail.
+- tests/system/test_erasure_scope.py::test_erasure_of_a_long_list_does_not_succeed_while_a_damaged_spelling_has_records
+- tests/services/test_damaged_id_check.py, in which test_erasure_does_not_succeed_if_its_search_has_failed is expected to fail

@@ -1,6 +1,6 @@
 # A data file that was copied out of a Delta table imports with its deleted rows
 
-Outside its table, a Delta data file that `deltalake` did not write is plain Parquet, so `import` stores the rows that the table has deleted.
+Without its table's log, deletion vectors and change data, a Delta data file that `deltalake` did not write is plain Parquet, so `import` stores the rows that the table has deleted.
 
 Status: open.
 
@@ -21,8 +21,11 @@ Only the table's log records the deletion.
 `deltalake` 1.8.0 names `delta-rs` as the writer in each file's footer, so such a file is refused anywhere, as those of Iceberg and Hudi are.
 That was checked with a file of `deltalake` itself.
 
-A file whose footer has no such mark cannot be told from plain Parquet. Spark was not run, but is expected to write such files. Refusing by the file's
-name was rejected, because Spark names plain Parquet output in the same way.
+A copy of the table without its log is also refused if it has `deletion_vector_*.bin` at its root, or `_change_data`.
+
+No fix is possible for any other file. Take one plain Parquet file, and add it to a table with `CONVERT TO DELTA`, which writes only the log. A `DELETE` leaves
+its bytes unchanged too. The original must import, and the identical copy from the table must not. Refusing by the file's name was rejected, because Spark
+names plain Parquet output in the same way. Spark was not run.
 
 ## Cost
 

@@ -588,6 +588,10 @@ def test_request_with_an_unusual_name_and_a_long_id_is_erased(erase_list, name, 
     assert erase_list(format_rows(Random(0), rows, ",")) == {user_id for user_id, _ in requests}
 
 
+def test_second_request_may_have_a_longer_id_and_no_note(erase_list):
+    assert erase_list("user_id,note\n3356887,by phone\n36913811,\n") == {"3356887", "36913811"}
+
+
 def generate_options(random, names, has_header):
     """Return true flags for a table with the columns `names`, and its delimiter."""
     delimiter, position = random.choice(",;\t|"), str(names.index("user_id") + 1)

@@ -72,7 +72,6 @@ def test_http_erasure_does_not_succeed_while_a_damaged_spelling_has_records(clus
     assert client.erase(["3301"]).id == erasure_id
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-ids-damaged-spelling-search-is-partial.md")
 def test_erasure_of_a_long_list_does_not_succeed_while_a_damaged_spelling_has_records(cluster, client):
     ingest_users(client, "100000.0")
     reply = post_body(cluster, "/v1/erasures", {"user_ids": list(range(100_000, 110_001))})

@@ -65,7 +65,7 @@ _SHAPING_CONTROLS = re.compile(
     f"(?:[\u200c\u200d](?={_SCRIPT_CHARACTER}))?"
 )
 # The decimal places of spreadsheets, of `%f`, and of the usual NUMERIC types of databases.
-_DECIMAL_SCALES = (*range(1, 11), 18)
+_ZERO_FRACTIONS = (*("." + "0" * scale for scale in (*range(1, 11), 18)), ",0", ",00")
 _INTEGER = re.compile(r"[+-]?[0-9]+")
 _UUID = re.compile(r"(?:urn:uuid:)?\{?([0-9a-f]{8})-?([0-9a-f]{4})-?([0-9a-f]{4})-?([0-9a-f]{4})-?([0-9a-f]{12})\}?")
 _EMAIL_ADDRESS = re.compile(r"""[^\s@:/\\<>(),;"]+@(?:[^\s@:/\\<>(),;".]+\.)+[^\W\d_][\w-]+""")
@@ -133,16 +133,18 @@ def trim_id(text: str) -> str:
     return _PADDING.sub("", text) if find_damage(text) else text
 
 
-def list_damaged_spellings(text: str) -> list[str]:
-    """Return the commonest spellings that tools turn the id `text` into, and that identify it without doubt."""
+def list_converted_spellings(text: str) -> set[str]:
+    """Return the commonest spellings that tools turn the id `text` into.
+
+    Only those for which `find_damage` has a reason identify `text` without doubt.
+    """
     spellings = {f"{text}.0", f"{text} ", f" {text}", f"\ufeff{text}", f'="{text}"', f'"{text}"', f"'{text}"}
     if _INTEGER.fullmatch(text):
-        spellings.update(f"{text}.{'0' * scale}" for scale in _DECIMAL_SCALES)
-        spellings.update((f"{text},0", f"{text},00"))
+        spellings.update([text + fraction for fraction in _ZERO_FRACTIONS])
         if text == str(int(text)):
             grouped, dotted = f"{int(text):,}", f"{int(text):,}".replace(",", ".")
             spellings.update((grouped, f"{grouped}.00", dotted, f"{dotted},00"))
-    return sorted(filter(find_damage, (spellings | {text.replace("\\", "\\\\")}) - {text}))
+    return (spellings | {text.replace("\\", "\\\\")}) - {text}
 
 
 def find_rounded_integers(values: Iterable[object]) -> list[int]:

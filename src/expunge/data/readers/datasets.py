@@ -11,6 +11,8 @@ _NULL_PARTITION = "__HIVE_DEFAULT_PARTITION__"
 _MARKER_PREFIXES = ("_", ".")
 # The logs of Delta, Hudi, Iceberg and Paimon, relative to the root of a table.
 _TABLE_LOG_PATTERNS = ("_delta_log", ".hoodie", "metadata/[v0-9]*[0-9a-fz].metadata.json*", "manifest/manifest-list-*")
+# A copy of a Delta table may lack the log and still have these.
+_DELTA_FILE_PATTERNS = ("deletion_vector_*.bin", "_change_data/**/cdc-*.parquet")
 # The deleted rows may be those of erased users.
 TABLE_REASON = (
     "part of a Delta, Hudi, Iceberg or similar table, whose files also hold deleted rows; export the table as plain"
@@ -102,7 +104,7 @@ def _split_directory(directory: Path) -> tuple[list[Path], list[Path]]:
 def _check_not_in_table(directories: set[Path], argument: Path) -> None:
     """Refuse `directories` at or below the root of a table. Only the table's log says which of its rows exist."""
     for root in sorted(directories.union(*(directory.parents for directory in directories))):
-        if any(any(root.glob(pattern)) for pattern in _TABLE_LOG_PATTERNS):
+        if any(any(root.glob(pattern)) for pattern in (*_TABLE_LOG_PATTERNS, *_DELTA_FILE_PATTERNS)):
             raise InvalidInputError(f"{argument}: {root} is {TABLE_REASON}")
 
 

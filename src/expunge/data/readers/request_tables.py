@@ -223,7 +223,9 @@ def _is_total(rows: Sequence[Row], row_index: int, id_index: int) -> bool:
         return True
     if structured_cells and not (has_empty_cell or has_label):
         return False  # The row has a ticket number or a date wherever the others do.
-    has_unique_length = all(len(other_id) != len(user_id) for other_id in other_ids)
+    # Two ids often differ in length, and the total of one request is a small number.
+    may_be_total = len(other_ids) > 1 or number <= rows[-1].line_number
+    has_unique_length = may_be_total and all(len(other_id) != len(user_id) for other_id in other_ids)
     sign_count = is_count + has_unique_length + has_empty_cell + has_label
     # Totals are rare above the last row, so those rows need a sign that is specific to a total.
     return sign_count >= _MIN_SIGN_COUNT and (is_last or is_count or has_total_label)

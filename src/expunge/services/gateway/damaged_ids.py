@@ -7,8 +7,9 @@ import asyncio
 import logging
 from collections.abc import Sequence
 
+from expunge.api import MAX_ERASURE_IDS
 from expunge.config import IdType
-from expunge.data.ids import list_damaged_spellings
+from expunge.data.ids import find_damage, list_converted_spellings
 from expunge.data.spreadsheet_cells import escape_cell
 from expunge.errors import DamagedIdError, ExpungeError
 from expunge.privacy.bodies import DamagedId
@@ -21,14 +22,17 @@ logger = logging.getLogger(__name__)
 
 # An acknowledgment must not depend on readable records, so its reply waits at most this long for the search.
 SEARCH_TIMEOUT_SECONDS = 5
-# A gateway searches for about 3,000 integers a second, so it could not finish more within the timeout.
 MAX_QUEUED_IDS = 10_000
+# A longer list has a queue of its own, so that it does not use up the timeout of short ones.
+MAX_SHORT_LIST_IDS = 1000
+# Added in proportion to a list's length. The sum must stay below the SDK's timeout of 30 s.
+LONGEST_LIST_TIMEOUT_SECONDS = 20
 
 
 def _list_spellings(user_ids: Sequence[str], id_type: IdType) -> list[str]:
     """Return the spellings that a cluster of `id_type` may have stored without the operator's `verbatim_ids`."""
     if id_type == "string":
-        return sorted({spelling for user_id in user_ids for spelling in list_damaged_spellings(user_id)})
+        return [spelling for user_id in user_ids for spelling in list_converted_spellings(user_id)]
     # Release 0.2.0 imported the apostrophe of its own CSV export, except in front of an integer.
     escaped_ids = {escape_cell(user_id) for user_id in user_ids if not user_id.lstrip("+-").isdecimal()}
     return sorted(escaped_ids.difference(user_ids)) if id_type == "auto" else []
@@ -40,7 +44,10 @@ async def find_damaged_ids(user_ids: Sequence[str], context: GatewayContext, pre
         return []
     users = await asyncio.to_thread(hash_users, spellings, context, await context.fetch_ensemble())
     counts = (await previews.preview_erasure(users, part_index=0, part_count=1)).matched_records
-    return [DamagedId(spelling, count) for spelling, count in zip(spellings, counts, strict=True) if count]
+    stored_counts = {spelling: count for spelling, count in zip(spellings, counts, strict=True) if count}
+    # `find_damage` takes longer than the rest of the search, so it gets only the stored spellings.
+    is_exact = context.ensemble.user_id_type != "string"
+    return [DamagedId(*item) for item in sorted(stored_counts.items()) if is_exact or find_damage(item[0])]
 
 
 class DamagedIdCheck:
@@ -49,7 +56,13 @@ class DamagedIdCheck:
     def __init__(self, context: GatewayContext, previews: UserReader) -> None:
         self._context = context
         self._previews = previews
-        self.queue = GroupQueue(self._search_group, MAX_QUEUED_IDS, MAX_QUEUED_IDS)
+        self._short_list_queue = GroupQueue(self._search_group, MAX_QUEUED_IDS, MAX_QUEUED_IDS)
+        self._long_list_queue = GroupQueue(self._search_group, MAX_QUEUED_IDS, 2 * MAX_ERASURE_IDS)
+
+    async def process_searches(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._short_list_queue.process_groups())
+            tasks.create_task(self._long_list_queue.process_groups())
 
     async def check_erasure(self, erasure_id: str, targets: ErasureTargets) -> None:
         """Raise DamagedIdError if the search finds records that the durable erasure of `targets` leaves."""
@@ -57,11 +70,13 @@ class DamagedIdCheck:
         if targets.is_verbatim or id_type not in ("auto", "string"):
             return
         user_ids = [user_id for user_id, record_id in keys if record_id is None]
-        if not any(id_type == "string" or _list_spellings([user_id], id_type) for user_id in user_ids[:MAX_QUEUED_IDS]):
+        is_long_list = len(user_ids) > MAX_SHORT_LIST_IDS
+        if not user_ids or not (is_long_list or id_type == "string" or _list_spellings(user_ids, id_type)):
             return
+        queue = self._long_list_queue if is_long_list else self._short_list_queue
+        timeout_seconds = SEARCH_TIMEOUT_SECONDS + LONGEST_LIST_TIMEOUT_SECONDS * len(user_ids) / MAX_ERASURE_IDS
         try:
-            search = self.queue.submit_item(user_ids, len(user_ids))
-            record_count = await asyncio.wait_for(search, SEARCH_TIMEOUT_SECONDS)
+            record_count = await asyncio.wait_for(queue.submit_item(user_ids, len(user_ids)), timeout_seconds)
         except (ExpungeError, TimeoutError) as error:
             fields = {"erasure_id": erasure_id, "error": type(error).__name__}
             logger.warning("answered an erasure without the search for damaged spellings", extra=fields)
@@ -83,5 +98,5 @@ class DamagedIdCheck:
             return [0] * len(group)
         id_type = self._context.ensemble.user_id_type
         return await asyncio.to_thread(
-            lambda: [sum(counts.get(spelling, 0) for spelling in _list_spellings(ids, id_type)) for ids in group]
+            lambda: [sum(counts[key] for key in counts.keys() & _list_spellings(ids, id_type)) for ids in group]
         )
