@@ -171,6 +171,7 @@ iteration, individual erasure and ingest job.
 - [`erase --file` misreads a line that has exactly the form of another kind](bug-lists-line-has-the-form-of-another-kind.md)
 - [`erase --file` refuses a request with an unusual name as a total](bug-lists-unusual-name-is-refused.md)
 - [Behind nginx, `erase` times out while its erasure is queued](bug-nginx-long-poll-times-out.md)
+- [A member that was added after the snapshot damages the recovered cluster](bug-quorum-member-from-abandoned-history.md)
 - [After a start on empty disks, a receipt omits the records on an absent disk](bug-receipts-absent-disks-after-empty-start.md)
 - [An erasure loses `requested_at` with the metadata store](bug-restore-loses-requested-at.md)
 - [Without an archive, a restore can change the times of a purged erasure](bug-restore-purge-without-an-archive.md)

@@ -1,7 +1,7 @@
 # An archive that moves to the same bucket name at another endpoint leaves no pointer
 
 If the archive's bucket is copied to another endpoint under the same name and prefix, a snapshot with the old configuration serves the users who
-were erased after the move. Give the new archive another `prefix`, or delete the old one.
+were erased after the move. No problem is reported. Delete the old archive after the move.
 
 Status: open.
 
@@ -12,6 +12,7 @@ The independent test of the operator's tools.
 ## How it showed
 
 Each step of the rolling restart was `healthy`. After a rollback of the three machines, a purged user was exported again and the erasure gave 404.
+With another `prefix`, a role writes the pointer, and static keys give `archive_pointer_missing`.
 
 Without the copy, the move does not start: the first node gets `archive_not_shared`, and after the last one no erasure is acknowledged.
 

@@ -4,6 +4,7 @@ import shutil
 from contextlib import ExitStack
 
 import pytest
+from msgspec.structs import replace
 
 from expunge.cluster.temporary import TemporaryCluster
 from tests.support.disks import replace_directory
@@ -56,7 +57,11 @@ def test_new_node_with_the_same_bucket_name_at_another_endpoint_is_refused(tmp_p
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-archive-copied-bucket-gets-no-pointer.md")
 def test_snapshot_from_before_a_move_to_another_endpoint_serves_no_erased_user(start_cluster, tmp_path, mock_s3):
     def create_bucket_config(server):
-        table = "[cluster.ledger_archive]" + format_s3_config(server.config).partition("[cluster.s3]")[2]
+        # A role gives access to the old bucket too, so the leader can write the pointer.
+        config = replace(
+            server.config, access_key_id="", secret_access_key="", metadata_endpoint=server.config.endpoint
+        )
+        table = "[cluster.ledger_archive]" + format_s3_config(config).partition("[cluster.s3]")[2]
         return create_config(extra=f"[serving]\nlease_seconds = 1\n{table}")
 
     with run_mock_s3() as other_s3:
