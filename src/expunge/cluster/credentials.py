@@ -64,12 +64,21 @@ def read_secrets(path: Path) -> Secrets:
 def write_certificates(
     output_directory: Path, nodes: Sequence[NodeConfig], lifetime: timedelta, shared_names: Sequence[str] = ()
 ) -> list[Path]:
-    """Write `NAME/{ca,certificate,key}.pem` for each of `nodes` that has none, and return the new directories.
+    """Write `NAME/{ca,certificate,key}.pem` for each of `nodes` that has none for its host, and return those directories.
 
     `ca.secret` determines the authority's key. It stays in `output_directory`, so that later nodes can be added.
     So do `shared_names`, which every certificate carries besides its host. A change to them renews all certificates.
     """
-    from expunge.transport.certificates import CertificateAuthority
+    from expunge.transport.certificates import CertificateAuthority, has_host
+
+    def has_certificate(node: NodeConfig) -> bool:
+        directory = output_directory / node.name
+        try:
+            return (directory / "key.pem").exists() and has_host(
+                (directory / "certificate.pem").read_bytes(), node.host
+            )
+        except (OSError, ValueError) as error:
+            raise InvalidInputError(f"cannot read the certificate; delete {directory} to renew it: {error}") from error
 
     secret_path = output_directory / "ca.secret"
     if not secret_path.exists():
@@ -78,9 +87,7 @@ def write_certificates(
     names_path = output_directory / "shared-names.txt"
     stored_names = names_path.read_text().split() if names_path.exists() else []
     names = sorted(set(shared_names)) or stored_names
-    new_nodes = [
-        node for node in nodes if names != stored_names or not (output_directory / node.name / "key.pem").exists()
-    ]
+    new_nodes = [node for node in nodes if names != stored_names or not has_certificate(node)]
     for node in new_nodes:
         credentials = authority.issue_credentials(node.name, [node.host, *names], lifetime)
         for file_name, data in zip(("ca.pem", "certificate.pem", "key.pem"), credentials, strict=True):

@@ -83,6 +83,13 @@ class CertificateAuthority:
         )
 
 
+def has_host(certificate: bytes, host: str) -> bool:
+    """Return whether the PEM `certificate` identifies `host`."""
+    extensions = x509.load_pem_x509_certificate(certificate).extensions
+    names = (extension.value for extension in extensions if isinstance(extension.value, x509.SubjectAlternativeName))
+    return _create_general_name(host) in next(names, ())
+
+
 def _create_general_name(host: str) -> x509.GeneralName:
     try:
         return x509.IPAddress(ipaddress.ip_address(host))

@@ -17,7 +17,7 @@ HOST_PATTERN = re.compile(r"(\*\.)?[\w-]+(\.[\w-]+)*|([0-9a-fA-F]*:){2,7}[0-9a-f
 def run_init_certificates(
     *, config: Path, output: Path, shared_name: tuple[str, ...] = (), valid_days: int = 825, json: bool = False
 ) -> None:
-    """Create a private certificate authority, and a TLS certificate for each node that has none yet.
+    """Create a private certificate authority, and a TLS certificate for each node that has none for its host.
 
     Parameters
     ----------
