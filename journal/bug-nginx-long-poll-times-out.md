@@ -1,8 +1,8 @@
 # Behind nginx, `erase` times out while its erasure is queued
 
-Behind `deploy/nginx.conf`, the SDK's `erase` raises `UnavailableError` if the erasure stays queued for over 40 s. The erasure proceeds. Call `erase(wait="queued")`, and then `wait_until`.
+Behind `deploy/nginx.conf`, the SDK's `erase` raised `UnavailableError` if the erasure stayed queued for over 40 s. The erasure proceeded.
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -20,14 +20,12 @@ their 202. The fourth is answered after over 40 s, which is the default `timeout
 
 ## Fix
 
-None was attempted.
+`proxy_read_timeout` of `/v1/erasures` is 15 s.
 
 ## Cost
 
-None.
+nginx passes an erasure from a gateway that froze with it to the next one after 15 s instead of 10. Operators must update their copy of the file.
 
 ## Tests
-
-Expected to fail:
 
 - tests/deploy/test_nginx_long_polls.py::test_erase_behind_nginx_outlasts_its_timeout_while_queued

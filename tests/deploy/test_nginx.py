@@ -196,7 +196,7 @@ def test_frozen_gateway_is_not_tried_again_within_its_fail_timeout(cluster, tmp_
 
 def test_erasure_without_a_reply_is_sent_again_and_still_gets_its_acknowledgment(cluster, tmp_path):
     port, token = find_free_port(), cluster.secrets.token
-    config = create_server_config(cluster, port).replace("proxy_read_timeout 10s", "proxy_read_timeout 200ms")
+    config = create_server_config(cluster, port).replace("proxy_read_timeout 15s", "proxy_read_timeout 200ms")
     with run_nginx(tmp_path, port, config), ThreadPoolExecutor(1) as executor:
         with suspend_role(cluster, "controller", NODE_NAMES):
             body = {"user_ids": ["delayed"]}

@@ -30,7 +30,6 @@ def cluster(tmp_path):
         yield cluster
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-nginx-long-poll-times-out.md")
 def test_erase_behind_nginx_outlasts_its_timeout_while_queued(cluster, tmp_path):
     user_ids, port = [f"u{index}" for index in range(200)], find_free_port()
     with cluster.create_client() as client:
