@@ -183,7 +183,10 @@ class ManagedEtcd(SupervisedProcess):
         # An empty member that no peer knows would found the cluster, so it must hear from all of them.
         empty_names = names if counter == 0 else set()
         if not is_disk_current(self._keeper.quorum, self.settings.node.name, names, empty_names, is_trusted):
-            absent_names = [peer.name for peer in self.counters.list_peers() if peer not in peers]
+            absent_peers = [peer for peer in self.counters.list_peers() if peer not in peers]
+            if refusal := self._keeper.pool.find_refusal(absent_peers, "supervisor"):
+                raise UnavailableError(f"a peer refuses it: {refusal}")
+            absent_names = [peer.name for peer in absent_peers]
             reason = f"its peers {absent_names} do not answer; start them with the same secrets"
             if counter > 0 and self._has_majority([self.settings.node, *peers]):
                 reason += ", or run `expunge quorum resume` if no running member's disk was rolled back"

@@ -77,7 +77,9 @@ class QuorumKeeper:
                 if self.quorum.is_founded():
                     await self._exchange_with_one_member()
                 elif (names := await self._try_founding()) and round_count % WARNING_ROUND_COUNT == 0:
-                    logger.warning("waiting for %s to start with the same secrets, nodes and quorum_size", names)
+                    refusal = self.pool.find_refusal(self.quorum.members, "supervisor")
+                    reason = f": {refusal}" if refusal else " to start with the same secrets, nodes and quorum_size"
+                    logger.warning("waiting for %s%s", names, reason)
             except ExpungeError as error:
                 logger.error("cannot store the quorum: %s", error)
             await asyncio.sleep(EXCHANGE_INTERVAL_SECONDS if self.quorum.is_founded() else FOUNDING_INTERVAL_SECONDS)

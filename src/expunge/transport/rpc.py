@@ -396,6 +396,8 @@ class RpcPool:
         self._watches: dict[Address, asyncio.Task[None]] = {}
         # A BulkRead from one of these fails at once. A read of a lost object would otherwise wait for each in turn.
         self._silent_addresses: set[Address] = set()
+        # Why each peer refused the handshake of its last call.
+        self._refusals: dict[Address, str] = {}
 
     async def __aenter__(self) -> Self:
         return self
@@ -423,6 +425,10 @@ class RpcPool:
             lambda node: self.call(*get_address(node, service), request, timeout_seconds), nodes
         )
 
+    def find_refusal(self, nodes: Iterable[NodeConfig], service: Service) -> str | None:
+        """Return why `service` on one of `nodes` refused the handshake of its last call, if any did."""
+        return next(filter(None, (self._refusals.get(get_address(node, service)) for node in nodes)), None)
+
     async def send_ping(self, address: Address) -> bool:
         try:
             await self._send_request(*address, Ping(), PING_TIMEOUT_SECONDS)
@@ -447,8 +453,12 @@ class RpcPool:
         request_type: type = type(request)
         loop = asyncio.get_running_loop()
         check = loop.call_later(_READ_CHECK_SECONDS, self._start_watch, address, connection) if is_read else None
+        self._refusals.pop(address, None)
         try:
             body = await connection.call(request_type.__name__, encode_body(request), timeout_seconds, is_read)
+        except TokenRefusedError as error:
+            self._refusals[address] = str(error)
+            raise
         finally:
             if check is not None:
                 check.cancel()
