@@ -170,7 +170,6 @@ iteration, individual erasure and ingest job.
 - [Steady erasures starve the audit of an unpromoted ensemble](bug-jobs-steady-erasures-starve-unpromoted-audit.md)
 - [`erase --file` misreads a line that has exactly the form of another kind](bug-lists-line-has-the-form-of-another-kind.md)
 - [`erase --file` refuses a request with an unusual name as a total](bug-lists-unusual-name-is-refused.md)
-- [Behind nginx, `erase` times out while its erasure is queued](bug-nginx-long-poll-times-out.md)
 - [A member that was added after the snapshot damages the recovered cluster](bug-quorum-member-from-abandoned-history.md)
 - [After a start on empty disks, a receipt omits the records on an absent disk](bug-receipts-absent-disks-after-empty-start.md)
 - [An erasure loses `requested_at` with the metadata store](bug-restore-loses-requested-at.md)
@@ -206,6 +205,7 @@ iteration, individual erasure and ingest job.
 - [A restore needs the plug-in of a deleted ensemble](bug-backup-restore-needs-deleted-plug-in.md)
 - [A copy of a 0.1.0 directory on other ports swept the stopped original's bucket](bug-bucket-copy-of-a-stopped-released-cluster.md)
 - [A copy of a 0.1.0 directory on the same ports takes the original's bucket prefix](bug-bucket-released-copy-on-same-ports.md)
+- [`init-certificates` keeps a certificate after its node's host has changed](bug-certificates-kept-after-host-change.md)
 - [Most integer flags rounded a fraction](bug-cli-other-flags-round.md)
 - [The SDK refuses the rows of SQLAlchemy as a table](bug-client-refuses-sqlalchemy-results.md)
 - [Text stayed below the mount points after every node had run without its disk](bug-disks-every-node-ran-unmounted.md)
@@ -330,6 +330,7 @@ iteration, individual erasure and ingest job.
 - [Nodes and workers check the plug-in of the wrong ensemble](bug-models-plug-in-of-wrong-ensemble.md)
 - [A restarted process uses another version of the founding plug-in](bug-models-restarted-process-other-version.md)
 - [Behind nginx, erasures hang on a frozen node, and one client's 503s fail the others](bug-nginx-frozen-node-and-503.md)
+- [Behind nginx, `erase` times out while its erasure is queued](bug-nginx-long-poll-times-out.md)
 - [nginx keeps trying a silent node](bug-nginx-silent-node-not-avoided.md)
 - [A node that is refused for its plug-in blocks every purge](bug-nodes-refused-node-blocks-purges.md)
 - [A repeated `remove-node` gets 404 after a failover](bug-nodes-repeated-removal-fails.md)
@@ -415,6 +416,7 @@ iteration, individual erasure and ingest job.
 - [A wave after corrections deadlocks the trainers](bug-trainers-deadlock-after-corrections.md)
 - [Erasing many records of one user freezes every trainer](bug-trainers-quadratic-record-lookup.md)
 - [A second upgrade after a return to 0.3.0 leaves the cluster down](bug-upgrade-again-after-return.md)
+- [A node blames the secrets when its peers run another release](bug-upgrade-mixed-releases-blame-secrets.md)
 - [A worker serves without TLS beyond loopback](bug-workers-plaintext-beyond-loopback.md)
 - [A worker receives the admin token or a node's private key](bug-workers-receive-secrets.md)
 - [A retired token keeps working on a worker](bug-workers-retired-token-accepted.md)

@@ -64,7 +64,7 @@ def read_secrets(path: Path) -> Secrets:
 def write_certificates(
     output_directory: Path, nodes: Sequence[NodeConfig], lifetime: timedelta, shared_names: Sequence[str] = ()
 ) -> list[Path]:
-    """Write `NAME/{ca,certificate,key}.pem` for each of `nodes` that has none for its host, and return those directories.
+    """Write `NAME/{ca,certificate,key}.pem` for each node without one for its host, and return those directories.
 
     `ca.secret` determines the authority's key. It stays in `output_directory`, so that later nodes can be added.
     So do `shared_names`, which every certificate carries besides its host. A change to them renews all certificates.
