@@ -172,6 +172,7 @@ iteration, individual erasure and ingest job.
 - [`erase --file` refuses a request with an unusual name as a total](bug-lists-unusual-name-is-refused.md)
 - [A member that was added after the snapshot damages the recovered cluster](bug-quorum-member-from-abandoned-history.md)
 - [After a start on empty disks, a receipt omits the records on an absent disk](bug-receipts-absent-disks-after-empty-start.md)
+- [A restore from the bucket alone changes an upgraded cluster's model](bug-restore-from-bucket-changes-model.md)
 - [An erasure loses `requested_at` with the metadata store](bug-restore-loses-requested-at.md)
 - [Without an archive, a restore can change the times of a purged erasure](bug-restore-purge-without-an-archive.md)
 - [Without an archive, a second restore of one backup repeats versions](bug-restore-twice-repeats-versions.md)

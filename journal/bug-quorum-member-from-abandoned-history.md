@@ -16,7 +16,7 @@ In each case a, b and c had recovered by themselves and were serving, until the 
 | Before the rollback | Result |
 |---|---|
 | d was added | d is a member again, and its etcd never answers. |
-| d replaced a | a leaves the quorum, so two etcd members remain. After a restart, c's etcd panics with "member unknown" at each start, and every request gets 503. |
+| d replaced a | a leaves the quorum, so two etcd members remain. In one of two runs, a restart then made c's etcd panic with "member unknown" at each start, and every request got 503. |
 | d and e replaced a and c | Every request gets 503 with `metadata_rolled_back`, predictions included. |
 
 ## Cause

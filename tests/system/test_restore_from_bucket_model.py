@@ -1,0 +1,34 @@
+"""A restore from the bucket alone, when the configuration omits the cluster's model version."""
+
+from contextlib import ExitStack
+
+import pytest
+
+from tests.support.commands import run_expunge
+from tests.support.garage import format_s3_config
+from tests.support.system import create_records
+from tests.system.test_cluster_identity import NodeSet
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-restore-from-bucket-changes-model.md")
+def test_restore_onto_empty_disks_keeps_an_omitted_model_version_or_refuses(tmp_path, mock_s3):
+    with ExitStack() as resources:
+        nodes = NodeSet(tmp_path, resources)
+        nodes.cluster_keys += format_s3_config(mock_s3.config).removeprefix("[cluster]\n")
+        nodes.cluster_keys += '[model]\nname = "subword"\n'
+        # Release 0.2.0 founded a cluster with this version, although its file named none.
+        nodes.cluster_keys += "version = 1\n"
+        nodes.start_nodes("c", "c")
+        with nodes.create_client() as client:
+            client.ingest(create_records(20))
+        nodes.wipe_nodes("c")
+        nodes.cluster_keys = nodes.cluster_keys.removesuffix("version = 1\n")
+        nodes.start_nodes("c", "c", "--restore")
+        result = run_expunge("restore", "--config", tmp_path / "c.toml", "--from-disks", "--allow-lost-ledger")
+        if result.returncode and "version" in result.stderr:
+            return
+        result.check_returncode()
+        nodes.stop_nodes("c")
+        nodes.start_nodes("c", "c")
+        with nodes.create_client() as client:
+            assert client.get_status().ensembles[0].specification.model.version == 1
