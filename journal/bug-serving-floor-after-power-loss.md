@@ -1,8 +1,8 @@
 # The vote floor stops predictions after a power loss
 
-If every node is killed and many in-memory models are lost, predictions get 503 until `min_voting_share` of the shards have a model again.
+If every node was killed and many in-memory models were lost, predictions got 503 until `min_voting_share` of the shards had a model again.
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -18,12 +18,12 @@ The leader drops unreadable models only within the vote floor, so no committed v
 
 ## Fix
 
-Not yet applied or tested. The design: If no predictor serves, and unreadable models have stopped most of them for 10 s, the leader ignores
-the floor, provided that a voter remains. The delay lets late stores start.
+If no predictor serves, and unreadable models have stopped most of them for 10 s, the leader drops those models whatever the floor, provided
+that a voter remains. The delay lets late stores start. If every model is lost, predictions resume with the first retrained shard.
 
 ## Cost
 
-A store that starts later than that causes a small vote until the shards are retrained.
+A store that starts later than that causes a small vote, with less accurate scores, until the shards are retrained.
 
 ## Tests
 

@@ -99,14 +99,7 @@ def test_vote_floor_holds_until_the_deadline_is_near(driver):
 @pytest.mark.parametrize(
     ("lost_count", "has_lease", "expected_count"),
     [
-        pytest.param(
-            15,
-            False,
-            15,
-            marks=pytest.mark.xfail(
-                reason="journal/bug-serving-floor-after-power-loss.md", raises=AssertionError, strict=True
-            ),
-        ),
+        (15, False, 15),
         (16, False, 0),
         (15, True, 0),
     ],

@@ -103,6 +103,11 @@ class PredictorRegistry:
         counts = Counter(key for predictor in predictors for key in predictor.poll.unreadable_keys)
         return [key for key, count in counts.items() if 2 * count > len(predictors)]
 
+    def is_majority_blocked(self, now: float) -> bool:
+        """Return whether unreadable models have stopped most predictors for MAX_UNREADABLE_SECONDS."""
+        predictors = self.list_responsive(now)
+        return 2 * sum(now >= item.unreadable_since + MAX_UNREADABLE_SECONDS for item in predictors) > len(predictors)
+
     def take_blocking_keys(self, now: float) -> set[str]:
         """Return the unreadable models that have stopped any predictor for MAX_UNREADABLE_SECONDS.
 

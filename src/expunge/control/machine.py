@@ -354,7 +354,11 @@ class ControlMachine:
             is_due = self.grantors.find_due_version(self.now + load_seconds) > active_version
             is_serving = any(predictor.is_serving for predictor in self.predictors.list_responsive(self.now))
             if self.erasures.get_awaited_version() > active_version or not is_serving:
-                self.dispatcher.drop_shards([shard for shard in shards if shard.is_promoted], ignores_floor=is_due)
+                shards = [shard for shard in shards if shard.is_promoted]
+                # The floor must not keep every predictor stopped. The delay lets late stores start.
+                is_blocked = not is_serving and self.predictors.is_majority_blocked(self.now)
+                has_other_voters = len(shards) < self.versions.voter_count
+                self.dispatcher.drop_shards(shards, ignores_floor=is_due or (is_blocked and has_other_voters))
 
     def _start_migration(self) -> None:
         """The new format version and the shards' flags are committed together, so a failover loses no migration."""
