@@ -179,9 +179,6 @@ iteration, individual erasure and ingest job.
 - [An old record that was corrected before retention was enabled never expires](bug-retention-earlier-undated-correction.md)
 - [A node joins with another bucket of the same name](bug-s3-same-bucket-name-at-another-endpoint.md)
 - [The search for damaged ids delays the submission of other erasures](bug-sdk-id-search-delays-erasures.md)
-- [A shadow prediction outlasts its timeout](bug-sdk-shadow-prediction-exceeds-timeout.md)
-- [Shadow traffic delays a client's `erase` and `get_status`](bug-sdk-shadow-traffic-delays-erase.md)
-- [The vote floor stops predictions after a power loss](bug-serving-floor-after-power-loss.md)
 - [Predictions stop if grantors restart while no leader can commit](bug-serving-restarted-grantors.md)
 - [Without a leader, a restarted predictor may not start serving](bug-serving-start-without-leader.md)
 - [A node that misses a recovery keeps the batches of open ingests as unread data](bug-sweep-late-node-keeps-recovered-batch.md)
@@ -381,7 +378,9 @@ iteration, individual erasure and ingest job.
 - [A client returns a prediction below a version that it has already returned](bug-sdk-prediction-older-than-erasure.md)
 - [The SDK retries a refused change for 30 s](bug-sdk-retries-conflict.md)
 - [The SDK retries `damaged_id`, and can then report success](bug-sdk-retries-damaged-id.md)
+- [A shadow prediction outlasts its timeout](bug-sdk-shadow-prediction-exceeds-timeout.md)
 - [Slow shadow predictions stop a client's promoted predictions](bug-sdk-shadow-predictions-block-promoted.md)
+- [Shadow traffic delays a client's `erase` and `get_status`](bug-sdk-shadow-traffic-delays-erase.md)
 - [Shadow traffic stalled a client's own predictions](bug-sdk-shadow-traffic-stalls-predictions.md)
 - [The SDK fails with three frozen servers, although others answer](bug-sdk-three-silent-attempts.md)
 - [`rotate-secrets retire` reports success without a rotation](bug-secrets-retire-without-rotation.md)
@@ -390,6 +389,7 @@ iteration, individual erasure and ingest job.
 - [A predictor trusts a damaged version in the metadata store](bug-serving-damaged-version-in-store.md)
 - [A connection that a firewall had dropped was never replaced](bug-serving-dropped-idle-connection.md)
 - [One client's failing inputs delay other predictions by seconds](bug-serving-failing-inputs-overload.md)
+- [The vote floor stops predictions after a power loss](bug-serving-floor-after-power-loss.md)
 - [An error in the load of a later version ended the predictor](bug-serving-load-error-ends-predictor.md)
 - [One long request and one erasure ended a predictor's lease](bug-serving-long-request-ends-lease.md)
 - [A lost in-memory model was not retrained while a node was down](bug-serving-lost-model-not-retrained.md)

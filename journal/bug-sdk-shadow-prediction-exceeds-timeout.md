@@ -1,8 +1,8 @@
 # A shadow prediction outlasts its timeout
 
-If newer versions overtake a prediction for another ensemble than the client's own, the call can last over twice its `timeout_seconds`.
+If newer versions overtook a prediction for another ensemble than the client's own, the call could last over twice its `timeout_seconds`.
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -19,14 +19,12 @@ At 200 predictions a second and the default of 30 s, one took 56 s. The manual s
 
 ## Fix
 
-None was attempted.
+Each repetition gets the time that remains.
 
 ## Cost
 
-None.
+Such a call fails at its timeout where it might have succeeded later.
 
 ## Tests
-
-Expected to fail:
 
 - tests/client/test_shadow_timeouts.py::test_overtaken_shadow_prediction_is_not_repeated_after_its_timeout

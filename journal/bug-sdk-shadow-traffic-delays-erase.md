@@ -1,9 +1,9 @@
 # Shadow traffic delays a client's `erase` and `get_status`
 
-While a client's predictions for another ensemble queue, its `erase` and `get_status` can return as late as those predictions' timeout.
-The erasure itself is not delayed. Use a separate client for that ensemble.
+While a client's predictions for another ensemble queued, its `erase` and `get_status` could return as late as those predictions' timeout.
+The erasure itself was not delayed.
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -22,14 +22,12 @@ at a prediction timeout of 8 s. Through a second client, it took at most 0.5 s. 
 
 ## Fix
 
-None was attempted.
+Only shadow predictions wait for the reservations of shadow predictions.
 
 ## Cost
 
-None.
+A reply to `erase` or `get_status` can overtake a shadow prediction, which is then repeated until its timeout.
 
 ## Tests
-
-Expected to fail:
 
 - tests/client/test_shadow_timeouts.py::test_version_of_an_erasure_is_returned_while_a_shadow_prediction_is_pending

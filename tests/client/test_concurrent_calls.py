@@ -144,8 +144,7 @@ async def test_named_ensembles_leave_descriptors_to_the_promoted_one(cluster, cl
     assert MAX_CONCURRENT_ATTEMPTS * open_count <= file_limit / 2
 
 
-@pytest.mark.parametrize("timeout_seconds", [120, 0])
-async def test_overtaken_shadow_prediction_does_not_delay_the_default_ensemble(timeout_seconds):
+async def test_overtaken_shadow_prediction_does_not_delay_the_default_ensemble():
     order, replies, tokens = VersionOrder(1), asyncio.Queue(), []
 
     async def request_shadow(min_version):
@@ -153,7 +152,7 @@ async def test_overtaken_shadow_prediction_does_not_delay_the_default_ensemble(t
         await replies.get()
         return Mock(version=min_version)
 
-    shadow_call = asyncio.create_task(order.get_shadow_prediction(request_shadow, timeout_seconds))
+    shadow_call = asyncio.create_task(order.get_shadow_prediction(request_shadow, timeout_seconds=120))
     for version in range(2, UNRESERVED_ATTEMPT_COUNT + 3):
         await wait_until_async(lambda token=version - 1: token in tokens)
         call = asyncio.create_task(order.get_prediction(AsyncMock(return_value=Mock(version=version))))
@@ -161,11 +160,7 @@ async def test_overtaken_shadow_prediction_does_not_delay_the_default_ensemble(t
         assert call.result().version == version
         replies.put_nowait(None)
     replies.put_nowait(None)
-    if timeout_seconds:
-        assert (await shadow_call).version == version
-    else:
-        with pytest.raises(UnavailableError, match="separate client"):
-            await shadow_call
+    assert (await shadow_call).version == version
 
 
 async def test_new_versions_are_returned_while_a_shadow_prediction_is_pending(cluster, client):

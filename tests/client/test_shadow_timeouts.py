@@ -1,7 +1,6 @@
 """A slow shadow prediction ends at its timeout, and delays no erasure or status."""
 
 import asyncio
-import contextlib
 from unittest.mock import AsyncMock, Mock
 
 import pytest
@@ -15,7 +14,6 @@ async def overtake_request(order, min_version):
     return Mock(version=min_version)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-sdk-shadow-prediction-exceeds-timeout.md")
 async def test_overtaken_shadow_prediction_is_not_repeated_after_its_timeout():
     order, tokens = VersionOrder(1), []
 
@@ -23,12 +21,11 @@ async def test_overtaken_shadow_prediction_is_not_repeated_after_its_timeout():
         tokens.append(min_version)
         return await overtake_request(order, min_version)
 
-    with contextlib.suppress(UnavailableError):
+    with pytest.raises(UnavailableError, match="separate client"):
         await order.get_shadow_prediction(request_shadow, timeout_seconds=0)
-    assert len(tokens) <= 1
+    assert tokens == [1]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-sdk-shadow-traffic-delays-erase.md")
 async def test_version_of_an_erasure_is_returned_while_a_shadow_prediction_is_pending():
     order, is_pending, may_answer = VersionOrder(1), asyncio.Event(), asyncio.Event()
 
@@ -46,3 +43,13 @@ async def test_version_of_an_erasure_is_returned_while_a_shadow_prediction_is_pe
         finished_tasks, _ = await asyncio.wait([observation], timeout=1)
         may_answer.set()
     assert finished_tasks
+
+
+async def test_repetition_of_a_shadow_prediction_ends_at_the_timeout():
+    order = VersionOrder(1)
+
+    async def request_shadow(min_version):
+        return await (overtake_request(order, min_version) if min_version == 1 else asyncio.Future())
+
+    with pytest.raises(UnavailableError, match="overtook"):
+        await asyncio.wait_for(order.get_shadow_prediction(request_shadow, timeout_seconds=0.2), 60)

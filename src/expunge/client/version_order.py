@@ -4,12 +4,12 @@ A reply that a newer one has overtaken is requested again. A slow request among 
 so its last attempt holds a reservation: a lower bound of its version. No reply above a reservation is returned, and
 the lowest reservation never waits for another, so every request finishes.
 
-A shadow prediction names another ensemble than the client's own. Predictions of the client's own ensemble ignore its
-reservation, because a slow shadow model would otherwise delay all of them (P4).
+A shadow prediction names another ensemble than the client's own. Only other shadow predictions wait for its
+reservation, because a slow shadow model would otherwise delay every call of the client (P4).
 """
 
 import asyncio
-import math
+import contextlib
 import time
 from collections.abc import Awaitable, Callable
 
@@ -41,23 +41,36 @@ class VersionOrder:
     async def observe_version(self, version: int) -> None:
         """Call this before returning `version` in an erasure or a status. It overtakes the older predictions too."""
         self._raise_token(version)
-        await self._admit_version(version, waits_for_shadows=True)
+        await self._admit_version(version, waits_for_shadows=False)
 
     def _raise_token(self, version: int) -> None:
         self.min_version = max(self.min_version or 0, version)
 
     async def get_prediction(self, request_prediction: RequestPrediction) -> Prediction:
         """Call `request_prediction` until its reply is in order, three times at most with the version token."""
-        return await self._request_in_order(request_prediction, math.inf, is_shadow=False)
+        return await self._request_in_order(request_prediction, is_shadow=False)
 
     async def get_shadow_prediction(self, request_prediction: RequestPrediction, timeout_seconds: float) -> Prediction:
         """Like `get_prediction`, which does not wait for this call, so it is repeated for up to `timeout_seconds`."""
-        return await self._request_in_order(request_prediction, timeout_seconds, is_shadow=True)
+        deadline, is_repetition = time.monotonic() + timeout_seconds, False
 
-    async def _request_in_order(
-        self, request_prediction: RequestPrediction, timeout_seconds: float, is_shadow: bool
-    ) -> Prediction:
-        deadline = time.monotonic() + timeout_seconds
+        async def request_within_timeout(min_version: int | None) -> Prediction:
+            nonlocal is_repetition
+            if not is_repetition:  # The first request has its own timeout, whose error names the predictors.
+                is_repetition = True
+                return await request_prediction(min_version)
+            if (remaining_seconds := deadline - time.monotonic()) > 0:
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(remaining_seconds):
+                        return await request_prediction(min_version)
+            raise UnavailableError(
+                f"replies with newer versions overtook this prediction for {timeout_seconds:.3g} s;"
+                " use a separate client for this ensemble"
+            )
+
+        return await self._request_in_order(request_within_timeout, is_shadow=True)
+
+    async def _request_in_order(self, request_prediction: RequestPrediction, is_shadow: bool) -> Prediction:
         for _ in range(UNRESERVED_ATTEMPT_COUNT):
             prediction = await self._request(request_prediction)
             if await self._admit_version(prediction.version, waits_for_shadows=is_shadow):
@@ -72,11 +85,6 @@ class VersionOrder:
                 self._notify_waiters()
                 if await self._admit_version(prediction.version, waits_for_shadows=is_shadow):
                     return prediction
-                if time.monotonic() >= deadline:
-                    raise UnavailableError(
-                        f"replies with newer versions overtook this prediction for {timeout_seconds:.3g} s;"
-                        " use a separate client for this ensemble"
-                    )
         finally:
             del reservations[key]
             self._notify_waiters()
