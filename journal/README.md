@@ -167,11 +167,13 @@ iteration, individual erasure and ingest job.
 - [`import --wait` fails with `ingest_token` after it has stored the records](bug-import-wait-fails-with-ingest-token.md)
 - [A single rounded id string in a request is accepted](bug-ingest-accepts-few-rounded-ids.md)
 - [A slow build that holds the GIL delays the promoted ensemble](bug-jobs-gil-blocks-other-ensembles.md)
+- [A wave trains one plug-in beside another](bug-jobs-pipelined-plug-ins-train-at-once.md)
 - [Steady erasures starve the audit of an unpromoted ensemble](bug-jobs-steady-erasures-starve-unpromoted-audit.md)
 - [`erase --file` misreads a line that has exactly the form of another kind](bug-lists-line-has-the-form-of-another-kind.md)
 - [`erase --file` refuses a request with an unusual name as a total](bug-lists-unusual-name-is-refused.md)
 - [A member that was added after the snapshot damages the recovered cluster](bug-quorum-member-from-abandoned-history.md)
 - [After a start on empty disks, a receipt omits the records on an absent disk](bug-receipts-absent-disks-after-empty-start.md)
+- [A receipt says "No records matched" after the promotion of an ensemble whose training had failed](bug-receipts-reset-ensemble-counts-zero.md)
 - [A restore from the bucket alone changes an upgraded cluster's model](bug-restore-from-bucket-changes-model.md)
 - [An erasure loses `requested_at` with the metadata store](bug-restore-loses-requested-at.md)
 - [Without an archive, a restore can change the times of a purged erasure](bug-restore-purge-without-an-archive.md)
