@@ -1,10 +1,11 @@
-"""The SDK's long polls through the shipped nginx configuration."""
+"""The long polls of the SDK and of the status page, through the shipped nginx configuration."""
 
 import os
 import shutil
 from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
+from playwright.sync_api import expect, sync_playwright
 
 from expunge import Client
 from expunge.client.async_client import LONG_POLL_SECONDS
@@ -13,6 +14,7 @@ from tests.support.commands import get_json_output
 from tests.support.fake_serving import find_free_port
 from tests.support.machines import NODE_NAMES, MachineCluster
 from tests.support.waiting import WAIT_SECONDS
+from tests.system.test_status_page import BROWSER_ARGUMENTS, sign_in
 
 pytestmark = pytest.mark.skipif(not shutil.which("nginx") and not os.environ.get("CI"), reason="nginx is not on PATH")
 
@@ -46,3 +48,16 @@ def test_erase_behind_nginx_outlasts_its_timeout_while_queued(cluster, tmp_path)
             erasure = executor.submit(client.erase, user_ids[:100])
             wait([erasure], TIMEOUT_SECONDS + LONG_POLL_SECONDS + 3)
         assert erasure.exception(WAIT_SECONDS) is None
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-nginx-status-page-hides-no-leader.md")
+def test_status_page_behind_nginx_reports_a_missing_leader(cluster, tmp_path):
+    port = find_free_port()
+    with run_nginx(tmp_path, port, create_server_config(cluster, port)), sync_playwright() as playwright:
+        browser = playwright.chromium.launch(executable_path=shutil.which("chromium"), args=BROWSER_ARGUMENTS)
+        page = browser.new_page(ignore_https_errors=True)
+        page.goto(f"https://127.0.0.1:{port}")
+        sign_in(page, cluster.secrets.monitor_token)
+        page.locator("#dashboard").wait_for(timeout=1000 * WAIT_SECONDS)
+        with suspend_role(cluster, "controller", NODE_NAMES):
+            expect(page.locator("#state")).to_have_text("No leader", timeout=25_000)
