@@ -18,7 +18,7 @@ Files get more checks than requests, and the check for rounded ids depends on wh
 
 ## Fix
 
-An export skips the check for a total, and those for null words and rounded columns among record ids. It is recognized by its Parquet metadata, or by
+An export skips the check for a total, the one for null words, and the one for rounded columns among record ids. It is recognized by its Parquet metadata, or by
 having one user and exactly the record fields, with a revision in every row. Treating it as `--verbatim-ids` was rejected: that would carry damaged
 user ids into a new cluster.
 

@@ -7,8 +7,10 @@ from contextlib import nullcontext
 from datetime import UTC, datetime
 from pathlib import Path
 from types import SimpleNamespace
+from uuid import UUID
 
 import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 from expunge.api import IngestResult
@@ -69,6 +71,22 @@ def test_invalid_row_in_the_last_file_sends_nothing(client: RecordingClient, cap
     assert "invalid.csv: row at line 3, field label" in error
     assert "secret" not in error
     assert client.tables == []
+
+
+def test_checks_of_a_column_cover_all_files(client, capsys):
+    names = [f"day-{day}.csv" for day in range(10, 15)]
+    for day, name in enumerate(names, 10):
+        Path(name).write_text(f"user_id,text,label,created_at\nu1,hi,0,1501{day}1842\n")
+    assert run_command(["import", *names]) == 1
+    assert "--date-format" in capsys.readouterr().err
+    # The second is also valid in the byte order of .NET.
+    user_ids = ["f81d4fae-7dec-41d0-a765-00a0c91e6bf6", "f81d4fae-7dec-4140-a765-00a0c91e6bf6"]
+    for name, user_id in zip(["part-0", "part-1", "other"], [*user_ids, user_ids[1]], strict=True):
+        pq.write_table(pa.table({"user_id": [UUID(user_id).bytes], "text": ["hi"], "label": [0]}), f"{name}.parquet")
+    assert run_command(["import", "part-0.parquet", "other.parquet"]) == 1
+    assert client.tables == []
+    assert run_command(["import", "part-0.parquet", "part-1.parquet"]) == 0
+    assert pa.concat_tables(client.tables)["user_id"].to_pylist() == user_ids
 
 
 def test_each_file_of_a_directory_is_imported_or_reported(client, capsys):

@@ -92,6 +92,15 @@ def test_export_of_separately_ingested_records_imports(tmp_path, user_id, record
     assert read_file(tmp_path / f"user{suffix}") == table.to_pylist()
 
 
+@pytest.mark.parametrize("suffix", [".csv", ".json", ".jsonl", ".parquet"])
+@pytest.mark.parametrize("user_id", ["undefined", "None"])
+def test_export_of_a_user_who_is_named_like_a_missing_value_imports(tmp_path, user_id, suffix):
+    user_ids = [user_id, "u1"] if suffix == ".parquet" else [user_id]
+    table = pa.concat_tables(validate_records(create_user_records(item)[:3], ENSEMBLE) for item in user_ids)
+    write_user_records(table, tmp_path / f"user{suffix}", suffix)
+    assert read_file(tmp_path / f"user{suffix}") == table.to_pylist()
+
+
 def test_export_has_a_revision_to_raise_and_no_cell_that_a_spreadsheet_evaluates(tmp_path):
     table = create_user_records("@ann:chat.example")
     write_user_records(table, tmp_path / "user.json", ".json")

@@ -8,9 +8,14 @@ import pyarrow.parquet as pq
 import pytest
 
 from expunge.config import EnsembleConfig
+from expunge.data import arrow_records
 from expunge.data.readers.datasets import list_record_files
 from expunge.data.readers.files import read_records
 from expunge.errors import InvalidInputError
+
+# The second is also valid in the byte order of .NET.
+UUIDS = ["f81d4fae-7dec-41d0-a765-00a0c91e6bf6", "f81d4fae-7dec-4140-a765-00a0c91e6bf6"]
+UUID_BYTES = pa.array([UUID(user_id).bytes for user_id in UUIDS], pa.binary(16))
 
 
 def read_row_groups(directory, columns):
@@ -23,18 +28,74 @@ def read_row_groups(directory, columns):
         return []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-import-sorted-compact-dates.md")
 def test_compact_dates_in_several_blocks_are_not_misread(tmp_path):
     dates = [f"1501{day}1842" for day in range(10, 20)]
     records = read_row_groups(tmp_path, {"user_id": ["u1"] * len(dates), "created_at": dates})
     assert all(record["created_at"].year == 2015 for record in records)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-import-uuid-block-is-refused.md")
 def test_uuid_order_is_decided_for_the_whole_file(tmp_path):
-    user_ids = ["f81d4fae-7dec-41d0-a765-00a0c91e6bf6", "f81d4fae-7dec-4140-a765-00a0c91e6bf6"]
-    column = pa.array([UUID(user_id).bytes for user_id in user_ids], pa.binary(16))
-    assert [record["user_id"] for record in read_row_groups(tmp_path, {"user_id": column})] == user_ids
+    assert [record["user_id"] for record in read_row_groups(tmp_path, {"user_id": UUID_BYTES})] == UUIDS
+
+
+def create_table(**columns):
+    row_count = len(next(iter(columns.values())))
+    return pa.table({"user_id": ["u1"] * row_count, "text": ["hi"] * row_count, "label": [0] * row_count} | columns)
+
+
+def write_parts(directory, table):
+    """Write each row of `table` to a file of its own."""
+    for index in range(len(table)):
+        pq.write_table(table.slice(index, 1), directory / f"part-{index}.parquet")
+
+
+def read_column(path, field):
+    return pa.concat_tables(read_records(path, EnsembleConfig()))[field].to_pylist()
+
+
+def test_uuid_order_is_decided_for_the_whole_directory(tmp_path):
+    write_parts(tmp_path, create_table(user_id=UUID_BYTES))
+    assert read_column(tmp_path, "user_id") == UUIDS
+    with pytest.raises(InvalidInputError, match="UUID type"):
+        read_column(tmp_path / "part-1.parquet", "user_id")
+
+
+def test_uuid_order_is_decided_for_the_whole_arrow_stream(monkeypatch):
+    monkeypatch.setattr(arrow_records, "_VALIDATION_ROW_COUNT", 1)
+    body = arrow_records.encode_arrow_records(pa.Table.from_batches(create_table(user_id=UUID_BYTES).to_batches(1)))
+    assert arrow_records.decode_arrow_records(bytes(body), EnsembleConfig())["user_id"].to_pylist() == UUIDS
+
+
+@pytest.mark.parametrize(
+    ("columns", "expected_message"),
+    [
+        ({"created_at": [f"1501{day}1842" for day in range(10, 20)]}, "--date-format"),
+        ({"user_id": ["1234567890123450000", "1234567890987650000"]}, "only zeros after digit 15"),
+    ],
+)
+def test_fault_that_only_all_rows_show_is_refused(tmp_path, columns, expected_message):
+    write_parts(tmp_path, table := create_table(**columns))
+    with pytest.raises(InvalidInputError, match=expected_message):
+        read_column(tmp_path, "user_id")
+    pq.write_table(table, tmp_path / "all.parquet", row_group_size=1)
+    with pytest.raises(InvalidInputError, match=expected_message):
+        read_column(tmp_path / "all.parquet", "user_id")
+
+
+def test_exact_id_in_another_file_shows_that_no_id_is_rounded(tmp_path):
+    user_ids = ["1234567890123450000", "1234567890987650000", "1234567890987654321"]
+    write_parts(tmp_path, create_table(user_id=user_ids))
+    assert read_column(tmp_path, "user_id") == user_ids
+
+
+@pytest.mark.parametrize("row_group_size", [1, 2, 3])
+def test_null_word_is_compared_with_the_ids_of_the_whole_file(tmp_path, row_group_size):
+    path = tmp_path / "records.parquet"
+    pq.write_table(create_table(user_id=["u1", "nil", "ann"]), path, row_group_size=row_group_size)
+    assert read_column(path, "user_id") == ["u1", "nil", "ann"]
+    pq.write_table(create_table(user_id=["u1", "u2", "nil"]), path, row_group_size=row_group_size)
+    with pytest.raises(InvalidInputError, match="row 3, field user_id: the id is a word for a missing value"):
+        read_column(path, "user_id")
 
 
 def test_entries_of_an_unfinished_job_are_refused(tmp_path):

@@ -20,6 +20,7 @@ from expunge.data.placement import match_unset_dates
 from expunge.data.readers import RecordBlock, RecordMapping, read_blocks
 from expunge.data.readers.blocks import RowErrors
 from expunge.data.readers.exports import is_parquet_export
+from expunge.data.readers.input_checks import InputChecks
 from expunge.data.records import ID_FIELDS, TIMESTAMP_TYPE, add_revision_column
 from expunge.data.retention_dates import (
     KEEP_UNDATED_METADATA,
@@ -46,6 +47,8 @@ class ImportSource:
         # File -> the argument under which it was found.
         self.paths = paths
         self.ensemble = ensemble
+        # The first pass must end with its `check_files`.
+        self.input_checks = InputChecks()
         self._client = client
         self._mapping = mapping
         self._has_retention: bool | None = None
@@ -62,7 +65,13 @@ class ImportSource:
     def read_blocks(self, path: Path) -> Iterator[RecordBlock]:
         check_rows = partial(self._check_rows, path)
         return read_blocks(
-            path, self.ensemble, self._mapping, root=self.paths[path], refuses_future_dates=True, check_rows=check_rows
+            path,
+            self.ensemble,
+            self._mapping,
+            root=self.paths[path],
+            refuses_future_dates=True,
+            check_rows=check_rows,
+            input_checks=self.input_checks,
         )
 
     def check_corrections(self, path: Path, records: pa.Table) -> None:

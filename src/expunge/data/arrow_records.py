@@ -17,9 +17,11 @@ from expunge.config import EnsembleConfig
 from expunge.data.column_types import BINARY_TYPES, UUID_BYTES_TYPE, decode_dictionary
 from expunge.data.pandas_indexes import UNNAMED_INDEX_COLUMN, list_range_index_names
 from expunge.data.records import (
+    ID_FIELDS,
     RecordChecks,
     concatenate_records,
     create_unused_input_error,
+    decode_field,
     get_record_schema,
     get_unused_input_field,
     validate_records,
@@ -76,6 +78,10 @@ class ArrowBody:
                 for batch in pa.ipc.open_stream(self._body)
             ]
             table = pa.Table.from_batches(batches, self._schema)
+            # The byte order of UUIDs is decided for a whole column.
+            for index, name in enumerate(self._schema.names):
+                if name in ID_FIELDS:
+                    table = table.set_column(index, name, decode_field(table[name], name))
             return concatenate_records(
                 validate_records(table.slice(row, _VALIDATION_ROW_COUNT), self._ensemble, row, checks)
                 for row in range(0, max(table.num_rows, 1), _VALIDATION_ROW_COUNT)

@@ -18,11 +18,38 @@ class UuidLayoutError(ValueError):
     """A column of 16-byte ids holds neither text nor UUIDs in their standard byte order."""
 
 
-def decode_column(column: pa.Array, *, holds_ids: bool = False) -> pa.Array:
+class UuidOrderCheck:
+    """Decides the byte order of plain 16-byte ids from all parts of their column. Threads may share it."""
+
+    def __init__(self) -> None:
+        self._has_values = False
+        self._other_orders = {"dotnet", "mysql"}
+
+    def add_values(self, column: pa.Array) -> None:
+        """`column` has the type UUID_BYTES_TYPE and no nulls."""
+        values = get_hashes(column).view(np.uint8)
+        # .NET and SQL Server put the version in byte 7. Version 7 then has its time, of 2004 to 2039, from byte 3 down.
+        if not ((values[:, 7] >> 4 == 4) | ((values[:, 7] >> 4 == 7) & (values[:, 3] == 1))).all():
+            self._other_orders.discard("dotnet")
+        # MySQL's swap flag puts version 1 and its time, of 1970 to 2039, in bytes 0 and 1.
+        if not ((values[:, 0] == 0x11) & (values[:, 1] >= 0xB2)).all():
+            self._other_orders.discard("mysql")
+        self._has_values = True
+
+    def check_order(self) -> None:
+        """Raise UuidLayoutError if all added values are also UUIDs in another byte order."""
+        if self._has_values and self._other_orders:
+            raise UuidLayoutError(
+                "holds values of 16 bytes that are UUIDs both in the standard byte order and in that of .NET or MySQL;"
+                " export the ids as text, or declare the standard order with the UUID type of Parquet or Arrow"
+            )
+
+
+def decode_column(column: pa.Array, uuid_check: UuidOrderCheck | None = None) -> pa.Array:
     """Return a dictionary's values, and a decimal, UUID or binary column as strings. Any other `column` is unchanged.
 
-    Raise pa.ArrowInvalid for a decimal with a fraction, and for bytes that are not UTF-8. With `holds_ids`, values of
-    16 bytes that are not text are UUIDs, or raise UuidLayoutError.
+    Raise pa.ArrowInvalid for a decimal with a fraction, and for bytes that are not UTF-8. A column of ids has a
+    `uuid_check`: its values of 16 bytes that are not text are UUIDs, or raise UuidLayoutError.
     """
     column = decode_dictionary(column)
     # A stream can declare any scale, and Arrow's table of powers of ten ends at the maximum precision.
@@ -37,14 +64,15 @@ def decode_column(column: pa.Array, *, holds_ids: bool = False) -> pa.Array:
         # Impala and old versions of Hive write strings without Parquet's UTF8 annotation.
         texts = column.cast(pa.large_string())
     except pa.ArrowInvalid:
-        if not holds_ids:
+        if uuid_check is None:
             raise
         _check_uuid_layout(column.drop_null().cast(UUID_BYTES_TYPE))
-        return _format_uuids(column)
-    if not (holds_ids and _has_uuid_layout(column)):
-        return texts
-    if not has_uuid_type:
-        raise UuidLayoutError("holds values of 16 bytes that are both text and UUIDs; export the ids as strings")
+    else:
+        if uuid_check is None or not _has_uuid_layout(column):
+            return texts
+        if not has_uuid_type:
+            raise UuidLayoutError("holds values of 16 bytes that are both text and UUIDs; export the ids as strings")
+    uuid_check.add_values(column.drop_null().cast(UUID_BYTES_TYPE))
     return _format_uuids(column)
 
 
@@ -84,13 +112,4 @@ def _check_uuid_layout(column: pa.Array) -> None:
         raise UuidLayoutError(
             "holds values of 16 bytes that are not UUIDs in the standard byte order; export the ids as text, in the"
             " spelling that erasures use"
-        )
-    # .NET and SQL Server put the version in byte 7. Version 7 then has its time, of 2004 to 2039, from byte 3 down.
-    is_dotnet_order = (nibbles[:, 7] == 4) | ((nibbles[:, 7] == 7) & (values[:, 3] == 1))
-    # MySQL's swap flag puts version 1 and its time, of 1970 to 2039, in bytes 0 and 1.
-    is_mysql_order = (values[:, 0] == 0x11) & (values[:, 1] >= 0xB2)
-    if len(values) and (is_dotnet_order.all() or is_mysql_order.all()):
-        raise UuidLayoutError(
-            "holds values of 16 bytes that are UUIDs both in the standard byte order and in that of .NET or MySQL;"
-            " export the ids as text, or declare the standard order with the UUID type of Parquet or Arrow"
         )

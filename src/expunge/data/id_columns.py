@@ -78,13 +78,16 @@ def match_null_words(ids: pa.ChunkedArray) -> np.ndarray:
 
 
 def find_null_words(ids: pa.ChunkedArray) -> list[int]:
-    """Return the indexes of words such as None, if no other of the string `ids` may be a user name."""
-    is_null_word = _match_words(ids, _NULL_WORDS)
-    if not is_null_word.any():
-        return []
+    """Return the indexes of words such as None among the string `ids`."""
+    return list(np.flatnonzero(_match_words(ids, _NULL_WORDS)).tolist())
+
+
+def are_ids_generated(ids: pa.Array | pa.ChunkedArray) -> bool | None:
+    """Return whether none of the string `ids`, apart from null words, may be a user name. None: there is no other."""
     # The ids may not be valid UTF-8.
-    are_generated = pc.all(pc.match_substring_regex(ids.cast(pa.large_binary()).filter(~is_null_word), "[0-9@]|^$"))
-    return np.flatnonzero(is_null_word).tolist() if are_generated.as_py() else []
+    other_ids = ids.cast(pa.large_binary()).filter(~_match_words(ids, _NULL_WORDS))
+    are_generated: bool | None = pc.all(pc.match_substring_regex(other_ids, "[0-9@]|^$")).as_py()
+    return are_generated
 
 
 def _match_words(ids: pa.Array | pa.ChunkedArray, words: tuple[str, ...]) -> np.ndarray:

@@ -14,7 +14,7 @@ import pyarrow.compute as pc
 
 from expunge.api import MAX_REVISION, MAX_TEXT_BYTES
 from expunge.config import EnsembleConfig, IdType
-from expunge.data.column_types import UuidLayoutError, decode_column
+from expunge.data.column_types import UuidLayoutError, UuidOrderCheck, decode_column
 from expunge.data.columns import get_contiguous_array, get_microseconds, get_validity, is_string_column
 from expunge.data.id_columns import NULL_WORD_REVISION_REASON, find_rounded_ids, match_null_words, normalize_id_column
 from expunge.data.id_lists import ROUNDED_COLUMN_REASON
@@ -45,7 +45,7 @@ class RecordChecks(NamedTuple):
 
     verbatim_ids: bool = False
     refuses_future_dates: bool = False
-    # A cluster has accepted these records, so no row is a total, and no record id is a null word or rounded.
+    # A cluster has accepted these records, so no row is a total, no id is a null word, and no record id is rounded.
     is_export: bool = False
 
 
@@ -141,6 +141,20 @@ def _parse_timestamp(text: str) -> int:
     return ((value if value.tzinfo else value.replace(tzinfo=UTC)) - _EPOCH) // _MICROSECOND
 
 
+def decode_field(column: pa.ChunkedArray, field: str, first_row: int = 0) -> pa.ChunkedArray:
+    """Apply `decode_column` to the well-formed `column`, or raise InvalidRecordError for the index `first_row`."""
+    uuid_check = UuidOrderCheck()
+    try:
+        chunks = [decode_column(chunk, uuid_check if field in ID_FIELDS else None) for chunk in column.chunks]
+        uuid_check.check_order()
+    except UuidLayoutError as error:
+        raise InvalidRecordError(first_row, field, str(error)) from None
+    except pa.ArrowInvalid:
+        reason = f"holds a fraction or invalid UTF-8, in a column of type {column.type}"
+        raise InvalidRecordError(first_row, field, reason) from None
+    return pa.chunked_array(chunks) if chunks else column
+
+
 class _Converter:
     """Converts the columns of one table to the record schema, and collects the invalid rows."""
 
@@ -187,13 +201,7 @@ class _Converter:
             column.validate(full=True)
         except (pa.ArrowInvalid, pa.ArrowIndexError):
             raise InvalidInputError(f"column {field} holds invalid UTF-8 or malformed Arrow data") from None
-        try:
-            column = pa.chunked_array(decode_column(chunk, holds_ids=field in ID_FIELDS) for chunk in column.chunks)
-        except UuidLayoutError as error:
-            raise InvalidRecordError(self._first_row, field, str(error)) from None
-        except pa.ArrowInvalid:
-            reason = f"holds a fraction or invalid UTF-8, in a column of type {column.type}"
-            raise InvalidRecordError(self._first_row, field, reason) from None
+        column = decode_field(column, field, self._first_row)
         if is_string_column(column):
             column = column.cast(pa.large_string())
         if column.null_count == len(column):

@@ -158,6 +158,7 @@ def validate_files(
             result.undated += block.records["created_at"].null_count
             result.rejected += len(block.rejected_rows)
             progress.update(task, description=f"Validated {result.record_count:,} records")
+    source.input_checks.check_files()
     progress.update(task, total=1, completed=1)
 
 

@@ -1,6 +1,7 @@
 """Converts a column of dates in their usual spellings to UTC timestamps. A date that needs a guess is refused."""
 
 import re
+from collections.abc import Callable
 from contextlib import suppress
 from datetime import UTC, datetime, timedelta
 from decimal import Decimal
@@ -29,10 +30,6 @@ _ROUNDED_NUMBER = re.compile(r"\d(?:\.\d{1,5})?E\+\d\d")
 _UNIX_TIME_UNITS = {9: "1e6", 10: "1e6", 12: "1e3", 13: "1e3", 16: "1", 19: "1e-3"}
 # A number that would be an earlier Unix time is more likely a date without separators, such as 260105093000.
 _MIN_UNIX_TIME_YEAR = 2001
-# One Unix time in 200 is also a date such as 1501081842. Those come in runs, so only different days are evidence.
-_COMPACT_DATE_PATTERN = r"^1\d(0[1-9]|1[0-2])(0[1-9]|[12]\d|3[01])([01]\d|2[0-3])[0-5]\d$"
-_MIN_COMPACT_DATE_DAY_COUNT = 5
-_COMPACT_DATE_REASON = "reads as a Unix time, but the whole column fits --date-format %y%m%d%H%M; give that flag"
 _TIME_SUFFIX = re.compile(
     r"(?:,? (?:AT )?|T)(?P<hour>\d\d?)(?P<rest>:\d\d(?::\d\d(?:[.,]\d+)?)?) ?(?P<half>[AP]M)? ?"
     r"(?P<offset>Z|[+-]\d\d(?::?\d\d)?)?(?: ?(?:UTC|GMT))?$"
@@ -47,8 +44,13 @@ class _DateError(ValueError):
     """Its message names the cause, and not the value."""
 
 
-def convert_dates(column: pa.Array, mapping: RecordMapping) -> tuple[pa.Array, dict[int, str]]:
-    """Return the timestamps, and the reason for each row index that has an invalid date."""
+def convert_dates(
+    column: pa.Array, mapping: RecordMapping, add_texts: Callable[[pa.Array], None]
+) -> tuple[pa.Array, dict[int, str]]:
+    """Return the timestamps, and the reason for each row index that has an invalid date.
+
+    `add_texts` gets the texts that may be read as Unix times, which only the whole input can confirm.
+    """
     if pa.types.is_temporal(column.type):
         return column, {}
     texts = pc.utf8_trim_whitespace(column.cast(pa.large_string()))
@@ -58,8 +60,8 @@ def convert_dates(column: pa.Array, mapping: RecordMapping) -> tuple[pa.Array, d
             # Arrow does not say which value it refused, so the loop below finds it.
             with suppress(pa.ArrowInvalid):
                 return texts.cast(timestamp_type).cast(TIMESTAMP_TYPE), {}
-    if mapping.date_format is None and (indexes := _find_compact_dates(texts)):
-        return pa.nulls(len(texts), TIMESTAMP_TYPE), dict.fromkeys(indexes, _COMPACT_DATE_REASON)
+    if mapping.date_format is None:
+        add_texts(texts)
     microseconds: list[int | None] = [None] * len(texts)
     reasons = {}
     for index, text in enumerate(texts.to_pylist()):
@@ -72,16 +74,6 @@ def convert_dates(column: pa.Array, mapping: RecordMapping) -> tuple[pa.Array, d
         except (ValueError, OverflowError, re.error):
             reasons[index] = _UNKNOWN_REASON
     return pa.array(microseconds, TIMESTAMP_TYPE), reasons
-
-
-def _find_compact_dates(texts: pa.Array) -> list[int]:
-    """Return the indexes of the ten-digit numbers, if all are dates without separators and they cover several days."""
-    is_number = pc.match_substring_regex(texts, r"^1\d{9}$")
-    numbers = texts.filter(is_number)
-    if not pc.all(pc.match_substring_regex(numbers, _COMPACT_DATE_PATTERN)).as_py():
-        return []
-    day_count = pc.count_distinct(pc.utf8_slice_codeunits(numbers, 0, 6)).as_py()
-    return list(pc.indices_nonzero(is_number).to_pylist()) if day_count >= _MIN_COMPACT_DATE_DAY_COUNT else []
 
 
 def _parse_date(text: str, mapping: RecordMapping) -> datetime:

@@ -3,6 +3,7 @@
 import json
 from collections.abc import Iterator
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -13,7 +14,7 @@ import pyarrow.compute as pc
 from expunge.config import EnsembleConfig
 from expunge.data.column_types import UuidLayoutError, decode_column
 from expunge.data.columns import is_string_column
-from expunge.data.id_columns import NULL_WORD_REASON, find_null_words
+from expunge.data.id_columns import NULL_WORD_REASON
 from expunge.data.parallel import map_in_threads
 from expunge.data.readers.blocks import (
     MARKER_PREFIX,
@@ -31,7 +32,9 @@ from expunge.data.readers.deletions import find_deleted_row
 from expunge.data.readers.escapes import remove_escapes
 from expunge.data.readers.exports import is_parquet_export, is_user_export
 from expunge.data.readers.formats import get_file_format
+from expunge.data.readers.input_checks import FileChecks, InputChecks
 from expunge.data.readers.json_lines import split_json_lines_file
+from expunge.data.readers.null_words import NullWordFinder
 from expunge.data.readers.parquet import split_parquet_file
 from expunge.data.readers.request_tables import TOTAL_LABEL
 from expunge.data.readers.rounded_columns import RoundedColumnCheck
@@ -53,12 +56,14 @@ _TOTAL_REASON = "the row looks like a spreadsheet's total; delete it"
 
 def read_records(path: Path, ensemble: EnsembleConfig, mapping: RecordMapping | None = None) -> Iterator[pa.Table]:
     """Yield the records of the file or directory `path` in order. The first invalid row raises InvalidInputError."""
+    input_checks = InputChecks()
     for file_path in list_record_files(path):
-        for block in read_blocks(file_path, ensemble, mapping or RecordMapping(), root=path):
+        for block in read_blocks(file_path, ensemble, mapping or RecordMapping(), root=path, input_checks=input_checks):
             if block.rejected_rows:
                 raise InvalidInputError(f"{file_path}: {block.describe_rejection(block.rejected_rows[0])}")
             if len(block.records):
                 yield block.records
+    input_checks.check_files()
 
 
 def read_blocks(
@@ -69,9 +74,14 @@ def read_blocks(
     root: Path | None = None,
     refuses_future_dates: bool = False,
     check_rows: RowCheck = lambda records: {},
+    input_checks: InputChecks | None = None,
 ) -> Iterator[RecordBlock]:
-    """Yield the valid and the invalid rows of `path`. Only a fault of the whole file raises InvalidInputError."""
-    labels = LabelConverter(mapping)
+    """Yield the valid and the invalid rows of `path`. Only a fault of the whole file raises InvalidInputError.
+
+    A caller that reads several files passes one `input_checks`, and calls its `check_files` after the last one.
+    """
+    labels, own_checks = LabelConverter(mapping), InputChecks()
+    file_checks = (input_checks or own_checks).add_file(path, root or path)
     try:
         file_format = mapping.format or get_file_format(path)
         is_export = file_format == "parquet" and is_parquet_export(path)
@@ -80,33 +90,42 @@ def read_blocks(
         finder = ColumnFinder(
             ensemble, mapping, has_positions=file_format != "jsonl", partition_names=list(partition_values)
         )
-        column_checks: list[RoundedColumnCheck] = []
-        if file_format == "parquet":
-            parsers = split_parquet_file(path, finder)
-        elif file_format == "jsonl":
-            parsers = split_json_lines_file(path, finder, mapping)
-        else:
-            # Only this parser needs Numba, whose import would slow down every user of this package.
-            from expunge.data.readers.delimited import split_delimited_file
-
-            parsers = split_delimited_file(path, finder, mapping)
-            column_checks = [] if mapping.verbatim_ids else list(map(RoundedColumnCheck, ID_FIELDS))
+        is_delimited = file_format not in ("parquet", "jsonl")
+        column_checks = list(map(RoundedColumnCheck, ID_FIELDS)) if is_delimited and not mapping.verbatim_ids else []
+        split_file = partial(_split_file, path, file_format, finder, mapping)
+        null_words = NullWordFinder(split_file if path.is_file() else None)
 
         def read_block(parse: BlockParser) -> RecordBlock:
             block = parse()
             for column_check in column_checks:
                 column_check.add_block(block)
-            return _validate_block(
-                _add_partitions(block, finder, partition_values), ensemble, mapping, labels, checks, check_rows
-            )
+            block = _add_partitions(block, finder, partition_values)
+            return _validate_block(block, ensemble, mapping, labels, checks, check_rows, file_checks, null_words)
 
-        yield from map_in_threads(read_block, parsers)
+        for record_block in map_in_threads(read_block, split_file()):
+            # As Unix times, recent compact dates lie in the future. The column's error names the flag.
+            if any(row.field == "created_at" for row in record_block.rejected_rows):
+                file_checks.check_dates()
+            yield record_block
         for column_check in column_checks:
             column_check.check_column()
+        file_checks.check_columns()
     except UnicodeError:
         raise InvalidInputError(f"{path}: the text is not in --encoding {mapping.encoding}") from None
     except (InvalidInputError, OSError, pa.ArrowException) as error:
         raise InvalidInputError(f"{path}: {error}") from error
+    own_checks.check_files()
+
+
+def _split_file(path: Path, file_format: str, finder: ColumnFinder, mapping: RecordMapping) -> Iterator[BlockParser]:
+    if file_format == "parquet":
+        return split_parquet_file(path, finder)
+    if file_format == "jsonl":
+        return split_json_lines_file(path, finder, mapping)
+    # Only this parser needs Numba, whose import would slow down every user of this package.
+    from expunge.data.readers.delimited import split_delimited_file
+
+    return split_delimited_file(path, finder, mapping)
 
 
 def _add_partitions(block: ParsedBlock, finder: ColumnFinder, values: dict[str, str | None]) -> ParsedBlock:
@@ -144,15 +163,16 @@ def _validate_block(
     labels: LabelConverter,
     checks: RecordChecks,
     check_rows: RowCheck,
+    file_checks: FileChecks,
+    null_words: NullWordFinder,
 ) -> RecordBlock:
     errors, position_unit = _apply_markers(block), block.position_unit
-    table = _convert_columns(block, get_record_schema(ensemble), mapping, labels, errors)
+    table = _convert_columns(block, get_record_schema(ensemble), mapping, labels, file_checks, errors)
     checks = checks._replace(is_export=checks.is_export or is_user_export(block, table))
     if not (mapping.verbatim_ids or checks.is_export or ensemble.feature_count) and _ends_with_total(table):
         errors[len(table) - 1] = ("user_id", _TOTAL_REASON)
-    for field in () if mapping.verbatim_ids else ID_FIELDS:
-        if is_string_column(table[field]) and not (checks.is_export and field == "record_id"):
-            errors |= dict.fromkeys(find_null_words(table[field]), (field, NULL_WORD_REASON))
+    for field in () if mapping.verbatim_ids or checks.is_export else ID_FIELDS:
+        errors |= dict.fromkeys(null_words.find_rows(table[field], field), (field, NULL_WORD_REASON))
     records, valid_indexes = None, np.arange(len(table))
     if not errors:
         # find_invalid_rows reports this row along with all others.
@@ -166,6 +186,8 @@ def _validate_block(
         valid_indexes = np.delete(valid_indexes, list(errors))
         # These ids have passed as part of the whole block.
         records = validate_records(table.take(valid_indexes), ensemble, checks=checks._replace(verbatim_ids=True))
+    if not (mapping.verbatim_ids or checks.is_export):
+        file_checks.add_ids(records)
     if refusals := check_rows(records):
         errors |= {int(valid_indexes[index]): error for index, error in refusals.items()}
         records = records.take(np.delete(np.arange(len(records)), list(refusals)))
@@ -208,7 +230,12 @@ def _get_source_cells(block: ParsedBlock, row_indexes: list[int]) -> list[dict[s
 
 
 def _convert_columns(
-    block: ParsedBlock, schema: pa.Schema, mapping: RecordMapping, labels: LabelConverter, errors: RowErrors
+    block: ParsedBlock,
+    schema: pa.Schema,
+    mapping: RecordMapping,
+    labels: LabelConverter,
+    file_checks: FileChecks,
+    errors: RowErrors,
 ) -> pa.Table:
     """Return the fields of `schema`, not yet validated, and add the rows with an unknown spelling to `errors`."""
     arrays = {}
@@ -223,11 +250,11 @@ def _convert_columns(
         try:
             # A decimal label, date or feature may have a fraction. Validation converts a decimal id.
             if not pa.types.is_decimal(array.type):
-                array = decode_column(array, holds_ids=field in ID_FIELDS)
+                array = decode_column(array, file_checks.uuid_checks.get(field))
             if field == "label":
                 array, reasons = labels.convert_labels(array)
             elif field == "created_at":
-                array, reasons = convert_dates(array, mapping)
+                array, reasons = convert_dates(array, mapping, file_checks.add_dates)
             elif field == "features":
                 array = convert_features(columns)
             elif field == "revision" and is_string_column(array):
