@@ -161,9 +161,7 @@ iteration, individual erasure and ingest job.
 - [The search for damaged spellings of an erased id is partial](bug-ids-damaged-spelling-search-is-partial.md)
 - [A data file that was copied out of a Delta table imports with its deleted rows](bug-import-copied-delta-file.md)
 - [A text export with an undated correction needs `--keep-undated`](bug-import-some-exports-need-a-flag.md)
-- [`import` misreads ten-digit dates in a large sorted file](bug-import-sorted-compact-dates.md)
 - [A compact date of ten digits is read as a Unix time](bug-import-ten-digit-date-is-misread.md)
-- [`import` refuses standard UUID bytes because of one block](bug-import-uuid-block-is-refused.md)
 - [`import --wait` fails with `ingest_token` after it has stored the records](bug-import-wait-fails-with-ingest-token.md)
 - [A single rounded id string in a request is accepted](bug-ingest-accepts-few-rounded-ids.md)
 - [A slow build that holds the GIL delays the promoted ensemble](bug-jobs-gil-blocks-other-ensembles.md)
@@ -270,6 +268,7 @@ iteration, individual erasure and ingest job.
 - [`import` ignores a partition above a plain subdirectory](bug-import-ignores-partition-above-subdirectory.md)
 - [`import --keep-undated` ignores an original in another file](bug-import-keep-undated-ignores-originals.md)
 - [A word for a missing record id lets one correction remove other records](bug-import-null-record-ids-supersede.md)
+- [`import` refused the export of a user whose id is `undefined`](bug-import-null-word-user.md)
 - [The import of one user's file fails after it was stored, and is logged as an access request](bug-import-of-one-user-exports.md)
 - [`import DIRECTORY` loads `_trash/`, and stops at `_manifest.json`](bug-import-reads-underscore-directories.md)
 - [`import` refuses the export of records that ingest accepted](bug-import-refuses-exports.md)
@@ -278,6 +277,8 @@ iteration, individual erasure and ingest job.
 - [`import` skips a dangling symbolic link without a word](bug-import-skips-dangling-link.md)
 - [`import` skips record files without a word, and stores rows that are marked as removed](bug-import-skips-files-and-keeps-removed-rows.md)
 - [An import onto slow disks stores nothing](bug-import-slow-disks.md)
+- [`import` misread ten-digit dates in a large sorted file](bug-import-sorted-compact-dates.md)
+- [`import` refused standard UUID bytes because of one block](bug-import-uuid-block-is-refused.md)
 - [Arrow ingest drops later streams and unknown columns](bug-ingest-arrow-drops-streams-and-columns.md)
 - [A binary UUID is stored as text, so its erasure removes nothing](bug-ingest-binary-uuid-stored-as-text.md)
 - [Repeated values exhaust the memory of `import` and of a gateway](bug-ingest-dictionaries-exhaust-memory.md)

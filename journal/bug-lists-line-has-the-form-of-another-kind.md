@@ -22,6 +22,7 @@ Each file has two valid readings, with the same stored users:
 | `user_id,ticket/281,501/502,311` | User 502 has ticket 311. | User 311 has ticket 502. |
 | `Erase 2026/user_id/311` | The title names the year. | User 2026 is listed too. |
 | `April,/user_id,note/gus7,` | The title names the month. | User April, who has no records yet, is listed too. |
+| `appUserId/ann`, with a column position | The first line is the heading. | `cat` has joined user `app`, who has no records yet, to a heading. |
 
 ## Fix
 

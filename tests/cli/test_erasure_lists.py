@@ -139,7 +139,8 @@ def test_any_list_erases_exactly_its_users_or_none(client, erase_list, random):
             ["Number of requests", "Samtals"]
         )
         rows.append([total[name] for name in names])
-    if mistake == "joined files":
+    # As the first line, `annUserId` has the form of the heading `appUserId`.
+    if mistake == "joined files" and (header or split_index):
         rows[split_index][-1] += random.choice(["user_id", "User ID", "UserId"]) * (len(names) == 1)
     if header:
         header_index = split_index * (mistake == "late header")
@@ -284,6 +285,9 @@ NO_HEADER = POSITION | {"no_header": True}
         ("gdpr;2811\nuser_id,reason\n2907,gdpr\n", ["2811"], {}, "line 1 is above the header"),
         ("Erasure requests\nKunde|Name\n2811|Ann\n2907|Bob\n", [], POSITION, "line 1 may be a title"),
         ("agent,name,user_id\nu1,Ann,u2\nVorname,Kunde,Bearbeiter\nCem,u3,u4\n", [], {}, "line 3 may start a table"),
+        ("Our requests\nuser_id\tagent\nann\tbob\n", [], POSITION | {"verbatim_ids": True}, "line 1 may be a title"),
+        ("bobUserId\nann\ncem\n", ["bob"], POSITION, "line 1 may be a request"),
+        ("Also erase bob\nann\ncem\n", ["bob"], POSITION, "line 1 may be a request"),
         ("ann,gdpr\n2907,gdpr\n", ["ann"], POSITION, "line 1 may be a request"),
         ('user_id,note\n11,"asked\n12, by mail\n13, screen of 15"\n', [], {}, "looks like another request"),
         ("user_id\nauth0|1\nauth0|2\n2811 gdpr\n", ["auth0|1", "auth0|2", "2811"], {}, "line 4 has several fields"),

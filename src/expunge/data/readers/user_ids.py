@@ -189,12 +189,17 @@ def _check_unnamed_header(header: Row, requests: list[Row], id_index: int, mappi
         and not any(_is_numbering(row.cells) for row in requests)
     )
     # A title of one cell hides the separator, so the real header would be read as one id.
-    precedes_header = any(map(entries[0].user_id.count, DELIMITERS)) and _is_heading(entries[0].user_id, entries[1:])
+    fields = re.split(f"[{DELIMITERS}]", entries[0].user_id)
+    precedes_header = len(fields) > 1 and (
+        _is_heading(entries[0].user_id, entries[1:]) or any(map(HEADING.fullmatch, fields))
+    )
     if precedes_header or not (is_only_header or _is_heading(heading, [])):
         raise InvalidInputError(
             f"line {header.line_number} may be a title above the header; give --user-id-column with the heading's text"
         )
-    return [Ambiguity(message, [heading])]
+    # The line is not erased, so no word of an unknown heading may be a user.
+    words = [] if _is_heading(heading, []) else re.findall(r"\w+", re.sub(r"(?i)user[ _-]?id\Z", "", heading))
+    return [Ambiguity(message, [heading, *words])]
 
 
 def _is_numbering(cells: list[str]) -> bool:
