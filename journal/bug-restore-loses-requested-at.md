@@ -2,7 +2,7 @@
 
 If the metadata store is lost before an erasure is purged or backed up, its `requested_at` is null after the restore.
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -18,12 +18,14 @@ Until the purge, the value is only in the control state. The ledger entry has no
 
 ## Fix
 
-None was built. It needs a new format of the ledger's entries, which are chained by their digests.
+A ledger entry stores each erasure's `requested_at` and `deadline_seconds`. Both are appended fields with defaults, and a stored entry is
+never encoded again, so the digests of earlier entries stay valid.
 
 ## Cost
 
-The report omits that erasure's days from the request to the purge. Receipts do not sign the field.
+Up to 18 bytes for each erasure in the ledger and its archive. An unpurged erasure of 0.5.0 or earlier can still lose the value.
 
 ## Tests
 
 - `tests/recovery/test_lost_evidence.py::test_unpurged_erasure_keeps_requested_at`
+- `tests/system/test_reported_facts.py::test_unpurged_erasure_keeps_its_times`

@@ -3,7 +3,7 @@
 With `ledger_archive = "none"`, an erasure that was purged just before the metadata store was lost gets later times and no counts.
 The user stays erased.
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -20,12 +20,12 @@ Without an archive, `purged` is reported after the commit. The final record reac
 
 ## Fix
 
-None was built. `purged` would have to wait for the ledger's copy, as it waits for the archive's. The leader defers those writes
-during a wave (`control/history.py`), so that needs a new order of its writes.
+Without an archive, [each state of an erasure](bug-rollback-changes-acknowledged-at.md) is reported only once the ledger has its record.
+These writes are not deferred during a wave. The write after which a purged erasure leaves the control state still is.
 
 ## Cost
 
-A receipt from before the loss stays valid, but a new one differs. An archive, which is the default, prevents it.
+Without an archive, each erasure takes three more writes to the ledger, which a wave batches.
 
 ## Tests
 

@@ -2,7 +2,7 @@
 
 With `ledger_archive = "none"`, two restores of one backup onto empty disks use the same version numbers for different models.
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -18,13 +18,18 @@ The new epoch is computed from the backup alone, because nothing of the first re
 
 ## Fix
 
-None was built. Only the clock differs between the two restores. An epoch from the date is too coarse, since there are 8,191 in
-all. An offset from the clock within the epoch could work, but an archive that is added later reserves its versions from that same range.
+Only the clock differs between the two restores. Without an archive, the first leader after a restore therefore skips to a version that
+rises by 1,000 for each second of the date, within the same epoch. An eighth of the epoch stays free for an archive that is added later.
+
+A first attempt had the restore itself commit that version. A start recognizes a completed restore by the first version of an epoch, so it
+would have asked again about an archive that the operator had told the restore to ignore.
+
+[One case](bug-restore-twice-lowers-the-epoch.md) remains, in which versions fall but do not repeat.
 
 ## Cost
 
-P3 does not hold across the two restores. An archive, which is the default, prevents it.
+The order of the two restores' versions depends on the clocks of their leaders.
 
 ## Tests
 
-- `tests/recovery/test_lost_evidence.py::test_second_restore_of_one_backup_without_an_archive_has_later_versions`
+- `tests/system/test_reported_facts.py::test_second_restore_of_one_backup_without_an_archive_serves_later_versions`

@@ -18,7 +18,8 @@ The reply, the status and ingest used the cutoff that is due. A pin used the one
 
 ## Fix
 
-A pin uses the due cutoff too. Holding the reply until the entry is written would have left the same gap after each midnight.
+A pin waits until the due cutoff is in effect. Holding only the reply would have left the same gap after each midnight. At first a pin used the
+due cutoff at once, which [a rollback could undo](bug-retention-rollback-undoes-expiry.md).
 
 ## Cost
 
@@ -26,4 +27,4 @@ None.
 
 ## Tests
 
-- tests/control/test_retention.py::test_pin_has_the_confirmed_cutoff_before_the_ledger_does
+- tests/control/test_retention.py::test_pin_waits_until_the_ledger_has_the_confirmed_cutoff

@@ -109,13 +109,16 @@ class LedgerHead(Message, frozen=True):
     digest: bytes = b""
 
 
-class LedgerErasure(Message, frozen=True):
+class LedgerErasure(Message, frozen=True, omit_defaults=True):
     id: str
     received_at: float
     # Sorted and distinct, TOMBSTONE_BYTES each.
     tombstones: bytes
     # The shard index of each tombstone, as little-endian uint16.
     shard_indexes: bytes
+    # See ErasureStatus. Releases through 0.5.0 stored neither.
+    deadline_seconds: float | None = None
+    requested_at: float | None = None
 
 
 class LedgerEntry(Message, frozen=True, omit_defaults=True):

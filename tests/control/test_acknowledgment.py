@@ -53,6 +53,8 @@ class ServingDriver:
                     self.send_event(events.EntryAppended(LedgerHead(command.entry.sequence)))
                 case events.WriteWatermark():
                     self.send_event(events.WatermarkWritten(command.commit_number))
+                case events.StoreFinishedErasures():
+                    self.send_event(events.FinishedErasuresStored([item.status.id for item in command.erasures]))
                 case events.ReadFinishedErasures():
                     self.send_event(events.FinishedErasuresRead(command.lookup_id, {}))
 
@@ -65,6 +67,8 @@ class ServingDriver:
                 fields = {"number": next(self._poll_numbers), "loaded_versions": self.loaded_versions[name]}
                 self.send_event(events.RequestReceived(create_version_poll(version, name, **fields), lambda _: None))
             self.send_event(events.Tick())
+            if self._leader.needs_iteration:
+                self.send_event(events.Tick())
             self.granted_seconds = {name: self._renew_lease(name) for name in self.applied_versions}
 
     def _poll_leader(self, grantor):

@@ -1,6 +1,7 @@
 """What waits for the ledger archive, as explicit event sequences."""
 
 import pytest
+from msgspec.structs import replace
 
 from expunge.control import events
 from expunge.control.archive_progress import MAX_LAG_SECONDS
@@ -19,6 +20,16 @@ def run_iteration(driver, **tick_fields):
 
 def confirm_append(driver, append):
     driver.send_event(events.ArchiveUpdated(append, append.head.sequence, append.version))
+
+
+def check_acknowledgment_follows_its_record(driver):
+    (write,) = driver.take_commands(events.ArchiveFinishedErasures)
+    run_iteration(driver)
+    assert driver.get_erasure_state() == "queued"
+    driver.send_event(events.ArchiveUpdated(write, driver.machine.archive.sequence, driver.machine.archive.version))
+    run_iteration(driver)
+    assert driver.get_erasure_state() == "acknowledged"
+    assert write.erasures == [driver.machine.erasures.get_details("erasure")]
 
 
 def list_problem_codes(driver):
@@ -45,7 +56,7 @@ def test_acknowledgment_waits_for_the_append(driver):
     confirm_append(driver, *driver.take_commands(events.AppendToArchive))
     assert driver.leader.needs_iteration
     run_iteration(driver)
-    assert driver.get_erasure_state() == "acknowledged"
+    check_acknowledgment_follows_its_record(driver)
 
 
 def test_acknowledgment_outwaits_an_outage_and_the_health_degrades(driver):
@@ -67,7 +78,7 @@ def test_acknowledgment_outwaits_an_outage_and_the_health_degrades(driver):
     confirm_append(driver, append)
     assert "archive_lagging" not in list_problem_codes(driver)
     run_iteration(driver)
-    assert driver.get_erasure_state() == "acknowledged"
+    check_acknowledgment_follows_its_record(driver)
 
 
 def test_acknowledgment_waits_while_only_the_leader_sees_the_archive(driver):
@@ -76,4 +87,23 @@ def test_acknowledgment_waits_while_only_the_leader_sees_the_archive(driver):
         run_iteration(driver, is_archive_shared=False)
     assert driver.get_erasure_state() == "queued"
     run_iteration(driver)
-    assert driver.get_erasure_state() == "acknowledged"
+    check_acknowledgment_follows_its_record(driver)
+
+
+def test_only_a_purge_waits_for_members_that_are_slow_to_verify_the_archive(driver):
+    confirm_append(driver, *driver.take_commands(events.AppendToArchive))
+    erasures = driver.machine.erasures
+
+    def write_records(is_archive_verified):
+        for _ in range(3):
+            run_iteration(driver, is_archive_verified=is_archive_verified)
+            for write in driver.take_commands(events.ArchiveFinishedErasures):
+                driver.send_event(events.ArchiveUpdated(write, 1, driver.machine.versions.header.version))
+        return driver.get_erasure_state()
+
+    assert write_records(is_archive_verified=False) == "acknowledged"
+    erasure = erasures.unfinished["erasure"]
+    erasure.record.status = replace(erasure.record.status, retrained_at=erasure.record.status.acknowledged_at)
+    erasures.record_purge(erasure, 0)
+    assert write_records(is_archive_verified=False) == "retrained"
+    assert write_records(is_archive_verified=True) == "purged"

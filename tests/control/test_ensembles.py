@@ -58,7 +58,7 @@ def erase_user(driver, founding_index, local_index):
     erasure = formats.LedgerErasure(f"e{head.sequence}", driver.now, bytes(formats.TOMBSTONE_BYTES), indexes)
     entry = formats.LedgerEntry(1, head.sequence + 1, head.digest, driver.commit_number, b"", [erasure])
     routes = {erasure.id: {1: array("H", [local_index]).tobytes()}}
-    driver.machine.admit_entry(entry, formats.LedgerHead(entry.sequence, b"%d" % entry.sequence), None, routes)
+    driver.machine.admit_entry(entry, formats.LedgerHead(entry.sequence, b"%d" % entry.sequence), routes)
     driver.advance_time(0)
     return erasure.id
 

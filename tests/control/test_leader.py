@@ -67,7 +67,14 @@ def test_reply_waits_for_the_commit_and_acknowledgment_for_the_watermark(driver)
     assert driver.get_erasure_state() == "queued"
     driver.send_event(events.WatermarkWritten(watermark.commit_number))
     driver.send_event(events.Tick())
+    assert not driver.take_commands(events.StoreFinishedErasures), "a time is copied only after its commit"
+    driver.finish_commit()
+    (write,) = driver.take_commands(events.StoreFinishedErasures)
+    assert driver.get_erasure_state() == "queued"
+    driver.send_event(events.FinishedErasuresStored(["erasure"]))
+    driver.send_event(events.Tick())
     assert driver.get_erasure_state() == "acknowledged"
+    assert write.erasures == [driver.machine.erasures.get_details("erasure")]
 
 
 @pytest.mark.parametrize("is_finished", [False, True])
@@ -78,7 +85,9 @@ def test_repeat_that_was_looked_up_before_the_original_was_admitted_joins_it(dri
     driver.finish_commit()
     erasures, finished_erasures = driver.machine.erasures, {}
     if is_finished:
-        erasures.mark_purged(erasures.unfinished["erasure"], 0)
+        erasures.record_purge(erasures.unfinished["erasure"], 0)
+        erasures.confirm_copies(erasures.list_uncopied_records(1))
+        erasures.report_copied_states(0)
         finished_erasures["erasure"] = erasures.get_details("erasure")
         erasures.forget_erasures(["erasure"])
     if is_lookup_failing:

@@ -8,7 +8,7 @@ from expunge import formats, protocol
 from expunge.config import RetentionConfig, TrainingSpecification
 from expunge.control.retention import RETENTION_KEY, SECONDS_PER_DAY
 from expunge.control.status import create_status
-from expunge.errors import ConflictError
+from expunge.errors import ConflictError, UnavailableError
 from expunge.recovery.commit import create_recovery_commit
 from expunge.recovery.evidence import Inventory, LedgerContents
 from expunge.recovery.ledger_merge import compute_head, find_missing_sequence, merge_entries
@@ -108,11 +108,32 @@ def test_new_limit_that_leaves_the_cutoff_in_place_needs_a_confirmation(driver):
         assert record_cutoff(driver) == 900
 
 
-def test_pin_has_the_confirmed_cutoff_before_the_ledger_does(driver):
+def test_pin_waits_until_the_ledger_has_the_confirmed_cutoff(driver):
     configure_retention(driver, 10)
     driver.run_iteration(protocol.ConfirmRetention(10))
     assert driver.machine.header.cutoff_day == 900
+    with pytest.raises(UnavailableError, match="takes effect once the ledger"):
+        driver.run_iteration(protocol.PinShard(0))
+    record_cutoff(driver)
     assert driver.run_iteration(protocol.PinShard(0))[0].snapshot.cutoff_day == 990
+
+
+def test_cutoff_and_the_end_of_its_expiry_wait_for_the_archive(driver):
+    configure_retention(driver, 10)
+    machine = driver.machine
+    machine.archive.is_enabled = True
+    driver.run_iteration(protocol.ConfirmRetention(10))
+    record_cutoff(driver)
+    driver.advance_time(10)
+    assert driver.run_iteration(protocol.PinShard(0))[0].snapshot.cutoff_day == 900
+    machine.archive.record_write(machine.header.ledger_head.sequence, machine.versions.header.version)
+    for _ in range(40):
+        driver.finish_jobs()
+    assert {shard.record.trained_cutoff_day for shard in machine.shards} == {990}
+    assert machine.retention.create_status(machine.unix_time).pending_shards == 8
+    machine.archive.record_write(machine.header.ledger_head.sequence, machine.versions.header.version)
+    driver.run_iteration()
+    assert machine.retention.create_status(machine.unix_time).pending_shards == 0
 
 
 def test_only_a_shortening_needs_a_confirmation(driver):

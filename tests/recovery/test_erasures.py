@@ -64,10 +64,11 @@ def test_erasure_is_purged_only_once_the_archive_has_its_final_record():
     machine.archive.record_write(sequence=1, version=FIRST_NUMBER)
     for _ in range(10):
         driver.finish_jobs()
+    driver.copies_records = False
     driver.sweep_nodes()
     assert driver.get_state(erasure_id) == "retrained"
-    (archived,) = machine.purge.unarchived.values()
-    machine.purge.record_archived_erasures([archived])
+    (archived,) = machine.erasures.list_uncopied_records(2)
+    machine.erasures.confirm_copies([archived])
     driver.advance_time(TICK_SECONDS)
     assert driver.get_state(erasure_id) == "purged" and machine.erasures.get_details(erasure_id) == archived
 

@@ -3,11 +3,13 @@
 import dataclasses
 
 import pytest
+from msgspec.structs import replace
 
+from expunge.control import events
 from expunge.recovery.evidence import Inventory, LedgerContents, OldState
-from tests.recovery.test_erasures import ENTRY, ERASURE, HEAD
+from tests.control.test_leader import SUBMISSION, ScriptedDriver
 from tests.support.control import ControlDriver
-from tests.support.recovery import collect_evidence, create_backup, plan_restore
+from tests.support.recovery import collect_evidence, create_backup, execute_plan, plan_restore
 
 
 def restore_status_without_metadata(driver, erasure_id):
@@ -15,8 +17,8 @@ def restore_status_without_metadata(driver, erasure_id):
     return plan.erasures.erasures[erasure_id].status
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-restore-twice-repeats-versions.md")
-def test_second_restore_of_one_backup_without_an_archive_has_later_versions():
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-restore-twice-lowers-the-epoch.md")
+def test_second_restore_of_one_backup_without_an_archive_follows_a_restore_in_between():
     driver = ControlDriver()
     evidence = collect_evidence(
         driver,
@@ -25,14 +27,14 @@ def test_second_restore_of_one_backup_without_an_archive_has_later_versions():
         inventory=Inventory(),
         backup=dataclasses.replace(create_backup(driver), is_known=False),
     )
-    first, second = (
-        plan_restore(dataclasses.replace(evidence, unix_time=unix_time), accepts_lost_ledger=True)[1]
-        for unix_time in (1.8e9, 1.8e9 + 86400)
+    execute_plan(driver, plan_restore(evidence, accepts_lost_ledger=True)[0])
+    _, between = plan_restore(collect_evidence(driver))
+    _, second = plan_restore(
+        dataclasses.replace(evidence, unix_time=evidence.unix_time + 3600), accepts_lost_ledger=True
     )
-    assert second.first_number > first.first_number
+    assert second.history.epoch >= between.history.epoch
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-restore-purge-without-an-archive.md")
 def test_purged_erasure_keeps_its_times_without_an_archive():
     driver = ControlDriver()
     erasure_id = driver.erase(0)
@@ -40,13 +42,44 @@ def test_purged_erasure_keeps_its_times_without_an_archive():
         driver.finish_jobs()
     driver.sweep_nodes()
     reported = driver.machine.erasures.get_details(erasure_id).status
-    assert reported.purged_at is None or restore_status_without_metadata(driver, erasure_id) == reported
+    assert reported.purged_at is not None and restore_status_without_metadata(driver, erasure_id) == reported
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-restore-loses-requested-at.md")
 def test_unpurged_erasure_keeps_requested_at():
     driver = ControlDriver()
-    driver.entries[HEAD] = ENTRY
-    driver.machine.admit_entry(ENTRY, HEAD, {ERASURE.id: 1.0})
-    driver.run_iteration()
-    assert restore_status_without_metadata(driver, ERASURE.id).requested_at == 1.0
+    leader, (request,) = ScriptedDriver(), SUBMISSION.erasures
+    submission = replace(SUBMISSION, erasures=[replace(request, requested_at=1.0)])
+    leader.send_event(events.RequestReceived(submission, "gateway"))
+    leader.send_event(events.FinishedErasuresRead(leader.take_commands(events.ReadFinishedErasures)[0].lookup_id, {}))
+    driver.copies_records = False
+    driver.run_iteration(entry=leader.take_commands(events.AppendEntry)[0].entry)
+    assert restore_status_without_metadata(driver, request.id).requested_at == 1.0
+
+
+def test_new_leader_copies_and_reports_the_time_that_its_predecessor_has_committed():
+    driver = ControlDriver()
+    driver.copies_records = False
+    erasure_id = driver.erase(0)
+    (first_copy,) = driver.machine.erasures.list_uncopied_records(2)
+    driver.advance_time(1)
+    driver.copies_records = True
+    driver.replace_leader()
+    assert driver.machine.erasures.get_details(erasure_id) == first_copy
+
+
+def test_snapshot_with_the_last_version_takes_the_archived_times():
+    driver = ControlDriver()
+    driver.writes_watermarks = False
+    erasure_id = driver.erase(0)
+    for _ in range(10):
+        driver.finish_jobs()
+    assert driver.get_state(erasure_id) == "queued"
+    snapshot, driver.writes_watermarks = driver.stored, True
+    driver.advance_time(1)
+    reported = driver.machine.erasures.get_details(erasure_id).status
+    assert reported.get_state() == "retrained"
+    driver.stored = snapshot
+    driver.replace_leader()
+    driver.machine.erasures.adopt_archived_times([reported])
+    driver.advance_time(1)
+    assert driver.machine.erasures.get_details(erasure_id).status == reported

@@ -20,7 +20,7 @@ class ArchiveServer(Process):
         self._cluster = cluster
         self.is_enabled = self.random.random() < 0.5
         self.head, self.version, self.finished_erasures = LedgerHead(), 0, {}
-        self.change_number = 0
+        self.change_number, self._stored_statuses = 0, set()
         # Until this time, a fault may delay the writes to the archive, and so the acknowledgments.
         self.recovery_time = 0.0
         self._snapshots = deque(maxlen=SNAPSHOT_COUNT)
@@ -28,7 +28,11 @@ class ArchiveServer(Process):
     def execute_command(self, command, send_reply):
         checker = self._cluster.checker
         if isinstance(command, events.ArchiveFinishedErasures):
-            self.finished_erasures.update((details.status.id, details) for details in command.erasures)
+            for details in command.erasures:  # A deposed leader may write an earlier state late.
+                self._stored_statuses.add(details.status)
+                stored = self.finished_erasures.get(details.status.id, details)
+                if details.status.get_precedence() >= stored.status.get_precedence():
+                    self.finished_erasures[details.status.id] = details
         else:
             self.version = max(self.version, command.version)
             self.change_number = max(self.change_number, command.change_number)
@@ -39,7 +43,13 @@ class ArchiveServer(Process):
         send_reply(events.ArchiveUpdated(command, self.head.sequence, self.version))
 
     def has_erasure(self, erasure_id):
-        return not self.is_enabled or erasure_id in self.finished_erasures
+        details = self.finished_erasures.get(erasure_id)
+        return not self.is_enabled or (details is not None and details.status.purged_at is not None)
+
+    def check_status_is_durable(self, status):
+        """`status` reports a new state, which must survive the loss of the metadata store."""
+        if status not in (self._stored_statuses if self.is_enabled else self._cluster.ledger.stored_statuses):
+            raise ViolationError("archive" if self.is_enabled else "ledger", f"only the metadata store has {status}")
 
     def take_snapshot(self):
         if self.is_enabled:

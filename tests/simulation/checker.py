@@ -387,6 +387,8 @@ class Checker:
                 for name, disk in self._cluster.disks.items():
                     self.check_written_objects(name, disk.keys)
             self._cluster.archive.check_rollback(state, users)
+        if get_state_index(status) > old_index:
+            self._cluster.archive.check_status_is_durable(status)
         self._next_deadline = min(self._deadlines.values(), default=math.inf)
 
     def _record_acknowledgment(self, status, users):

@@ -137,6 +137,8 @@ class LedgerState:
         self.entries = {}
         self.commit_watermark = 0
         self.archived_erasures = {}
+        # The statuses in any state.
+        self.stored_statuses = set()
         # The highest commit watermark that a client has been told is durable.
         self.confirmed_commit_number = 0
         self._majority_size = len(names) // 2 + 1
@@ -150,14 +152,16 @@ class LedgerState:
                 self._watermarks[node_name] = max(self._watermarks[node_name], item.rank)
                 self.commit_watermark = sorted(self._watermarks.values())[-self._majority_size]
                 continue
-            self._writers[item.key].add(node_name)
-            if len(self._writers[item.key]) != self._majority_size:
+            self._writers[item.key, item.rank].add(node_name)
+            if len(self._writers[item.key, item.rank]) != self._majority_size:
                 continue
             if item.key.startswith(ledger.ENTRY_PREFIX):
                 self._record_entry(ledger.get_entry_head(item), ledger.decode_entry(item))
             elif item.key.startswith(ledger.FINISHED_ERASURE_PREFIX):
                 status = msgpack.decode(item.value, type=ErasureDetails).status
-                self.archived_erasures[status.id] = status
+                self.stored_statuses.add(status)
+                if status.purged_at is not None:
+                    self.archived_erasures[status.id] = status
 
     def get_erased_users(self, head, sequence):
         """Return the users of the entries through `sequence`, on the chain that ends with `head`."""

@@ -25,6 +25,7 @@ from tests.simulation.recovery.planted_bugs import RECOVERY_BUGS
 from tests.simulation.trainer import Trainer
 
 acknowledge_erasures = ErasureTracker.acknowledge_erasures
+report_copied_states = ErasureTracker.report_copied_states
 start_iteration = Leader._start_iteration
 write_watermark = Leader._write_watermark
 sweep_objects = Sweeper.sweep
@@ -48,6 +49,14 @@ def select_users_by_ledger_indexes(trainer, snapshot):
 def purge_without_archive(tracker, erasures, filtered_sequence, archive, *times):
     """Neither wait for the erasure's entry nor copy its final record."""
     advance_erasures(tracker, erasures, filtered_sequence, ArchiveProgress(False), *times)
+    records = erasures.list_uncopied_records(len(erasures.uncopied)) if archive.is_enabled else []
+    erasures.confirm_copies(details for details in records if details.status.purged_at is not None)
+
+
+def report_without_copy(tracker, unix_time):
+    """Report the states before `purged` at once."""
+    tracker.confirm_copies(tracker.list_uncopied_records(len(tracker.uncopied), includes_purged=False))
+    report_copied_states(tracker, unix_time)
 
 
 def reply_before_commit(leader, clock, must_commit):
@@ -127,6 +136,9 @@ PLANTED_BUGS = (
             "P2", ArchiveProgress, "delays_acknowledgment", lambda *arguments: False
         ),
         "purge_ignores_archive": PlantedBug("P2 archive", PurgeTracker, "advance_erasures", purge_without_archive),
+        "state_reported_before_its_copy": PlantedBug(
+            "archive ledger", ErasureTracker, "report_copied_states", report_without_copy
+        ),
         "rollback_check_ignores_version": PlantedBug("P2", OldState, "is_behind", lambda state, *numbers: False),
         "purge_ignores_pins": PlantedBug(
             "P8",

@@ -56,9 +56,12 @@ def initialize_from_peers(self, poll, sent_time, update, now):
 
 
 def initialize_from_metadata_store(self, now):
-    """Without a leader, the grantor takes the version of the metadata store. This matters only after a rollback."""
+    """Without a leader, the grantor takes the version of the metadata store. This matters only after a rollback.
+
+    That update has no countdown, so it is withheld while an erasure is queued: only its version may reveal the bug.
+    """
     cluster = self.cluster
-    if self.update is None and cluster.checker.is_rolled_back:
+    if self.update is None and cluster.checker.is_rolled_back and not cluster.checker.list_serving_deadlines():
         version = msgpack.decode(cluster.metadata.values[VERSION_KEY], type=VersionHeader).version
         names = tuple(node.name for node in cluster.quorum.members)
         update = GrantorUpdate(1, cluster.quorum.generation, names, version, 0, math.inf, 0)

@@ -48,7 +48,7 @@ class ControlDriver:
         self.trainer_ids = [f"trainer-{index}" for index in range(trainer_count)]
         self.node_names = {key: f"node-{index % (node_count or 1)}" for index, key in enumerate(self.trainer_ids)}
         self.stored, self.commit_number, self.now, self.writes_watermarks = {}, 0, 0.0, True
-        self.entries = {}
+        self.entries, self.copied_records, self.copies_records = {}, {}, True
         # How far the leader's wall clock is ahead of `now`.
         self.clock_offset_seconds = 0
         self.replace_leader()
@@ -65,6 +65,15 @@ class ControlDriver:
         self.run_iteration()
 
     def run_iteration(self, *requests, entry=None):
+        """Run one iteration, and those that report the states which erasures have reached in it."""
+        replies = self._commit_iteration(*requests, entry=entry)
+        while self.copies_records and (records := self.machine.erasures.list_uncopied_records(100_000)):
+            self.copied_records.update((details.status.id, details) for details in records)
+            self.machine.erasures.confirm_copies(records)
+            self._commit_iteration()
+        return replies
+
+    def _commit_iteration(self, *requests, entry=None):
         machine = self.machine
         machine.start_iteration(self.now, self.now + self.clock_offset_seconds)
         for trainer_id in self.trainer_ids:

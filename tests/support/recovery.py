@@ -66,7 +66,9 @@ def collect_evidence(driver, **changes):
     evidence = Evidence(
         config=driver.config,
         unix_time=driver.now,
-        nodes=LedgerContents(dict(driver.entries), driver.commit_number, state.header.ledger_head),
+        nodes=LedgerContents(
+            dict(driver.entries), driver.commit_number, state.header.ledger_head, list(driver.copied_records.values())
+        ),
         metadata=state,
         inventory=Inventory(last_attempt_id=1, readable_keys=set(state.list_root_keys()), manifests=manifests),
     )

@@ -24,7 +24,7 @@ from tests.system.test_ledger_archive_recovery import (
 
 def delete_erasure_files(archive_directory, erasure):
     paths = [path for path in archive_directory.glob("*/*/*_e*/[!.]*") if erasure.id.encode() in path.read_bytes()]
-    assert len(paths) == 2  # The entry and the final record.
+    assert len(paths) in (3, 4)  # The entry, and the records of its states. The first two states may share one.
     for path in paths:
         path.unlink()
 

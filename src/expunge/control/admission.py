@@ -49,8 +49,6 @@ class _Submission:
     tombstone_count: int
     # Starts on arrival, so that it overlaps the admission of earlier groups.
     lookup: _Lookup
-    # By erasure id, where the caller gave its own time of the request.
-    requested_times: dict[str, float]
     # By erasure id. The ledger never gets them.
     routes: dict[str, Routes]
 
@@ -109,15 +107,20 @@ class ErasureAdmission:
             raise OverloadedError(f"{self._queued_tombstone_count} ids are waiting for the ledger")
         if len(self._machine.erasures.unfinished) >= MAX_UNFINISHED_ERASURES:
             raise OverloadedError(f"{MAX_UNFINISHED_ERASURES} erasures are not yet purged; see `expunge status`")
+        deadline_seconds = float(self._machine.config.erasure.deadline_seconds)
         erasures = [
-            LedgerErasure(erasure.id, unix_time - erasure.waited_seconds, erasure.tombstones, erasure.shard_indexes)
+            LedgerErasure(
+                erasure.id,
+                unix_time - erasure.waited_seconds,
+                erasure.tombstones,
+                erasure.shard_indexes,
+                deadline_seconds,
+                erasure.requested_at,
+            )
             for erasure in request.erasures
         ]
-        requested_times = {item.id: item.requested_at for item in request.erasures if item.requested_at is not None}
         routes = {item.id: item.routes for item in request.erasures if item.routes}
-        self._queue.append(
-            _Submission(caller, erasures, tombstone_count, self._start_lookup(erasures), requested_times, routes)
-        )
+        self._queue.append(_Submission(caller, erasures, tombstone_count, self._start_lookup(erasures), routes))
         self._queued_tombstone_count += tombstone_count
         self._has_new_submission = self._are_erasures_individual()
 
@@ -160,11 +163,8 @@ class ErasureAdmission:
         if group is None or not group.is_ready_for_iteration:
             return False
         if group.entry is not None and group.entry_head is not None:
-            requested_times = dict(
-                item for submission in group.submissions for item in submission.requested_times.items()
-            )
             routes = dict(item for submission in group.submissions for item in submission.routes.items())
-            self._machine.admit_entry(group.entry, group.entry_head, requested_times, routes)
+            self._machine.admit_entry(group.entry, group.entry_head, routes)
             self.admitted_count += len(group.entry.erasures)
             group.tracked_erasures |= self._find_unfinished(group.entry.erasures)
         group.statuses |= {key: erasure.record.status for key, erasure in group.tracked_erasures.items()}

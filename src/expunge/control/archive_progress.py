@@ -27,8 +27,8 @@ class _UnarchivedCommit:
 class ArchiveProgress:
     def __init__(self, is_enabled: bool) -> None:
         self.is_enabled = is_enabled
-        # See `Tick.is_archive_shared`.
-        self.is_shared = True
+        # See `Tick.is_archive_shared` and `Tick.is_archive_verified`.
+        self.is_shared = self.is_verified = True
         # What the archive has confirmed in this term.
         self.sequence = 0
         self.version = 0
@@ -67,7 +67,7 @@ class ArchiveProgress:
         return self._covers_commit(status.sequence, status.first_clean_version or 0)
 
     def delays_acknowledgment(self, sequence: int, version: int) -> bool:
-        """Return whether a rollback could undo the erasures through `sequence`, which `version` enforces."""
+        """Return whether a rollback could undo the entries through `sequence`, which `version` enforces."""
         return self.is_enabled and not (self.is_shared and self._covers_commit(sequence, version))
 
     def _covers_commit(self, sequence: int, version: int) -> bool:

@@ -3,9 +3,9 @@
 Only committed entries and versions are written. An archive that is ahead of the metadata store therefore proves a
 rollback.
 
-Entries, the version and finished erasures each have one write in progress at a time, so that neither of the last two
-delays an acknowledgment. An append also carries the version, so an individual erasure waits for a single write, which
-runs in parallel with the ledger's commit watermark and the predictors' confirmations.
+Entries, the version and the records of erasures each have one write in progress at a time. An append also carries the
+version, and runs in parallel with the ledger's commit watermark and the predictors' confirmations. An acknowledgment
+then waits for the write of its record (`erasures.py`).
 """
 
 import itertools
@@ -22,8 +22,9 @@ from expunge.control.events import (
 )
 from expunge.control.history import MAX_ERASURES_PER_WRITE
 from expunge.control.machine import ControlMachine
+from expunge.formats import ErasureDetails
 
-# The least time between two writes of one kind, unless an acknowledgment waits for the second.
+# The least time between two writes of the version, unless an erasure waits for the second.
 WRITE_INTERVAL_SECONDS = 0.25
 # An idle leader repeats the version at this interval, so that the health shows an outage before an erasure meets it.
 PROBE_INTERVAL_SECONDS = 5
@@ -41,7 +42,10 @@ class ArchiveWriter:
         # An append compares the archive with the committed state. No other write precedes the first that succeeds in a
         # term, or after a failure.
         self._needs_comparison, self._is_compared = True, False
-        self._retry_time = self._version_write_time = self._erasure_write_time = -math.inf
+        self._retry_time = self._version_write_time = -math.inf
+        # The records of the next write, and the version that the archive must have before it.
+        self._next_records: list[ErasureDetails] = []
+        self._required_version = 0
         self._sent_change_number = machine.header.change_number
         # Whether a write has finished since the last iteration.
         self.needs_iteration = False
@@ -55,15 +59,17 @@ class ArchiveWriter:
         if self._progress.is_enabled and now >= self._retry_time:
             self._start_append()
             if self._is_compared:
+                self._start_erasure_write()
                 self._start_version_write(now)
-                self._start_erasure_write(now)
 
     def handle_update(self, event: ArchiveUpdated) -> None:
         self._finish_command(event.command)
         if isinstance(event.command, AppendToArchive):
             self._is_compared = not self._needs_comparison
         elif isinstance(event.command, ArchiveFinishedErasures):
-            self._machine.purge.record_archived_erasures(event.command.erasures)
+            self._machine.erasures.confirm_copies(event.command.erasures)
+            for details in event.command.erasures:
+                self._machine.purge.unarchived.pop(details.status.id, None)
         if self._is_compared:
             self._progress.record_write(event.sequence, event.version)
         self.needs_iteration = True
@@ -105,7 +111,7 @@ class ArchiveWriter:
         change_number = self._machine.header.change_number
         is_outdated = version > scheduled_version or change_number > self._sent_change_number
         if (
-            self._machine.erasures.get_unacknowledged_version() > scheduled_version
+            max(self._machine.erasures.get_unacknowledged_version(), self._required_version) > scheduled_version
             or (is_outdated and elapsed_seconds >= WRITE_INTERVAL_SECONDS)
             or elapsed_seconds >= PROBE_INTERVAL_SECONDS
         ):
@@ -114,10 +120,18 @@ class ArchiveWriter:
             disk_list = self._machine.membership.encode_disk_list()
             self._commands.append(WriteArchiveVersion(version, change_number, disk_list))
 
-    def _start_erasure_write(self, now: float) -> None:
-        pending_count = len(self._machine.purge.unarchived)
-        is_due = now >= self._erasure_write_time + WRITE_INTERVAL_SECONDS or pending_count >= MAX_ERASURES_PER_WRITE
-        if pending_count and is_due and not self._is_writing_erasures:
-            self._is_writing_erasures, self._erasure_write_time = True, now
-            erasures = itertools.islice(self._machine.purge.unarchived.values(), MAX_ERASURES_PER_WRITE)
-            self._commands.append(ArchiveFinishedErasures(list(erasures)))
+    def _start_erasure_write(self) -> None:
+        if self._is_writing_erasures or not self._progress.is_shared:
+            return
+        if not self._next_records:
+            machine, includes_purged = self._machine, self._progress.is_verified
+            records = machine.erasures.list_uncopied_records(MAX_ERASURES_PER_WRITE, includes_purged)
+            if includes_purged:
+                records += itertools.islice(machine.purge.unarchived.values(), MAX_ERASURES_PER_WRITE - len(records))
+            self._next_records = records
+            if any(details.status.get_state() == "retrained" for details in records):
+                # Only the version shows that a snapshot lacks the retrained models.
+                self._required_version = self._machine.versions.header.version
+        if self._next_records and self._required_version <= self._progress.version:
+            self._commands.append(ArchiveFinishedErasures(self._next_records))
+            self._is_writing_erasures, self._next_records = True, []

@@ -1,4 +1,10 @@
-"""Unfinished erasures, from their admission through `acknowledged` and `retrained` to `purged`."""
+"""Unfinished erasures, from their admission through `acknowledged` and `retrained` to `purged`.
+
+A reported state must survive the loss of the metadata store, with its time and its counts. So it takes three steps:
+1. Its time is committed in `ErasureRecord.pending_times`. Every leader therefore writes the same time.
+2. The leader copies the resulting record to the ledger archive or, without one, to the ledger.
+3. The next commit moves the time into the status, which clients see.
+"""
 
 import itertools
 import math
@@ -80,6 +86,9 @@ class ErasureTracker:
         self.unfinished: dict[str, Erasure] = {}
         self.unenforced: dict[str, Erasure] = {}
         self.purged: dict[str, Erasure] = {}
+        # The erasures with pending times whose record has no confirmed copy, and the confirmed copies before step 3.
+        self.uncopied: dict[str, Erasure] = {}
+        self._copied_statuses: deque[ErasureStatus] = deque()
         # By sequence, the retrained erasures whose shards reference none of their records.
         self.clean: dict[int, dict[str, Erasure]] = {}
         # The received times of the erasures that have not reached each state.
@@ -136,7 +145,6 @@ class ErasureTracker:
     def admit_entry(
         self,
         entry: LedgerEntry,
-        requested_times: Mapping[str, float | None],
         erasure_routes: Mapping[str, Routes],
         now: float,
         unix_time: float,
@@ -154,7 +162,6 @@ class ErasureTracker:
             record.status = replace(
                 record.status,
                 deadline_seconds=self._deadline_seconds,
-                requested_at=requested_times.get(record.status.id),
                 ensembles=self._ensembles,
                 has_partial_counts=has_partial_counts or has_unread_data,
             )
@@ -210,10 +217,13 @@ class ErasureTracker:
             if not self.wave.unretrained_erasure_count:
                 self.wave = WaveCounters()
             self.wave.add_erasure(erasure)
-        if status.retrained_at is None and not erasure.untrained_count:
+        is_retrained = status.retrained_at is not None or "retrained_at" in (record.pending_times or ())
+        if not is_retrained and not erasure.untrained_count:
             self._await_activation(erasure)
         if erasure.unenforced_count:
             self.unenforced[status.id] = erasure
+        elif record.pending_times:
+            self.uncopied[status.id] = erasure
         elif status.acknowledged_at is None:
             self._newly_enforced.append(erasure)
         elif status.purged_at is not None:
@@ -373,18 +383,61 @@ class ErasureTracker:
             if not enforcement.erasures:
                 self._unarchived_enforcements.popleft()
             for erasure in erasures:
-                status = erasure.record.status
-                self._update_status(erasure, acknowledged_at=max(unix_time, status.received_at))
-                if unix_time - status.received_at > (status.deadline_seconds or self._deadline_seconds):
+                self._add_pending_time(erasure, "acknowledged_at", unix_time)
+                self._advance_erasure(erasure, unix_time)
+
+    def record_purge(self, erasure: Erasure, unix_time: float) -> None:
+        self._add_pending_time(erasure, "purged_at", unix_time)
+
+    def adopt_archived_times(self, statuses: Iterable[ErasureStatus]) -> None:
+        """A rollback that loses no entry and no version needs no recovery, but may lose the times of `statuses`."""
+        for archived in statuses:
+            erasure = self.unfinished.get(archived.id)
+            if erasure is None or erasure.record.status.first_clean_version != archived.first_clean_version:
+                continue
+            if archived.acknowledged_at is not None:
+                self._add_pending_time(erasure, "acknowledged_at", archived.acknowledged_at)
+            if archived.retrained_at is not None and not erasure.untrained_count:
+                self._add_pending_time(erasure, "retrained_at", archived.retrained_at)
+
+    def list_uncopied_records(self, max_count: int, includes_purged: bool = True) -> list[ErasureDetails]:
+        """Step 2. Call this only while the state equals the committed one."""
+        # A purge is the only pending state of a retrained erasure.
+        erasures = (
+            item for item in self.uncopied.values() if includes_purged or item.record.status.retrained_at is None
+        )
+        selected = itertools.islice(erasures, max_count)
+        return [ErasureDetails(_create_pending_status(erasure), list(erasure.results)) for erasure in selected]
+
+    def confirm_copies(self, records: Iterable[ErasureDetails]) -> None:
+        """Step 2 has ended for `records`. This changes no stored state, so a commit may be in progress."""
+        self._copied_statuses += (item.status for item in records if self.uncopied.pop(item.status.id, None))
+
+    def report_copied_states(self, unix_time: float) -> None:
+        """Step 3."""
+        while self._copied_statuses:
+            copied = self._copied_statuses.popleft()
+            erasure = self.unfinished[copied.id]
+            if copied != _create_pending_status(erasure):  # It has changed during the write.
+                self.uncopied[copied.id] = erasure
+                continue
+            self.uncopied.pop(copied.id, None)
+            changes, erasure.record.pending_times = _compute_pending_changes(erasure), None
+            if "acknowledged_at" in changes:  # The feed gets one status for each state.
+                self._update_status(erasure, acknowledged_at=changes.pop("acknowledged_at"))
+                if unix_time - copied.received_at > (copied.deadline_seconds or self._deadline_seconds):
                     self.last_deadline_miss_at = unix_time
                     self._write_batch.save(LAST_DEADLINE_MISS_KEY, unix_time)
                 if not erasure.is_individual:
-                    self.wave.acknowledged_id_count += status.id_count
+                    self.wave.acknowledged_id_count += copied.id_count
+            if changes:
+                self._update_status(erasure, **changes)
+            if "retrained_at" in changes and not erasure.is_individual:
+                self.wave.unretrained_erasure_count -= 1
+            if "purged_at" in changes:
+                self.purged[copied.id] = erasure
+            else:
                 self._advance_erasure(erasure, unix_time)
-
-    def mark_purged(self, erasure: Erasure, unix_time: float) -> None:
-        self._update_status(erasure, purged_at=max(unix_time, erasure.record.status.retrained_at or 0))
-        self.purged[erasure.record.status.id] = erasure
 
     def forget_erasures(self, erasure_ids: Iterable[str]) -> None:
         """Drop purged erasures that are now in the ledger."""
@@ -411,21 +464,23 @@ class ErasureTracker:
         """Return the status changes from `cursor` on, or None if some are no longer kept."""
         return self._feed[cursor - self._feed_start :] if cursor >= self._feed_start else None
 
+    def _add_pending_time(self, erasure: Erasure, field_name: str, unix_time: float) -> None:
+        """Step 1, unless `field_name` already has a time. No time precedes that of an earlier state."""
+        status, times = erasure.record.status, erasure.record.pending_times or {}
+        if getattr(status, field_name) is None and field_name not in times:
+            last_time = status.retrained_at or status.acknowledged_at or status.received_at
+            erasure.record.pending_times = times | {field_name: max(unix_time, last_time, *times.values())}
+            self._write_batch.save(get_erasure_key(status.id), erasure.record)
+            self.uncopied[status.id] = erasure
+
     def _advance_erasure(self, erasure: Erasure, unix_time: float) -> None:
         status = erasure.record.status
-        if status.acknowledged_at is None or erasure.untrained_count or erasure.awaits_activation:
+        is_acknowledged = status.acknowledged_at is not None or erasure.record.pending_times
+        if not is_acknowledged or erasure.untrained_count or erasure.awaits_activation:
             return
         if status.retrained_at is None:
-            if not erasure.is_individual:
-                self.wave.unretrained_erasure_count -= 1
-            matched_records, unmatched_count = _sum_results(status, erasure.results)
-            self._update_status(
-                erasure,
-                retrained_at=max(unix_time, status.acknowledged_at),
-                matched_records=matched_records,
-                unmatched_count=unmatched_count,
-            )
-        if erasure.unclean_count == 0:
+            self._add_pending_time(erasure, "retrained_at", unix_time)
+        elif erasure.unclean_count == 0:
             self.clean.setdefault(status.sequence, {})[status.id] = erasure
             if status.sequence > self.last_clean_sequence:
                 self.last_clean_sequence = status.sequence
@@ -441,6 +496,17 @@ class ErasureTracker:
             if len(self._feed) > MAX_FEED_LENGTH:
                 del self._feed[: MAX_FEED_LENGTH // 2]
                 self._feed_start += MAX_FEED_LENGTH // 2
+
+
+def _compute_pending_changes(erasure: Erasure) -> dict[str, Any]:
+    changes: dict[str, Any] = dict(erasure.record.pending_times or {})
+    if "retrained_at" in changes:
+        changes["matched_records"], changes["unmatched_count"] = _sum_results(erasure.record.status, erasure.results)
+    return changes
+
+
+def _create_pending_status(erasure: Erasure) -> ErasureStatus:
+    return replace(erasure.record.status, **_compute_pending_changes(erasure))
 
 
 def _sum_results(status: ErasureStatus, results: list[ShardResult]) -> tuple[int, int]:

@@ -68,7 +68,7 @@ class ReadFinishedErasures(Struct, frozen=True):
 
 
 class StoreFinishedErasures(Struct, frozen=True):
-    """Make `erasures` durable in the ledger, and report FinishedErasuresStored."""
+    """Make `erasures` durable in the ledger, and report FinishedErasuresStored. They need not be purged."""
 
     erasures: list[ErasureDetails]
 
@@ -100,7 +100,7 @@ class WriteArchiveVersion(Struct, frozen=True):
 
 
 class ArchiveFinishedErasures(Struct, frozen=True):
-    """Make `erasures` durable in the ledger archive."""
+    """Make `erasures` durable in the ledger archive. They need not be purged."""
 
     erasures: list[ErasureDetails]
 
@@ -122,6 +122,8 @@ class Tick(Struct, frozen=True):
     needs_heartbeats: bool = True
     # False while the ledger archive may be on the leader's own disk, with which it would be rolled back.
     is_archive_shared: bool = True
+    # False while `is_archive_shared` only means that the other members are slow to answer. Purges wait for this.
+    is_archive_verified: bool = True
 
 
 class RequestReceived(Struct, frozen=True):

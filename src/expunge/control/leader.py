@@ -266,6 +266,7 @@ class Leader:
 
     def _handle_tick(self, tick: events.Tick, clock: ClockReading) -> None:
         self.machine.archive.is_shared = tick.is_archive_shared
+        self.machine.archive.is_verified = tick.is_archive_verified
         while self._retries and self._retries[0].due_time <= clock.monotonic_time:
             self._commands.append(self._retries.popleft().command)
         if self._has_unanswered_poll or self._commit_start is not None:

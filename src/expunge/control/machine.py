@@ -111,7 +111,7 @@ class ControlMachine:
         self.ensembles = EnsembleManager(
             config, state, self.versions, self.ingest, self.predictors, self.transitions, self._handle_catalog_change
         )
-        self.retention = RetentionManager(config, state, self.trainers, self.transitions, now)
+        self.retention = RetentionManager(config, state, self.trainers, self.transitions, self.archive, now)
         # The leader writes a commit watermark to the ledger while the required number is above the written one.
         self.required_watermark = CommitWatermark(0, self.header.ledger_head)
         self.commit_watermark = 0
@@ -145,25 +145,21 @@ class ControlMachine:
         self,
         entry: LedgerEntry,
         head: LedgerHead,
-        requested_times: Mapping[str, float | None] | None = None,
         erasure_routes: Mapping[str, Routes] | None = None,
     ) -> None:
         """Queue the erasures of `entry`, which is already durable in the ledger as `head`.
 
-        `requested_times` maps the id of an erasure to the `requested_at` of its caller, and `erasure_routes` to its
-        shards outside the founding ensemble.
+        `erasure_routes` maps the id of an erasure to its shards outside the founding ensemble.
         """
         if entry.parent_head != self.header.ledger_head:
             raise InvariantError(f"the entry does not extend the ledger: {entry.sequence=}, {self.header.ledger_head=}")
         self.header.ledger_head = head
-        self.header.cutoff_day = max(self.header.cutoff_day, entry.cutoff_day)
+        self.retention.admit_entry(entry)
         self.archive.recent_entries.append(entry)
         self._save_header()
         self.ingest.admit_entry(entry)
         has_unread_data = self._unread_disks.may_have_unread_data()
-        self.erasures.admit_entry(
-            entry, requested_times or {}, erasure_routes or {}, self.now, self.unix_time, has_unread_data
-        )
+        self.erasures.admit_entry(entry, erasure_routes or {}, self.now, self.unix_time, has_unread_data)
 
     def handle_watermark(self, commit_number: int) -> None:
         self.commit_watermark = max(self.commit_watermark, commit_number)
@@ -248,7 +244,6 @@ class ControlMachine:
                 self.transitions.request_audit(self.get_shard(request.shard_index), request.ticket, self.now)
             case protocol.ConfirmRetention():
                 self.retention.confirm_setting(request.max_age_days, self.unix_time)
-                return msgspec.json.encode(self.retention.create_status(self.unix_time))
             case protocol.AcceptRecovery():
                 return msgspec.json.encode(self.recovery.accept_report())
             case protocol.RemoveNode():
@@ -320,10 +315,10 @@ class ControlMachine:
         self.transitions.finish_copy(shard, attempt)
 
     def _pin_shard(self, shard: Shard) -> protocol.Pin:
-        # No export or backup holds an expired record, even if the shard or the ledger has yet to get the cutoff.
+        # An export omits a record only once no rollback can return it. In an outage of the archive, the cutoff stays.
+        if self.archive.is_shared and not self.archive.is_lagging(self.now):
+            self.retention.check_cutoff_in_effect(self.unix_time)
         snapshot = create_snapshot(shard, "copy", self.header)
-        if cutoff_day := self.retention.find_unrecorded_cutoff(self.unix_time):
-            snapshot = msgspec.structs.replace(snapshot, cutoff_day=cutoff_day)
         # The pinned objects may hold records that were erased after the lowest of these, so their purge must wait.
         sequences = [batch.record.filtered_sequence for batch in shard.batches]
         sequences.append(shard.unclean[0].sequence - 1 if shard.unclean else snapshot.erasure_sequence)
@@ -375,11 +370,13 @@ class ControlMachine:
 
         The version comes after all fences, and the erasures last, because they record the version that enforces them.
         """
+        self.erasures.report_copied_states(self.unix_time)
         self.publisher.advance_models(self.now, self.unix_time)
         if self.now >= self._timeout_check_time + TIMEOUT_CHECK_INTERVAL_SECONDS:
             self._handle_timeouts()
         self.dispatcher.schedule_iteration(self.now, self.unix_time)
         self.versions.finish_iteration()
+        self.retention.record_archived_expiries(self.versions.header.version)
         self.erasures.finish_iteration(self.versions.header.version)
         self.erasures.record_activation(self.activation.served_version, self.unix_time)
         self.erasures.acknowledge_erasures(

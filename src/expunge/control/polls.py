@@ -2,6 +2,8 @@
 
 from typing import Any
 
+import msgspec
+
 from expunge import protocol
 from expunge.control.machine import ControlMachine
 
@@ -10,6 +12,7 @@ POLL_TYPES = (
     protocol.PollSweep,
     protocol.PollErasureChanges,
     protocol.PollAudit,
+    protocol.ConfirmRetention,
 )
 
 
@@ -22,6 +25,9 @@ def answer_poll(machine: ControlMachine, request: protocol.Request[Any], is_expi
             return machine.purge.answer_poll(request, is_expired)
         case protocol.PollErasureChanges():
             return _answer_gateway(machine, request, is_expired)
+        case protocol.ConfirmRetention() if is_expired or not machine.retention.is_cutoff_pending(machine.unix_time):
+            machine.retention.check_cutoff_in_effect(machine.unix_time)
+            return msgspec.json.encode(machine.retention.create_status(machine.unix_time))
         case protocol.PollAudit():
             if (shard := machine.shards.find_shard(request.shard_index)) is None:
                 return None  # Its ensemble was deleted, and the next poll is refused.

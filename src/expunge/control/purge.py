@@ -6,7 +6,6 @@ sweeper (`membership.py`) has swept that round or a later one.
 
 import math
 from collections import deque
-from collections.abc import Iterable
 from dataclasses import dataclass
 
 from msgspec.structs import replace
@@ -17,7 +16,7 @@ from expunge.control.erasures import MAX_ERASURES_PER_ITERATION, ErasureTracker
 from expunge.control.membership import Member, Membership
 from expunge.control.state import Erasure
 from expunge.errors import OverloadedError, UnavailableError
-from expunge.formats import ErasureDetails, ErasureStatus
+from expunge.formats import ErasureDetails
 from expunge.protocol import PollSweep, ShardSnapshot, SweepView
 
 ROUND_INTERVAL_SECONDS = 0.5
@@ -59,10 +58,8 @@ class PurgeTracker:
         self.view: SweepView | None = None
         self.sweeping: deque[PendingPurge] = deque()
         self.pins: dict[int, OpenPin] = {}
-        # The final records that the ledger archive lacks. An erasure is `purged` only after that write, because a
-        # recovery could otherwise return it to an earlier state, with other times and counts than its receipt.
+        # The final records of earlier leaders, which the ledger archive may lack.
         self.unarchived: dict[str, ErasureDetails] = {}
-        self._archived_statuses: deque[ErasureStatus] = deque()
 
     def record_sweep(self, member: Member, request: PollSweep) -> None:
         # A store that has restarted, perhaps with an old disk, reports round 0 until it has swept again.
@@ -91,10 +88,6 @@ class PurgeTracker:
             # The view of the current round may still reference their records, so only the next one counts.
             self.sweeping.append(PendingPurge(self.round + 1, list(erasures.clean.pop(clean_sequence).values())))
         swept_round = min(member.swept_round for member in self._membership.list_required_sweepers())
-        while self._archived_statuses:
-            status = self._archived_statuses.popleft()
-            if status.purged_at is not None and status.id in erasures.unfinished and status.id not in erasures.purged:
-                erasures.mark_purged(erasures.unfinished[status.id], status.purged_at)
         remaining_count = MAX_ERASURES_PER_ITERATION
         while self.sweeping and self.sweeping[0].required_round <= swept_round:
             if remaining_count <= 0:
@@ -104,16 +97,7 @@ class PurgeTracker:
                 return
             for erasure in self.sweeping.popleft().erasures:
                 remaining_count -= 1
-                if archive.is_enabled:
-                    status = erasure.record.status
-                    final_status = replace(status, purged_at=max(unix_time, status.retrained_at or 0))
-                    self.unarchived[status.id] = ErasureDetails(final_status, list(erasure.results))
-                else:
-                    erasures.mark_purged(erasure, unix_time)
-
-    def record_archived_erasures(self, erasures: Iterable[ErasureDetails]) -> None:
-        """The archive has confirmed these final records, so the next `advance_erasures` reports them as purged."""
-        self._archived_statuses += (self.unarchived.pop(details.status.id).status for details in erasures)
+                erasures.record_purge(erasure, unix_time)
 
     def list_blocking_nodes(self) -> list[str]:
         required_round = self.sweeping[0].required_round if self.sweeping else 0

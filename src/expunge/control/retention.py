@@ -2,7 +2,7 @@
 
 1. The cutoff is the last multiple of `step_days` that is at least `max_age_days` old. Every ensemble applies that same
    day, so all have the same records. The step is accepted with the setting, so a promotion does not move the cutoff.
-2. It takes effect as a ledger entry and never falls, so no restore or rollback undoes it.
+2. It takes effect once the ledger and its archive have its entry, and never falls, so no restore or rollback undoes it.
 3. It follows only an accepted setting and an accepted time. A new or lower `max_age_days` needs a confirmation. The
    accepted time advances with a leader's monotonic clock, and follows its wall clock only within
    MAX_CLOCK_STEP_SECONDS. A longer downtime cannot be told from a wrong clock, so both need a confirmation.
@@ -16,12 +16,14 @@ from msgspec import Struct
 
 from expunge.api import RetentionStatus
 from expunge.config import Config
+from expunge.control.archive_progress import ArchiveProgress
 from expunge.control.loading import LoadedState
 from expunge.control.shards import ShardTransitions
-from expunge.control.state import Shard
+from expunge.control.state import HEADER_KEY, Shard
 from expunge.control.trainers import TrainerPool
 from expunge.control.write_batch import load_values
-from expunge.errors import ConflictError
+from expunge.errors import ConflictError, UnavailableError
+from expunge.formats import LedgerEntry
 
 RETENTION_KEY = "retention"
 SECONDS_PER_DAY = 86_400
@@ -50,7 +52,13 @@ def _convert_day(day: int) -> date | None:
 
 class RetentionManager:
     def __init__(
-        self, config: Config, state: LoadedState, trainers: TrainerPool, transitions: ShardTransitions, now: float
+        self,
+        config: Config,
+        state: LoadedState,
+        trainers: TrainerPool,
+        transitions: ShardTransitions,
+        archive: ArchiveProgress,
+        now: float,
     ) -> None:
         self._max_age_days = config.retention.max_age_days
         self._founding_slice_days = config.ensemble.slice_days
@@ -58,6 +66,11 @@ class RetentionManager:
         self._header = state.header
         self._trainers = trainers
         self._transitions = transitions
+        self._archive = archive
+        # The shards that are expiring or have an unarchived expiry. Each has the version of that expiry, or else 0.
+        self._expiry_versions = {
+            shard.record.index: 0 for shard in state.shards if shard.is_expiring or shard.record.has_unarchived_expiry
+        }
         self._accepted = next(load_values(state.other_values, RETENTION_KEY, AcceptedRetention), None)
         # The accepted Unix time at the monotonic time `_review_time`.
         self._accepted_time = self._accepted.unix_time if self._accepted else None
@@ -69,11 +82,11 @@ class RetentionManager:
         self._progress_time = now
 
     def compute_due_cutoff(self, unix_time: float) -> int:
-        """Return the cutoff that the ledger should have. It is above the header's while an entry is due."""
+        """Return the cutoff that the ledger should have. It is above the header's until it is in effect."""
         if self._is_limit_accepted():
             unix_time = min(unix_time, self._get_accepted_time(unix_time))
-            return max(self._header.cutoff_day, self._compute_configured_cutoff(unix_time))
-        return self._header.cutoff_day
+            return max(self._get_recorded_cutoff(), self._compute_configured_cutoff(unix_time))
+        return self._get_recorded_cutoff()
 
     def find_unrecorded_cutoff(self, unix_time: float) -> int:
         """Return the cutoff for the next ledger entry, or 0.
@@ -82,7 +95,22 @@ class RetentionManager:
         is restored into it.
         """
         cutoff_day = self.compute_due_cutoff(unix_time)
-        return cutoff_day if cutoff_day > self._header.cutoff_day and self._header.last_batch_number else 0
+        return cutoff_day if cutoff_day > self._get_recorded_cutoff() and self._header.last_batch_number else 0
+
+    def admit_entry(self, entry: LedgerEntry) -> None:
+        if entry.cutoff_day > self._header.unarchived_cutoff_day:
+            self._header.unarchived_cutoff_day = entry.cutoff_day
+            self._header.unarchived_cutoff_sequence = entry.sequence
+            self._apply_archived_cutoff()
+
+    def is_cutoff_pending(self, unix_time: float) -> bool:
+        return self._compute_next_cutoff(unix_time) > self._header.cutoff_day
+
+    def check_cutoff_in_effect(self, unix_time: float) -> None:
+        if self.is_cutoff_pending(unix_time):
+            raise UnavailableError(
+                "the new retention cutoff takes effect once the ledger and its archive have it; see `expunge status`"
+            )
 
     def confirm_setting(self, max_age_days: int, unix_time: float) -> None:
         if max_age_days != self._max_age_days:
@@ -98,8 +126,22 @@ class RetentionManager:
             self._accepted_time += now - self._review_time
         self._accepted_time, self._review_time = self._get_accepted_time(unix_time), now
         self._update_acceptance(self._accepted_time)
+        self._apply_archived_cutoff()
         if self._header.cutoff_day:
             self._start_expiries(now)
+
+    def record_archived_expiries(self, version: int) -> None:
+        """Call this at the end of each iteration. `version` includes its changes."""
+        for index, expiry_version in list(self._expiry_versions.items()):
+            shard = self._state.shards.find_shard(index)
+            if shard and shard.is_expiring:
+                continue
+            if shard and shard.record.has_unarchived_expiry:
+                self._expiry_versions[index] = expiry_version or version
+                if self._archive.delays_acknowledgment(0, self._expiry_versions[index]):
+                    continue
+                self._transitions.mark_expiry_archived(shard)
+            del self._expiry_versions[index]
 
     def create_status(self, unix_time: float) -> RetentionStatus | None:
         cutoff_day = self.compute_due_cutoff(unix_time)
@@ -108,14 +150,32 @@ class RetentionManager:
         configured_day = self._compute_configured_cutoff(unix_time)
         return RetentionStatus(
             self._max_age_days,
-            cutoff=_convert_day(cutoff_day),
+            cutoff=_convert_day(self._header.cutoff_day if self.is_cutoff_pending(unix_time) else cutoff_day),
             pending_shards=self.count_pending_shards(list(self._state.shards), unix_time),
             unconfirmed_cutoff=_convert_day(configured_day) if configured_day > cutoff_day else None,
         )
 
     def count_pending_shards(self, shards: list[Shard], unix_time: float) -> int:
-        cutoff_day = self.find_unrecorded_cutoff(unix_time) or self._header.cutoff_day
-        return sum(shard.record.trained_cutoff_day < cutoff_day for shard in shards) if cutoff_day else 0
+        if not (cutoff_day := self._compute_next_cutoff(unix_time)):
+            return 0
+        return sum(item.record.trained_cutoff_day < cutoff_day or item.record.has_unarchived_expiry for item in shards)
+
+    def _get_recorded_cutoff(self) -> int:
+        return max(self._header.cutoff_day, self._header.unarchived_cutoff_day)
+
+    def _compute_next_cutoff(self, unix_time: float) -> int:
+        return self.find_unrecorded_cutoff(unix_time) or self._get_recorded_cutoff()
+
+    def _apply_archived_cutoff(self) -> None:
+        header = self._header
+        is_archived = not self._archive.delays_acknowledgment(header.unarchived_cutoff_sequence, 0)
+        if header.unarchived_cutoff_day > header.cutoff_day and is_archived:
+            header.cutoff_day = header.unarchived_cutoff_day
+            self._state.write_batch.save(HEADER_KEY, header)
+
+    def _advance_shard_cutoff(self, shard: Shard) -> None:
+        self._transitions.advance_cutoff(shard, self._header.cutoff_day)
+        self._expiry_versions[shard.record.index] = 0
 
     def _compute_configured_cutoff(self, unix_time: float) -> int:
         if self._max_age_days is None:
@@ -169,7 +229,7 @@ class RetentionManager:
             self._listed_for, self._progress_time = (cutoff_day, shards.catalog.revision), now
             for shard in shards:
                 if shard.record.manifest is None:  # It has no checkpoint to lose.
-                    self._transitions.advance_cutoff(shard, cutoff_day)
+                    self._advance_shard_cutoff(shard)
             self._expiring_shards = [shard for shard in shards if shard.is_expiring]
             self._waiting_shards = deque(shard for shard in shards if shard.record.cutoff_day < cutoff_day)
         # A shard whose jobs fail, or which waits for its build, must not delay the others.
@@ -184,4 +244,4 @@ class RetentionManager:
             max_count = max(1, int(self._trainers.count_slots("train") * EXPIRY_SLOT_SHARE))
         while self._waiting_shards and len(self._expiring_shards) < max_count:
             self._expiring_shards.append(self._waiting_shards.popleft())
-            self._transitions.advance_cutoff(self._expiring_shards[-1], cutoff_day)
+            self._advance_shard_cutoff(self._expiring_shards[-1])

@@ -266,6 +266,10 @@ class ShardTransitions:
             shard.record.cutoff_day = cutoff_day
             self._save_shard(shard)
 
+    def mark_expiry_archived(self, shard: Shard) -> None:
+        shard.record.has_unarchived_expiry = False
+        self._save_shard(shard)
+
     def is_publishable(self, shard: Shard, erasure_sequence: int) -> bool:
         """I3. False if the shard was fenced after the job had read its tombstones."""
         return erasure_sequence >= shard.record.required_sequence
@@ -285,6 +289,7 @@ class ShardTransitions:
         is_fence_allowed = not shard.untrained or is_restart_allowed(shard, sequence, now)
         record.required_sequence = max(record.required_sequence, sequence)
         record.trained_sequence = sequence
+        record.has_unarchived_expiry |= record.trained_cutoff_day < attempt.job.snapshot.cutoff_day
         record.trained_cutoff_day = attempt.job.snapshot.cutoff_day
         record.untrained_batch_number = None
         record.slice_count = result.slice_count

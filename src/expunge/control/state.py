@@ -43,12 +43,15 @@ class HeaderRecord(Struct, array_like=True):
     reserved_attempt_id: int = 0
     last_batch_number: int = 0
     saved_at: float = 0
-    # The highest `cutoff_day` in the ledger through `ledger_head`.
+    # The retention cutoff in effect: the highest in the ledger through `ledger_head`, except `unarchived_cutoff_day`.
     cutoff_day: int = 0
     # Rises with each ingest and each change of the ensembles, which the ledger archive cannot repeat after a rollback.
     change_number: int = 0
     # The ingests that had not committed a batch. After a rollback to this commit, they may have been acknowledged.
     open_ingest_ids: tuple[int, ...] = ()
+    # If above `cutoff_day`, it takes effect once the ledger archive has the entry `unarchived_cutoff_sequence`.
+    unarchived_cutoff_day: int = 0
+    unarchived_cutoff_sequence: int = 0
 
 
 class ShardRecord(Struct, array_like=True):
@@ -89,6 +92,8 @@ class ShardRecord(Struct, array_like=True):
     closed_attempt_id: int = 0
     # Train jobs have failed persistently, and none has succeeded since.
     has_failed_training: bool = False
+    # The ledger archive may lack the version that applied `trained_cutoff_day`, so a rollback could undo it unnoticed.
+    has_unarchived_expiry: bool = False
 
 
 class ErasureRecord(Struct, array_like=True, gc=False):
@@ -97,6 +102,8 @@ class ErasureRecord(Struct, array_like=True, gc=False):
     shard_indexes: bytes
     # Empty if the erasure was recovered from the ledger, in which case it covers all shards of the other ensembles.
     sealed_routes: bytes = b""
+    # By field of `status`, the times of the states that are reached and not yet reported (`control/erasures.py`).
+    pending_times: dict[str, float] | None = None
 
 
 class BatchRecord(Struct, array_like=True):
@@ -293,7 +300,14 @@ def get_result_key(result: ShardResult) -> str:
 
 def create_erasure_record(erasure: LedgerErasure, sequence: int) -> ErasureRecord:
     """Return the record of `erasure` in the state `queued`."""
-    status = ErasureStatus(erasure.id, sequence, len(erasure.tombstones) // TOMBSTONE_BYTES, erasure.received_at)
+    status = ErasureStatus(
+        erasure.id,
+        sequence,
+        len(erasure.tombstones) // TOMBSTONE_BYTES,
+        erasure.received_at,
+        deadline_seconds=erasure.deadline_seconds,
+        requested_at=erasure.requested_at,
+    )
     return ErasureRecord(status, encode_shard_indexes(decode_shard_indexes(erasure.shard_indexes)))
 
 

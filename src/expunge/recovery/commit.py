@@ -115,7 +115,7 @@ def _create_erasure_records(evidence: Evidence, plan: RecoveryPlan) -> list[Eras
         for erasure in entry.erasures:
             if (status := plan.erasures.erasures[erasure.id].status).purged_at is None:
                 record = old_records.get(erasure.id) or create_erasure_record(erasure, entry.sequence)
-                records.append(replace(record, status=status))
+                records.append(replace(record, status=status, pending_times=None))
     return records
 
 

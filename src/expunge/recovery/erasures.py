@@ -165,7 +165,8 @@ def _find_rolled_back_ids(evidence: Evidence, statuses: Iterable[ErasureStatus])
     # erasure, unless it was rolled back too.
     if all(status.sequence <= nodes.head.sequence for status in purged_statuses):
         return set()
-    return later_ids - {details.status.id for details in nodes.erasures}
+    stored_statuses = (details.status for details in nodes.erasures)
+    return later_ids - {item.id for item in stored_statuses if item.purged_at is not None or item.reopened_epoch}
 
 
 def _group_results(evidence: Evidence, shards: ShardPlan) -> dict[str, list[ShardResult]]:

@@ -86,7 +86,7 @@ class OldState:
 
     @cached_property
     def erasure_records(self) -> dict[str, ErasureRecord]:
-        """The erasures that had not yet moved to the ledger, by id. A start that needs no recovery skips them."""
+        """The erasures that had not yet moved to the ledger, by id."""
         return {record.status.id: record for record in load_values(self.stored, ERASURE_PREFIX, ErasureRecord)}
 
     @cached_property

@@ -205,9 +205,10 @@ class Ledger:
             await self.merge_items(items)
 
     async def get_erasures(self, ids: Sequence[str]) -> dict[str, ErasureDetails]:
+        """Return the purged erasures among `ids`. The records of earlier states are only for a recovery."""
         items = await self.read_items([_get_erasure_key(erasure_id) for erasure_id in dict.fromkeys(ids)])
         erasures = (msgpack.decode(item.value, type=ErasureDetails) for item in items if item.value)
-        return {details.status.id: details for details in erasures}
+        return {details.status.id: details for details in erasures if details.status.purged_at is not None}
 
     async def list_erasure_statuses(self, start_time: float, end_time: float) -> list[ErasureStatus]:
         """Return the finished erasures with `start_time` <= received_at < `end_time`, oldest first."""
@@ -224,7 +225,7 @@ class Ledger:
 
         items = await self._read_majority(read_node)
         statuses = (msgpack.decode(item.value, type=ErasureStatus) for item in items if item.value)
-        return [status for status in statuses if start_time <= status.received_at < end_time]
+        return [item for item in statuses if item.purged_at is not None and start_time <= item.received_at < end_time]
 
     async def put_versions(self, history: VersionHistory) -> None:
         """Each node seals `history` before it stores it."""

@@ -12,7 +12,7 @@ One location holds the archives of any number of clusters, and of their copies:
     CLUSTER/ID/changes/CHANGE_NUMBER                                  empty; see `HeaderRecord.change_number`
     CLUSTER/ID/reservations/VERSION                                   empty; the first version of the last start
     CLUSTER/ID/GENERATION_entries_BLOCK/FIRST_LAST_DIGEST_VERSION     the entries with sequences FIRST to LAST
-    CLUSTER/ID/GENERATION_erasures_BLOCK/DIGEST                       finished erasures
+    CLUSTER/ID/GENERATION_erasures_BLOCK/DIGEST                       records of erasures, one for each state
     KEY/layouts/CLUSTER                                               the ShardLayout of those archives, as JSON
 
 CLUSTER is a hash of the tombstone key and the shard layout, and KEY one of the key alone.
@@ -239,12 +239,12 @@ class LedgerArchive:
                 yield sorted(page, key=lambda item: item.key, reverse=True)
 
     async def iterate_erasures(self, first_sequence: int, last_sequence: int) -> AsyncIterator[list[ErasureDetails]]:
-        """Yield pages of the intact finished erasures with sequences from `first_sequence` through `last_sequence`."""
+        """Yield pages of each erasure's last intact record, for those from `first_sequence` through `last_sequence`."""
         for block_index in range(get_block_index(first_sequence), get_block_index(last_sequence) + 1):
             directory = self._get_directory("erasures", block_index)
             erasures, _ = await self._read_values(directory, await self._files.list_names(directory), ErasureDetails)
             # A failover or a rollback repeats a purge, and the last record is the one that the cluster has reported.
-            erasures.sort(key=lambda details: details.status.purged_at or 0)
+            erasures.sort(key=lambda details: (details.status.get_precedence(), details.status.purged_at or 0))
             latest = {details.status.id: details for details in erasures}.values()
             yield [details for details in latest if first_sequence <= details.status.sequence <= last_sequence]
 

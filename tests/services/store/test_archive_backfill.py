@@ -55,7 +55,9 @@ async def test_long_ledger_is_back_filled_and_a_gap_below_its_head_is_repaired(t
 @pytest.mark.parametrize("damage", [Path.unlink, lambda path: path.write_bytes(path.read_bytes()[:-1])])
 async def test_scrub_repairs_entries_and_finished_erasures_of_every_block(tmp_path, damage):
     items = create_chain(SEQUENCES_PER_BLOCK + 3)
-    erasures = [ErasureDetails(ErasureStatus(f"erasure-{sequence}", sequence, 1, 0), []) for sequence in (1, 2)]
+    erasures = [
+        ErasureDetails(ErasureStatus(f"erasure-{sequence}", sequence, 1, 0, 1, 1, 1, 1), []) for sequence in (1, 2)
+    ]
     files = open_archive_files(str(tmp_path), "archive")
     archive = await write_archive(files, items[:3])
     await archive.append_entries(items[3:], 4)

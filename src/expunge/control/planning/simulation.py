@@ -97,6 +97,7 @@ class Simulation:
         self._batch_time = population.draw_interval_seconds(self._batch_rate)
         self._stored = self.trainers.create_trained_state()
         self._commit_number = 0
+        self._needs_tick = False
         self._start_leader()
         self.nonempty_count = self.machine.versions.voter_count
         # The time and the new value of each change of the voter count.
@@ -127,7 +128,10 @@ class Simulation:
             self._send_request(report)
         self._submit_requests()
         self._open_ingests()
-        self._send_event(events.Tick())
+        self._needs_tick = True
+        while self._needs_tick:
+            self._needs_tick = False
+            self._send_event(events.Tick())
         self.trainers.follow_assignments(machine)
         self._record_changes()
 
@@ -149,6 +153,7 @@ class Simulation:
                 case events.ReadFinishedErasures():
                     self._send_event(events.FinishedErasuresRead(command.lookup_id, {}))  # No request is repeated.
                 case events.StoreFinishedErasures():
+                    self._needs_tick = True  # The next iteration reports their states.
                     self._send_event(events.FinishedErasuresStored([item.status.id for item in command.erasures]))
                 case events.StoreVersionHistory():
                     self._send_event(events.VersionHistoryStored(command.history.version))

@@ -189,13 +189,9 @@ class ArchiveSession:
         # None until an append has compared the archive with the committed state, and again after any failure.
         self.archive: LedgerArchive | None = None
         self.record = client.configured_record
-        # Set while the other members do not contradict that the archive is outside this machine.
-        self.is_shared = asyncio.Event()
 
     async def execute_command(self, command: events.ArchiveCommand) -> events.Event:
         """Return the event that reports the result of `command`, or raise RollbackSuspectedError."""
-        if isinstance(command, events.ArchiveFinishedErasures):
-            await self.is_shared.wait()  # `purged` promises that an erasure survives the rollback of every disk.
         try:
             if isinstance(command, events.AppendToArchive):
                 if archive := self.archive:

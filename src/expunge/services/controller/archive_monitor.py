@@ -157,6 +157,8 @@ class ArchiveMonitor:
         # By the name of each other member, its last answer, or None if it has given none.
         self._member_accesses: dict[str, ArchiveAccess | None] = {}
         self._first_request_time = math.inf
+        # Another member sees the archive, or the call to each has ended without a denial.
+        self.is_archive_verified = False
         # Blocks are verified from the archive's head to its start. This is the last entry of the next one.
         self._scrub_head = LedgerHead()
         self._scrub_time = time.monotonic() + MIN_SCRUB_PAUSE_SECONDS
@@ -193,7 +195,7 @@ class ArchiveMonitor:
     def is_archive_shared(self) -> bool:
         """Return whether another member sees the archive, or none has denied it in time."""
         has_timed_out = time.monotonic() >= self._first_request_time + FIRST_ANSWER_TIMEOUT_SECONDS
-        return self._session.is_shared.is_set() or (has_timed_out and not self._is_access_denied())
+        return self.is_archive_verified or (has_timed_out and not self._is_access_denied())
 
     async def run_checks(self) -> None:
         """Run until cancelled."""
@@ -284,10 +286,8 @@ class ArchiveMonitor:
     def _update_sharing(self, peer_count: int) -> None:
         """An archive that only the leader sees may be on the leader's own disk, below an empty mount point."""
         accesses = self._member_accesses.values()
-        if ArchiveAccess() in accesses or (len(accesses) == peer_count and not self._is_access_denied()):
-            self._session.is_shared.set()
-        else:
-            self._session.is_shared.clear()
+        is_undisputed = len(accesses) == peer_count and not self._is_access_denied()
+        self.is_archive_verified = ArchiveAccess() in accesses or is_undisputed
 
     # Blocks
 

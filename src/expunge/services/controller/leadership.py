@@ -85,6 +85,7 @@ class Leadership:
         if reservation and reservation.skips_versions and reservation.stored_version == machine.versions.header.version:
             machine.versions.forget_history(reservation.stored_version)  # The guard has moved it to the ledger.
             machine.versions.start_version(reservation.first_version, set())
+        machine.erasures.adopt_archived_times(guard.archived_statuses)
         self.leader = Leader(machine, create_identity(settings).key_fingerprint)
         self._monitor = ActivityMonitor(machine)
         self._commit_durations: deque[float] = deque([0.0], maxlen=201)
@@ -201,7 +202,8 @@ class Leadership:
             self._tick_due.clear()
             timer.cancel()
             needs_heartbeats = not self._are_standbys_watching()
-            self._handle_event(events.Tick(needs_heartbeats, self._archive_monitor.is_archive_shared()))
+            monitor = self._archive_monitor
+            self._handle_event(events.Tick(needs_heartbeats, monitor.is_archive_shared(), monitor.is_archive_verified))
 
     async def _resign_when_unreachable(self) -> None:
         while True:

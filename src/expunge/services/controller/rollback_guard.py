@@ -15,7 +15,7 @@ from collections.abc import Callable, Iterator
 from expunge.config import ProcessSettings
 from expunge.control.recovery_report import describe_findings
 from expunge.errors import ArchiveUnreadableError, RolledBackError, UnavailableError
-from expunge.formats import LedgerHead
+from expunge.formats import ErasureStatus, LedgerHead
 from expunge.recovery.evidence import Evidence, Inventory, OldState
 from expunge.recovery.execution import PlanExecutor
 from expunge.recovery.ledger_copies import LedgerCopies
@@ -23,7 +23,11 @@ from expunge.recovery.plan import plan_recovery
 from expunge.services.controller.archive_client import ArchiveClient, RollbackSuspectedError, is_archive_on_chain
 from expunge.services.controller.object_inventory import collect_inventory
 from expunge.services.controller.unnamed_archives import check_unnamed_archives
-from expunge.services.controller.version_reservation import VersionReservation, plan_reservation
+from expunge.services.controller.version_reservation import (
+    VersionReservation,
+    plan_clock_reservation,
+    plan_reservation,
+)
 from expunge.services.identity import create_identity
 from expunge.storage.archive_search import UNKNOWN_ID_RULES_MESSAGE, ArchiveSearch
 from expunge.storage.commit_log import CommitLog, LeadershipLostError, Position, read_position
@@ -39,6 +43,17 @@ logger = logging.getLogger(__name__)
 LEDGER_CHECK_INTERVAL_SECONDS = 1
 
 
+async def _read_archived_statuses(state: OldState, search: ArchiveSearch) -> list[ErasureStatus]:
+    sequences = [item.status.sequence for item in state.erasure_records.values() if item.status.retrained_at is None]
+    return [
+        details.status
+        for archive in search.archives
+        if archive.is_own and sequences
+        async for page in archive.iterate_erasures(min(sequences), max(sequences))
+        for details in page
+    ]
+
+
 class RollbackGuard:
     def __init__(self, settings: ProcessSettings, pool: RpcPool, store: MetadataStore, ledger: Ledger) -> None:
         self._settings = settings
@@ -50,8 +65,10 @@ class RollbackGuard:
         self.is_at_rest = True
         # The controller sets this after RollbackSuspectedError. Another leader's commits do not refute a suspicion.
         self.suspects_rollback = False
-        # Set by the last check of a cluster at rest, if it has an archive.
+        # Set by the last check of a cluster at rest.
         self.reservation: VersionReservation | None = None
+        # Set by the same check. The archive's statuses of the erasures that the state has yet to report as retrained.
+        self.archived_statuses: list[ErasureStatus] = []
         # The archive to which `record_takeover` must still write `reservation`.
         self._unreserved_archive: LedgerArchive | None = None
 
@@ -60,7 +77,7 @@ class RollbackGuard:
 
         Raises RolledBackError if that needs an operator.
         """
-        self._unreserved_archive = None
+        self._unreserved_archive, self.archived_statuses = None, []
         if not self.is_at_rest and not self.suspects_rollback:
             return position
         # The archives are read before the position is confirmed, so they cannot be ahead merely of an outdated read.
@@ -85,6 +102,10 @@ class RollbackGuard:
             state = await self._recover_cluster(log, leader_id, state, search)
         if self.archive_client.is_enabled:
             await self._prepare_archive(state, search)
+        else:
+            reservation = plan_clock_reservation(state.version_history.version, time.time())
+            await self._store_version_history(state, reservation)
+            self.reservation = reservation
         self.suspects_rollback = False
         self.is_at_rest = self._unreserved_archive is not None
         return log.position
@@ -104,8 +125,8 @@ class RollbackGuard:
         merged_heads = [archive.head for archive in search.archives if archive.is_own]
         with self._report_archive_errors():
             reservation = await plan_reservation(version, search.archives)
-        if reservation.skips_versions:
-            await self._ledger.put_versions(state.version_history)  # A history holds only consecutive versions.
+            self.archived_statuses = await _read_archived_statuses(state, search)
+        await self._store_version_history(state, reservation)
         with self._apply_override(), self._report_archive_errors():
             archive = await self.archive_client.prepare_archive(state.header.ledger_head, version, merged_heads)
             if reservation.skips_versions:
@@ -113,6 +134,10 @@ class RollbackGuard:
             else:
                 self._unreserved_archive = archive
         self.reservation = reservation
+
+    async def _store_version_history(self, state: OldState, reservation: VersionReservation) -> None:
+        if reservation.skips_versions:
+            await self._ledger.put_versions(state.version_history)  # A history holds only consecutive versions.
 
     async def watch_ledger(self, log: CommitLog, get_head: Callable[[], LedgerHead]) -> None:
         """Run for one term, and raise RollbackSuspectedError if the ledger loses an entry of the leader's chain."""
