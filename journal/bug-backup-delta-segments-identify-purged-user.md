@@ -2,7 +2,7 @@
 
 A backup of several ensembles, taken after a single purge, can show which shards were rewritten. Those can identify the user among candidate ids.
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -19,8 +19,15 @@ is a public hash.
 
 ## Fix
 
-None was attempted. The backup would have to merge every delta segment, which changes how it copies records.
+A backup writes every segment again, in a layout that depends only on the shard's remaining records (`CanonicalSegmentWriter`). The format is
+unchanged. Merging only the delta segments would not do: a purge also joins small neighboring segments and splits large ones.
+
+## Cost
+
+The gateway decodes and encodes every record of a backup, where it copied the segments' bytes. For 200,000 short records that took
+0.09 s of CPU instead of 0.01 s. Earlier backups keep their layout.
 
 ## Tests
 
 - `tests/cluster/test_backup_privacy.py::test_delta_segments_in_a_backup_do_not_identify_the_shard_of_a_purged_user`
+- `tests/training/test_backup_layout.py::test_layout_does_not_show_whether_the_shard_was_purged`

@@ -1,7 +1,5 @@
 """What a backup reveals about purged users to a reader without the secrets."""
 
-import pytest
-
 from expunge.cluster.backup.directory import Backup
 from expunge.errors import InvalidInputError
 from expunge.training.manifests import decode_manifest
@@ -49,11 +47,7 @@ def test_counters_in_a_backup_do_not_link_the_shards_of_a_purged_user(start_clus
                 assert client.audit_shard(index, ensemble=ensemble.name).is_match
 
 
-@pytest.mark.xfail(
-    strict=False, raises=AssertionError, reason="journal/bug-backup-delta-segments-identify-purged-user.md"
-)
 def test_delta_segments_in_a_backup_do_not_identify_the_shard_of_a_purged_user(start_cluster, tmp_path):
-    """Not strict: the timing of the train jobs decides which shards have a delta segment."""
     cluster = start_cluster(create_config(), node_count=1)
     with cluster.create_client() as client:
         for indexes in (range(2000), range(2000, 2080)):
@@ -64,4 +58,4 @@ def test_delta_segments_in_a_backup_do_not_identify_the_shard_of_a_purged_user(s
     backup, delta_counts = Backup(tmp_path / "backup"), []
     for shard in backup.shards:
         delta_counts.append(sum(item.delta is not None for item in read_shard_manifest(backup, shard).partitions))
-    assert len(set(delta_counts)) == 1, delta_counts
+    assert not any(delta_counts), delta_counts

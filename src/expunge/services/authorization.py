@@ -40,11 +40,12 @@ class ScopeChecker(ABC):
             return scope
         raise UnauthorizedError("the request needs the header 'Authorization: Bearer TOKEN' with a valid token")
 
-    def check_scope(self, header: bytes | None, scope: Scope) -> None:
-        """Raise unless `header` holds the token of `scope` or the admin token."""
+    def check_scope(self, header: bytes | None, scope: Scope) -> Scope:
+        """Return the scope of the token in `header`. Raise unless it is `scope` or that of the admin token."""
         actual_scope = self.get_scope(header)
         if actual_scope not in (scope, "admin"):
             raise ForbiddenError(f"this route needs the {scope} scope, and the token has the {actual_scope} scope")
+        return actual_scope
 
 
 class Authorizer(ScopeChecker):

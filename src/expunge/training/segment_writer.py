@@ -100,3 +100,35 @@ class SegmentWriter:
                 split_offset = offset + (end_offset - offset) * number // segment_count
                 split_keys.append(keys.get_key(int(offsets.searchsorted(split_offset, "right")) - 1))
         return split_keys
+
+
+class CanonicalSegmentWriter:
+    """Writes segments that depend only on the records, and not on the ranges in which `add_records` gets them."""
+
+    def __init__(self, writer: SegmentWriter) -> None:
+        self._writer = writer
+        # The last records, which later ones may join, and the key at which their range starts.
+        self._unwritten: tuple[pa.Table, RecordKey] | None = None
+
+    def add_records(self, table: pa.Table) -> None:
+        """Pass each slice on by itself, in parts of at most MAX_SEGMENT_BYTES. `table` follows the earlier tables."""
+        if table.num_rows == 0:
+            return
+        earlier, start = self._unwritten or (table.slice(0, 0), MIN_KEY)
+        table = pa.concat_tables([earlier, table])
+        keys, offsets, first_row = get_record_keys(table), _estimate_row_offsets(table), 0
+        while True:
+            end = RecordKey(keys.get_key(first_row).slice_index + 1, 0)
+            size_limit_row = int(offsets.searchsorted(offsets[first_row] + MAX_SEGMENT_BYTES, "right")) - 1
+            if size_limit_row < table.num_rows and keys.get_key(size_limit_row) > keys.get_key(first_row):
+                end = min(end, keys.get_key(size_limit_row))
+            if (end_row := keys.find_row(end)) == table.num_rows:
+                break
+            self._writer.add_records(table.slice(first_row, end_row - first_row), start)
+            first_row, start = end_row, end
+        self._unwritten = table.slice(first_row), start
+
+    def flush_records(self) -> None:
+        if self._unwritten:
+            self._writer.add_records(*self._unwritten)
+            self._unwritten = None

@@ -54,7 +54,8 @@ class ShardCopier(ObjectAccess):
     destination: ObjectDestination
     attempt_id: int
     # A backup is read without the secrets. If it showed which shards, of several layouts, had their last job at the
-    # same sequence or batch, their indexes would identify the user whose erasure caused those jobs.
+    # same sequence or batch, their indexes would identify the user whose erasure caused those jobs. So would the
+    # layout of the segments, which a purge changes.
     hides_last_job: bool = False
 
     def start_get(self, reference: ObjectReference) -> Future[Data]:
@@ -90,7 +91,7 @@ class ShardCopier(ObjectAccess):
         # The model is read before the first write, because a slow destination can outlast the source's pin.
         model_data = self._read_model(model)
         writes = DurableWrites(context)
-        update = ShardUpdate(context, manifest, writes)
+        update = ShardUpdate(context, manifest, writes, rewrites_all_segments=self.hides_last_job)
         # An erasure that lists the shard waits for a retrain of it, even if it matches no record.
         if (
             model is None

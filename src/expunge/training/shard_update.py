@@ -18,7 +18,7 @@ from expunge.models.base import Array, Inputs, Texts
 from expunge.protocol import ShardSnapshot
 from expunge.training.context import JobContext
 from expunge.training.durable_writes import DurableWrites
-from expunge.training.segment_writer import SegmentWriter, find_mergeable_partitions
+from expunge.training.segment_writer import CanonicalSegmentWriter, SegmentWriter, find_mergeable_partitions
 from expunge.training.shard_records import MergedRecords, RecordRange, ShardReader
 from expunge.training.slice_training import SlicePart, get_labels, split_slices
 
@@ -47,6 +47,7 @@ class ShardUpdate:
 
     A partition that gains a few records gets a delta segment. Its base segment is replaced if it gains many, and by a
     rewrite job if it has erased records. Obsolete records leave the segments at once, unless `keeps_obsolete_records`.
+    With `rewrites_all_segments`, it reads and replaces every segment, in a layout that shows nothing of earlier jobs.
     The new segments are durable once `writes` is flushed.
     """
 
@@ -57,6 +58,7 @@ class ShardUpdate:
         writes: DurableWrites,
         *,
         keeps_obsolete_records: bool = False,
+        rewrites_all_segments: bool = False,
     ) -> None:
         snapshot = context.job.snapshot
         if snapshot.erasure_sequence < manifest.erasure_sequence:
@@ -69,6 +71,7 @@ class ShardUpdate:
         self._keeps_obsolete_records = keeps_obsolete_records
         self._reader = self._create_reader(snapshot, manifest)
         self._writer = SegmentWriter(writes)
+        self._canonical_writer = CanonicalSegmentWriter(self._writer) if rewrites_all_segments else None
         self._slices = {entry.index: entry for entry in manifest.slices}
         # The digest so far and the record count of each slice that was read.
         self._hashers: dict[int, tuple[blake3, int]] = {}
@@ -122,6 +125,8 @@ class ShardUpdate:
                 self._writer.add_partition(partition)
             next_position = record_range.position + 1
             self._record_range(record_range, self._update_range(record_range))
+        if self._canonical_writer:
+            self._canonical_writer.flush_records()
         for partition in old_partitions[next_position:]:
             self._writer.add_partition(partition)
         for index, (hasher, record_count) in self._hashers.items():
@@ -159,14 +164,17 @@ class ShardUpdate:
         for position in [*continuing_positions, *reversed(continuing_positions)]:
             if position in positions or position - 1 in positions:
                 positions.update((position - 1, position))
-        return positions
+        return set(reader.positions) if self._canonical_writer else positions
 
     def _update_range(self, record_range: RecordRange) -> _TrainingRecords:
         """Add the range to the new partitions, and return its records."""
         position, partition = record_range.position, record_range.partition
-        if partition is None or self._may_replace_base(record_range):
+        if partition is None or self._canonical_writer or self._may_replace_base(record_range):
             merged = self._reader.merge_records(record_range, get_segment_schema(self._ensemble).names)
             self.has_removed_obsolete_records |= merged.has_obsolete_records
+            if self._canonical_writer:
+                self._canonical_writer.add_records(merged.remove_erased_records())
+                return _get_training_records(merged)
             if (
                 partition is None
                 or merged.has_obsolete_records

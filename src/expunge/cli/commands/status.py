@@ -138,12 +138,13 @@ def list_warnings(status: ClusterStatus) -> Iterator[str]:
 
 def format_status(status: ClusterStatus, lists_all_shards: bool) -> str:
     is_table = lists_all_shards or len(status.shards) <= MAX_SHARD_TABLE_ROWS
+    shards = format_shard_table(status.shards) if is_table else format_shard_grid(status.shards)
     sections = [
         format_summary(status),
         format_problems(status.problems),
         format_ensembles(status.ensembles) if has_other_ensembles(status) else "",
         format_nodes(status),
-        format_shard_table(status.shards) if is_table else format_shard_grid(status.shards),
+        shards if status.shards else "The shards of an unpromoted ensemble need the admin token.",
         "\n".join(f"Warning: {warning}" for warning in list_warnings(status)),
     ]
     return "\n\n".join(section for section in sections if section)

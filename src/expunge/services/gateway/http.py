@@ -240,7 +240,8 @@ class GatewayApplication(Starlette):
             request.scope["body_size"] = 0
             try:
                 if endpoint.scope is not None:
-                    self._authorizer.check_scope(request.headers.get("authorization", "").encode(), endpoint.scope)
+                    header = request.headers.get("authorization", "").encode()
+                    request.scope["token_scope"] = self._authorizer.check_scope(header, endpoint.scope)
                 _check_query_names(request, endpoint)
                 response = await self._call_handler(endpoint, request)
             except ForeignNodeError as error:

@@ -200,7 +200,8 @@ class CoreRoutes:
 
     async def get_status(self, request: Request) -> Response:
         """Return the cluster's health and state. Without a leader, the 503 body also has `health` and `problems`."""
-        return await create_status_response(self._context.leader, decode_query(request, StatusQuery))
+        query, is_admin = decode_query(request, StatusQuery), request.scope["token_scope"] == "admin"
+        return await create_status_response(self._context.leader, query, is_admin)
 
     async def get_version(self, request: Request) -> Response:
         """List an ensemble's voters in one of the last 100,000 versions."""
