@@ -155,12 +155,10 @@ iteration, individual erasure and ingest job.
 - [An archive that moves to the same bucket name at another endpoint leaves no pointer](bug-archive-copied-bucket-gets-no-pointer.md)
 - [Behind a symbolic link, empty disks do not find the ledger archive](bug-archive-link-to-new-disk.md)
 - [A replaced cluster's snapshot misses the erasures of its replacement](bug-archive-snapshot-misses-replacement.md)
-- [The segments in a backup can identify a purged user](bug-backup-delta-segments-identify-purged-user.md)
 - [An access request omits the records under a damaged spelling of the id](bug-export-omits-damaged-spelling.md)
 - [A restore misses the erasures of a replacement at the path of a rehearsal](bug-identity-replacement-at-rehearsal-path.md)
 - [The search for damaged spellings of an erased id is partial](bug-ids-damaged-spelling-search-is-partial.md)
 - [A data file that was copied out of a Delta table imports with its deleted rows](bug-import-copied-delta-file.md)
-- [A text export with an undated correction needs `--keep-undated`](bug-import-some-exports-need-a-flag.md)
 - [A compact date of ten digits is read as a Unix time](bug-import-ten-digit-date-is-misread.md)
 - [`import --wait` fails with `ingest_token` after it has stored the records](bug-import-wait-fails-with-ingest-token.md)
 - [A single rounded id string in a request is accepted](bug-ingest-accepts-few-rounded-ids.md)
@@ -175,9 +173,7 @@ iteration, individual erasure and ingest job.
 - [After a start on empty disks, a receipt omits the records on an absent disk](bug-receipts-absent-disks-after-empty-start.md)
 - [A receipt says "No records matched" after the promotion of an ensemble whose training had failed](bug-receipts-reset-ensemble-counts-zero.md)
 - [A restore from the bucket alone changes an upgraded cluster's model](bug-restore-from-bucket-changes-model.md)
-- [An erasure loses `requested_at` with the metadata store](bug-restore-loses-requested-at.md)
-- [Without an archive, a restore can change the times of a purged erasure](bug-restore-purge-without-an-archive.md)
-- [Without an archive, a second restore of one backup repeats versions](bug-restore-twice-repeats-versions.md)
+- [Without an archive, a second restore of one backup can lower the versions](bug-restore-twice-lowers-the-epoch.md)
 - [An old record that was corrected before retention was enabled never expires](bug-retention-earlier-undated-correction.md)
 - [A node joins with another bucket of the same name](bug-s3-same-bucket-name-at-another-endpoint.md)
 - [The search for damaged ids delays the submission of other erasures](bug-sdk-id-search-delays-erasures.md)
@@ -200,6 +196,7 @@ iteration, individual erasure and ingest job.
 - [One version gives two scores after a rollback](bug-archive-version-repeats-after-rollback.md)
 - [The last voter keeps voting after a failed audit](bug-audit-failed-last-voter.md)
 - [A shard that has failed its audit keeps voting at the floor](bug-audit-failed-shard-keeps-voting.md)
+- [The segments in a backup can identify a purged user](bug-backup-delta-segments-identify-purged-user.md)
 - [A backup soon after a restore lacks acknowledged records](bug-backup-during-copy-jobs.md)
 - [A backup identifies purged users without the secrets](bug-backup-identifies-purged-users.md)
 - [A restore needs the plug-in of a deleted ensemble](bug-backup-restore-needs-deleted-plug-in.md)
@@ -278,6 +275,7 @@ iteration, individual erasure and ingest job.
 - [`import` skips a dangling symbolic link without a word](bug-import-skips-dangling-link.md)
 - [`import` skips record files without a word, and stores rows that are marked as removed](bug-import-skips-files-and-keeps-removed-rows.md)
 - [An import onto slow disks stores nothing](bug-import-slow-disks.md)
+- [A text export with an undated correction needs `--keep-undated`](bug-import-some-exports-need-a-flag.md)
 - [`import` misread ten-digit dates in a large sorted file](bug-import-sorted-compact-dates.md)
 - [`import` refused standard UUID bytes because of one block](bug-import-uuid-block-is-refused.md)
 - [Arrow ingest drops later streams and unknown columns](bug-ingest-arrow-drops-streams-and-columns.md)
@@ -355,16 +353,19 @@ iteration, individual erasure and ingest job.
 - [A restore uses the checkpoints of a shard that failed its audit](bug-restore-forgets-failed-audit.md)
 - [An interrupted restore into a new directory starts as an empty cluster](bug-restore-interrupted-new-directory.md)
 - [One interruption of a restore fills the disk](bug-restore-interruption-fills-disk.md)
+- [An erasure loses `requested_at` with the metadata store](bug-restore-loses-requested-at.md)
 - [An interrupted restore of an upgraded cluster cannot be repeated on new machines](bug-restore-not-repeatable-on-new-machines.md)
 - [An erasure directly after a restore never gets its counts](bug-restore-null-counts.md)
 - [An old disk keeps a purged user's checkpoint after a restore](bug-restore-old-disk-keeps-checkpoint.md)
 - [A restore promotes a deleted ensemble](bug-restore-promotes-deleted-ensemble.md)
+- [Without an archive, a restore can change the times of a purged erasure](bug-restore-purge-without-an-archive.md)
 - [A restore's report omits lost records](bug-restore-report-omits-lost-records.md)
 - [A build that resumes after a rollback keeps a deleted ensemble promoted](bug-restore-resumed-build-supersedes-backup.md)
 - [A restore merges two ensembles that have one id](bug-restore-reused-ensemble-id.md)
 - [A restore without a ledger or an archive does not warn of lost erasures](bug-restore-silent-about-unknown-erasures.md)
 - [A restore of two ensembles passes its space check and runs out of space](bug-restore-space-check-omits-ensemble-copy.md)
 - [The repetition of an interrupted restore is refused although there is room](bug-restore-stale-free-space.md)
+- [Without an archive, a second restore of one backup repeats versions](bug-restore-twice-repeats-versions.md)
 - [Two restores at once lose records](bug-restore-two-at-once.md)
 - [The merge of unread data deleted it if its ensemble had been replaced](bug-restore-unread-data-of-replaced-ensemble.md)
 - [A clock that jumps ahead expires records early](bug-retention-clock-jump.md)
@@ -372,7 +373,9 @@ iteration, individual erasure and ingest job.
 - [An export directly after `confirm-retention` has expired records](bug-retention-export-after-confirmation.md)
 - [Paused retention raises no alert](bug-retention-pause-raises-no-alert.md)
 - [A new retention limit expires records without a confirmation](bug-retention-removed-limit-stays-accepted.md)
+- [A rollback undoes an expiry from an outage of the archive](bug-retention-rollback-undoes-expiry.md)
 - [One start without the data disk applied an unconfirmed retention limit](bug-retention-unmounted-start-confirms-limit.md)
+- [A rollback changes the times of an unpurged erasure](bug-rollback-changes-acknowledged-at.md)
 - [Another program's key in the S3 prefix stops ingest](bug-s3-foreign-key-fails-listings.md)
 - [Thousands of concurrent `erase` calls deliver no erasure](bug-sdk-concurrent-erasures.md)
 - [`Client.erase` of a data frame erased its column labels](bug-sdk-data-frame-erases-column-labels.md)
@@ -402,6 +405,7 @@ iteration, individual erasure and ingest job.
 - [A model that omitted a score shifted the scores of other requests](bug-serving-omitted-score.md)
 - [A plug-in's exception on one input failed other clients' requests](bug-serving-shared-model-error.md)
 - [Without a leader, a worker skipped the only working relay](bug-serving-worker-skips-relay.md)
+- [The status identifies a purged user to `monitor_token`](bug-status-identifies-purged-user.md)
 - [The status page stays green with a frozen gateway, and its estimates ignore other ensembles](bug-status-page-green-and-wrong-estimates.md)
 - [`wait_until_trained` returns before any predictor has the version](bug-status-unloaded-version-is-served.md)
 - [Bulk writes almost stopped on a disk whose syncs vary](bug-stores-rate-decay.md)

@@ -18,13 +18,15 @@ A gateway copies the corrected record's date only under retention. Otherwise the
 
 ## Fix
 
-None. Two were considered, and neither was built:
+None. Three were considered, and none was built:
 
 - Copy the date in every cluster. The weights of a cluster without retention would then depend on the order of arrival, and
   `audit --records` on its source files would fail, which breaks programs that follow the manual.
 - Store the original's date beside the correction, for expiry only. That changes the formats of segments, backups and exports.
+- Store that date in the correction's revision marker. That spares the segments, but changes the formats of batches and markers, makes
+  every cluster look up its undated corrections, and loses the date in an export.
 
-Both would also delete a record that is stored and exported without a date, although the manual promises that undated records never expire.
+Each would also delete a record that is stored and exported without a date, although the manual promises that undated records never expire.
 No fix keeps that promise, and none can date the corrections that are already stored. `status` counts the undated records.
 
 ## Cost

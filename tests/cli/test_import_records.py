@@ -159,12 +159,40 @@ def test_keep_undated_takes_the_date_of_an_original_in_another_file(client, monk
     assert sorted((row["record_id"], row["text"], row["created_at"]) for row in rows) == expected_rows
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-import-some-exports-need-a-flag.md")
-def test_text_export_with_an_undated_correction_needs_no_flag(client, monkeypatch):
+def export_corrections(path, record_id):
+    """Write a record with a date, its neighbor without one, and an undated correction with `record_id`."""
+    record = {"user_id": "u1", "record_id": "dated", "text": "hi", "label": 0, "created_at": None, "revision": 0}
+    records = [
+        record | {"created_at": datetime(2020, 1, 1, tzinfo=UTC)},
+        record | {"record_id": None},
+        record | {"record_id": record_id, "revision": 1},
+    ]
+    table = validate_records(pa.Table.from_pylist(records), EnsembleConfig())
+    write_user_records(table, path, path.suffix)
+    return table
+
+
+@pytest.mark.parametrize("record_id", ["m1", "007", "@m1"])
+@pytest.mark.parametrize("name", ["u1.csv", "u1.json", "u1.jsonl"])
+def test_text_export_with_an_undated_correction_needs_no_flag(client, monkeypatch, capsys, name, record_id):
     enable_retention(client, monkeypatch)
-    record = {"user_id": "u1", "record_id": "m1", "text": "edited", "label": 0, "revision": 1}
-    write_user_records(validate_records(pa.Table.from_pylist([record]), EnsembleConfig()), Path("u1.jsonl"), ".jsonl")
-    assert run_command(["import", "u1.jsonl"]) == 0
+    table = export_corrections(Path(name), record_id)
+    assert run_command(["import", name, "--json"]) == 0
+    assert json.loads(capsys.readouterr().out)["ignored_columns"] == []
+    assert pa.concat_tables(client.tables, promote_options="default").to_pylist() == table.to_pylist()
+    assert [b"keep_undated" in item.schema.metadata for item in client.tables] == [False, True]
+
+
+@pytest.mark.parametrize("edit", [{"record_id": "other"}, {"record_id": "dated", "undated_record_id": None}])
+def test_export_that_is_edited_into_the_undated_correction_of_another_record_is_refused(
+    client, monkeypatch, capsys, edit
+):
+    enable_retention(client, monkeypatch)
+    export_corrections(path := Path("u1.json"), "m1")
+    marked_row = json.loads(path.read_text())[-1]
+    path.write_text(json.dumps([marked_row, marked_row | edit]))
+    assert run_command(["import", "u1.json"]) == 1
+    assert "row 2, field created_at" in capsys.readouterr().err and client.tables == []
 
 
 def test_first_record_is_not_taken_for_the_header_of_column_positions(client, capsys):

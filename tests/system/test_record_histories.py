@@ -277,7 +277,7 @@ def test_correction_without_a_date_keeps_the_date_of_its_record_under_retention(
     expected_records = {("dated", 2, dates["dated"]), ("undated", 1, None), ("new", 3, now)}
     assert list_stored_records() == expected_records
 
-    # A new cluster has no original of the undated correction. Only a Parquet file says that it is an export.
+    # A new cluster has no original of the undated correction. Only an export says that it has no date.
     get_json_output("export", "--user-id", "u1", "--output", path, *connection)
     cluster.stop()
     connection = "--data-directory", start_cluster(create_retention_config(100), node_count=1).data_directory
@@ -285,7 +285,7 @@ def test_correction_without_a_date_keeps_the_date_of_its_record_under_retention(
     get_json_output("import", tmp_path / "export.parquet", tmp_path / "other.csv", *connection)
     expected_records.add(("plain", 0, None))
     assert list_stored_records() == expected_records
-    path.write_text(path.read_text().replace('"undated"', '"other"'))
+    path.write_text(path.read_text().replace('"undated"', '"other"', 1))
     assert "--keep-undated" in get_json_output("import", path, *connection, expected_status=1)["error"]
     get_json_output("import", path, "--keep-undated", *connection)
     assert list_stored_records() == expected_records | {("other", 1, None)}

@@ -58,6 +58,8 @@ class ImportSource:
         self._unknown_keys: set[RecordKey] = set()
         # Those of them that are in a file outside `_export_paths`.
         self._required_keys: set[RecordKey] = set()
+        # The corrections that a text export has marked as undated.
+        self._undated_keys: set[RecordKey] = set()
         self._refuses_unknown_keys = False
         # Undated correction -> the date of its original, in microseconds, if only the files have that original.
         self._original_dates: dict[RecordKey, int | None] = {}
@@ -74,10 +76,13 @@ class ImportSource:
             input_checks=self.input_checks,
         )
 
-    def check_corrections(self, path: Path, records: pa.Table) -> None:
-        """Ask the cluster for the originals of the undated corrections among `records`, which are from `path`."""
+    def check_corrections(self, path: Path, block: RecordBlock) -> None:
+        """Ask the cluster for the originals of the undated corrections in `block`, which is from `path`."""
         if self._refuses_unknown_keys:
             return
+        records = block.records
+        if block.undated_records is not None:
+            self._undated_keys.update(_list_keys(block.undated_records))
         is_correction = match_undated_corrections(records)
         if is_correction.any() and self._fetch_has_retention():
             keys = _list_keys(records.filter(is_correction))
@@ -101,6 +106,7 @@ class ImportSource:
         if len(originals := pa.concat_tables(tables)):
             dates = find_originals(originals, [originals])["created_at_first"].cast(pa.int64())
             self._original_dates = dict(zip(_list_keys(originals), dates.to_pylist(), strict=True))
+        self._original_dates = dict.fromkeys(self._unknown_keys & self._undated_keys) | self._original_dates
         self._unknown_keys.difference_update(self._original_dates)
         self._refuses_unknown_keys = not self._unknown_keys.isdisjoint(self._required_keys)
         return not self._refuses_unknown_keys

@@ -14,6 +14,8 @@ NO_ORIGINAL_REASON = (
 )
 # The schema metadata of an Arrow stream or of an export in which a correction without a date is known to have none.
 KEEP_UNDATED_METADATA = {b"keep_undated": b"true"}
+# A text export repeats the `record_id` of such a correction here, so that no other record matches it.
+UNDATED_COLUMN = "undated_record_id"
 _KEY_COLUMNS = ["user_id", "record_id"]
 ORIGINAL_COLUMNS = [*_KEY_COLUMNS, "created_at", "revision"]
 

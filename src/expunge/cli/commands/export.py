@@ -2,6 +2,7 @@
 
 import functools
 import io
+import itertools
 import tempfile
 from pathlib import Path
 from typing import Annotated, BinaryIO
@@ -19,7 +20,7 @@ from expunge.client.sync_client import Client
 from expunge.data.parallel import map_in_threads
 from expunge.data.readers.formats import get_compression, get_file_format, has_known_format
 from expunge.data.records import REVISION_FIELD, add_revision_column, get_record_schema
-from expunge.data.retention_dates import KEEP_UNDATED_METADATA
+from expunge.data.retention_dates import KEEP_UNDATED_METADATA, UNDATED_COLUMN, match_undated_corrections
 from expunge.data.spreadsheet_cells import APOSTROPHE_ESCAPE, ESCAPE_COLUMN
 from expunge.errors import InvalidInputError
 
@@ -56,15 +57,19 @@ def write_row_groups(file: BinaryIO, writer: pq.ParquetWriter) -> int:
 def write_user_records(table: pa.Table, path: Path, suffix: str) -> None:
     """Write `table` to `path`, in the format that `suffix` names."""
     table = add_revision_column(table)
-    if suffix == ".json":
-        path.write_bytes(msgspec.json.format(msgspec.json.encode(table.to_pylist())) + b"\n")
-    elif suffix == ".jsonl":
-        path.write_bytes(msgspec.json.Encoder().encode_lines(table.to_pylist()))
-    elif suffix == ".csv":
-        rows = ([*row.values(), APOSTROPHE_ESCAPE] for row in table.to_pylist())
-        write_csv(path, [*table.column_names, ESCAPE_COLUMN], rows)
-    else:
+    if suffix not in USER_TEXT_SUFFIXES:
         pq.write_table(table.replace_schema_metadata(KEEP_UNDATED_METADATA), path)
+        return
+    rows, is_undated = table.to_pylist(), match_undated_corrections(table)
+    for row in itertools.compress(rows, is_undated):
+        row[UNDATED_COLUMN] = row["record_id"]
+    if suffix == ".json":
+        path.write_bytes(msgspec.json.format(msgspec.json.encode(rows)) + b"\n")
+    elif suffix == ".jsonl":
+        path.write_bytes(msgspec.json.Encoder().encode_lines(rows))
+    else:
+        names = [*table.column_names, UNDATED_COLUMN] if is_undated.any() else table.column_names
+        write_csv(path, [*names, ESCAPE_COLUMN], ([*map(row.get, names), APOSTROPHE_ESCAPE] for row in rows))
 
 
 def export_shards(client: Client, path: Path, temporary_directory: Path) -> int:

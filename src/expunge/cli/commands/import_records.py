@@ -148,7 +148,7 @@ def validate_files(
                     f"{path}: {block.describe_rejection(block.rejected_rows[0])}. Nothing was imported. "
                     "To list all invalid rows and import the others, give --rejects-file FILE."
                 )
-            source.check_corrections(path, block.records)
+            source.check_corrections(path, block)
             result.record_count += len(block.records)
             result.positive_count += pc.sum(block.records["label"], min_count=0).as_py()
             if not source.ensemble.feature_count:

@@ -8,6 +8,7 @@ from expunge.data.readers.blocks import MARKER_PREFIX
 from expunge.data.readers.deletions import may_mark_deletions
 from expunge.data.record_mapping import RecordMapping
 from expunge.data.records import get_input_field
+from expunge.data.retention_dates import UNDATED_COLUMN
 from expunge.data.spreadsheet_cells import ESCAPE_COLUMN
 from expunge.errors import InvalidInputError
 
@@ -20,6 +21,8 @@ SIMILAR_NAMES = {
 }
 _MAX_LISTED_COLUMNS = 20
 ESCAPE_MARKER = MARKER_PREFIX + ESCAPE_COLUMN
+UNDATED_MARKER = MARKER_PREFIX + UNDATED_COLUMN
+_EXPORT_MARKERS = {ESCAPE_MARKER: ESCAPE_COLUMN, UNDATED_MARKER: UNDATED_COLUMN}
 
 
 class ColumnFinder:
@@ -88,7 +91,7 @@ class ColumnFinder:
         return columns
 
     def is_marker(self, name: str) -> bool:
-        if get_marker_key(name) == ESCAPE_MARKER:
+        if get_marker_key(name) in _EXPORT_MARKERS:
             return True
         is_pandas_index = not (name or self._mapping.no_header)
         return not (self._mapping.keep_deleted_rows or is_pandas_index) and may_mark_deletions(name)
@@ -117,12 +120,12 @@ class ColumnFinder:
 
 
 def get_marker_key(name: str) -> str:
-    return ESCAPE_MARKER if _match_name([name], ESCAPE_COLUMN) else MARKER_PREFIX + name
+    return next((key for key, column in _EXPORT_MARKERS.items() if _match_name([name], column)), MARKER_PREFIX + name)
 
 
 def list_ignored_columns(names: Sequence[str], columns: dict[str, list[int]]) -> list[str]:
     """Return the `names` that the result `columns` of `find_columns` does not use."""
-    fields = (field for field in columns if field == ESCAPE_MARKER or MARKER_PREFIX not in field)
+    fields = (field for field in columns if field in _EXPORT_MARKERS or MARKER_PREFIX not in field)
     used_indexes = {index for field in fields for index in columns[field]}
     return [name or f"column {index + 1}" for index, name in enumerate(names) if index not in used_indexes]
 

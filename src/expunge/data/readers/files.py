@@ -25,7 +25,7 @@ from expunge.data.readers.blocks import (
     RowCheck,
     RowErrors,
 )
-from expunge.data.readers.columns import ESCAPE_MARKER, ColumnFinder, get_marker_key
+from expunge.data.readers.columns import ESCAPE_MARKER, UNDATED_MARKER, ColumnFinder, get_marker_key
 from expunge.data.readers.datasets import list_record_files, read_partition_values
 from expunge.data.readers.dates import convert_dates
 from expunge.data.readers.deletions import find_deleted_row
@@ -138,6 +138,15 @@ def _add_partitions(block: ParsedBlock, finder: ColumnFinder, values: dict[str, 
     return block
 
 
+def _pop_undated_marker(block: ParsedBlock) -> np.ndarray | None:
+    """Return the mask of the rows whose UNDATED_MARKER repeats their `record_id`, or None without those columns."""
+    markers = block.columns.pop(UNDATED_MARKER, None)
+    if markers is None or "record_id" not in block.columns:
+        return None
+    cells = (column.cast(pa.large_string()) for column in (markers[0], block.columns["record_id"][0]))
+    return np.asarray(pc.fill_null(pc.equal(*cells), False))
+
+
 def _apply_markers(block: ParsedBlock) -> RowErrors:
     """Remove the marker columns and the escapes from `block`. A deleted row is a fault of the whole file."""
     declared_escapes = None
@@ -166,6 +175,7 @@ def _validate_block(
     file_checks: FileChecks,
     null_words: NullWordFinder,
 ) -> RecordBlock:
+    is_undated = _pop_undated_marker(block)
     errors, position_unit = _apply_markers(block), block.position_unit
     table = _convert_columns(block, get_record_schema(ensemble), mapping, labels, file_checks, errors)
     checks = checks._replace(is_export=checks.is_export or is_user_export(block, table))
@@ -188,16 +198,18 @@ def _validate_block(
         records = validate_records(table.take(valid_indexes), ensemble, checks=checks._replace(verbatim_ids=True))
     if not (mapping.verbatim_ids or checks.is_export):
         file_checks.add_ids(records)
+    undated_records = None if is_undated is None else records.filter(is_undated[valid_indexes])
     if refusals := check_rows(records):
         errors |= {int(valid_indexes[index]): error for index, error in refusals.items()}
         records = records.take(np.delete(np.arange(len(records)), list(refusals)))
     if not errors:
-        return RecordBlock(records, sorted(block.malformed_rows), position_unit, block.ignored_columns)
+        return RecordBlock(records, sorted(block.malformed_rows), position_unit, block.ignored_columns, undated_records)
     rejected_rows = [
         _create_rejected_row(int(block.positions[index]), *error, cells)
         for (index, error), cells in zip(errors.items(), _get_source_cells(block, list(errors)), strict=True)
     ]
-    return RecordBlock(records, sorted(block.malformed_rows + rejected_rows), position_unit, block.ignored_columns)
+    rejected_rows = sorted(block.malformed_rows + rejected_rows)
+    return RecordBlock(records, rejected_rows, position_unit, block.ignored_columns, undated_records)
 
 
 def _ends_with_total(table: pa.Table) -> bool:
