@@ -1,9 +1,9 @@
 # A wave trains one plug-in beside another
 
-In a wave, a plug-in's small shards train while another ensemble's plug-in still runs in the same trainer. If both seed a global random generator,
-even under locks of their own, the served weights differ from a fresh run until an audit repairs them. Use a generator of your own.
+In a wave, a plug-in's small shards trained while another ensemble's plug-in still ran in the same trainer. If both seeded a global random
+generator, even under locks of their own, the served weights differed from a fresh run until an audit repaired them.
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -21,14 +21,15 @@ The compute lock excludes only other pipelined jobs, so the thread of the preemp
 
 ## Fix
 
-None was attempted.
+A plug-in's train or audit job waits for the end of the earlier such threads of other ensembles. This replaces the shared training lock, which
+also left `create_state` and `export_weights` unprotected. The watchdog restarts the trainer 5 s after the cancellation of a thread that is waited for.
+
+Rejected: a lock around each call of a plug-in. A finished job's export would wait for a slice of the next job.
 
 ## Cost
 
-None.
+Jobs of two plug-in ensembles no longer overlap their reads and writes in one trainer. A plug-in's constructor still runs beside other jobs.
 
 ## Tests
-
-Expected to fail:
 
 - tests/system/test_ensemble_interference.py::test_wave_does_not_train_beside_another_plug_in

@@ -92,7 +92,6 @@ def test_erasure_is_not_unmatched_after_the_promotion_of_an_ensemble_that_was_re
         assert client.get_receipt(user_id="u1").receipt.erasures[0].matched_records in (5, None)
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="journal/bug-jobs-pipelined-plug-ins-train-at-once.md")
 def test_wave_does_not_train_beside_another_plug_in(start_cluster, tmp_path):
     pause_path = tmp_path / "pause"
     config = create_plug_in_config("GlobalGeneratorModel", tmp_path / "absent", shard_count=8, slot_count=1)

@@ -9,6 +9,7 @@ import threading
 import traceback
 from collections import defaultdict, deque
 from collections.abc import Iterator
+from concurrent import futures
 from concurrent.futures import ThreadPoolExecutor
 
 from expunge.catalog import FOUNDING_ENSEMBLE_ID, MAX_ENSEMBLE_COUNT, EnsembleDefinition, resolve_catalog
@@ -37,7 +38,7 @@ from expunge.services.object_access import BlockingObjectAccess, LocalObjectAcce
 from expunge.services.tombstone_follower import TombstoneFollower
 from expunge.services.trainer.audit_ledger import AuditLedger
 from expunge.services.trainer.segment_patches import SegmentPatcher
-from expunge.services.trainer.watchdog import JobWatchdog, is_plug_in
+from expunge.services.trainer.watchdog import JobWatchdog
 from expunge.storage.io_classes import IoClass
 from expunge.storage.ledger import Ledger
 from expunge.storage.local_objects import LocalObjects
@@ -94,9 +95,8 @@ class Trainer:
         self._batch_indexes = BatchIndexCache()
         # Rewrites have their own thread, so that purging never waits for a long retrain.
         self._training_executor = ThreadPoolExecutor(1 + MAX_ENDING_JOBS, "training")
-        # By ensemble id, so that no job waits for the cancelled job of a slower ensemble. Plug-ins may share global
-        # state, such as a library's random generator, so they all have the key None.
-        self._training_locks: dict[int | None, threading.Lock] = defaultdict(threading.Lock)
+        # By ensemble id, so that no job waits for the cancelled job of a slower ensemble.
+        self._training_locks: dict[int, threading.Lock] = defaultdict(threading.Lock)
         self._watchdog = JobWatchdog()
         self._compute_lock = threading.Lock()
         self._rewrite_executor = ThreadPoolExecutor(1, "rewrite")
@@ -213,7 +213,6 @@ class Trainer:
             objects.start_operation(self._leader.call(AnnounceJobEnd(job.attempt_id), _COMMIT_TIMEOUT_SECONDS))
 
         head, is_audit = job.snapshot.ledger_head, job.kind == "audit"
-        training_lock = self._training_locks[None if is_plug_in(ensemble) else ensemble.id]
         context = JobContext(
             job=job,
             specification=ensemble.specification,
@@ -224,13 +223,17 @@ class Trainer:
             commit_checkpoints=commit_checkpoints,
             announce_end=announce_end if job.should_announce_end and not job.is_pipelined else lambda: None,
             # Pipelined jobs exclude each other by the compute lock, and a second shared lock could deadlock with it.
-            training_lock=threading.Lock() if job.is_pipelined else training_lock,
+            training_lock=threading.Lock() if job.is_pipelined else self._training_locks[ensemble.id],
             batch_indexes=self._batch_indexes,
             cancellation=threading.Event(),
             min_slice_seconds=self._settings.config.training.min_slice_seconds,
         )
 
+        conflicting_threads = self._watchdog.list_conflicting_threads(ensemble, job)
+
         def run_in_thread() -> Request[None]:
+            while futures.wait(conflicting_threads, _RETRY_SECONDS).not_done:
+                context.check_cancellation()
             with objects.hold_compute_lock(self._compute_lock) if job.is_pipelined else contextlib.nullcontext():
                 return run_job(context)
 

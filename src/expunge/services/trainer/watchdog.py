@@ -13,6 +13,7 @@ from dataclasses import dataclass
 from typing import Any
 
 from expunge.catalog import EnsembleDefinition
+from expunge.protocol import Job
 from expunge.training.context import JobContext
 
 logger = logging.getLogger(__name__)
@@ -27,6 +28,10 @@ MIN_REPORTED_DELAY_SECONDS = 1.5
 
 def is_plug_in(ensemble: EnsembleDefinition) -> bool:
     return ":" in ensemble.specification.model.name
+
+
+def _calls_plug_in(ensemble: EnsembleDefinition, job: Job) -> bool:
+    return is_plug_in(ensemble) and job.kind in ("train", "audit")
 
 
 @dataclass(slots=True)
@@ -49,6 +54,20 @@ class JobWatchdog:
 
     def add_thread(self, future: Future[Any], ensemble: EnsembleDefinition, context: JobContext) -> None:
         self._threads.append(_JobThread(future, ensemble, context))
+
+    def list_conflicting_threads(self, ensemble: EnsembleDefinition, job: Job) -> list[Future[Any]]:
+        """Return the threads that must end before `job` starts.
+
+        Plug-ins may share global state, such as a library's random generator. `check-model` shows that one instance
+        is safe among threads, but says nothing about the instances of two ensembles.
+        """
+        if not _calls_plug_in(ensemble, job):
+            return []
+        return [
+            thread.future
+            for thread in self._list_running_threads()
+            if thread.ensemble.id != ensemble.id and _calls_plug_in(thread.ensemble, thread.context.job)
+        ]
 
     def measure_poll_delays(self) -> dict[int, float]:
         """Return `PollJobs.poll_delays`. Call this once for each poll."""
@@ -77,12 +96,7 @@ class JobWatchdog:
         return [thread for thread in self._threads if not thread.future.done()]
 
     def _get_timeout_seconds(self, thread: _JobThread) -> float:
-        delays_other_ensemble = any(
-            other.context.training_lock is thread.context.training_lock
-            and other.ensemble.id != thread.ensemble.id
-            and other.context.job.kind in ("train", "audit")
-            for other in self._list_running_threads()
-        )
+        delays_other_ensemble = bool(self.list_conflicting_threads(thread.ensemble, thread.context.job))
         return PREEMPTION_TIMEOUT_SECONDS if delays_other_ensemble else CANCELLATION_TIMEOUT_SECONDS
 
     def _add_blocked_time(self) -> None:
