@@ -156,6 +156,7 @@ iteration, individual erasure and ingest job.
 - [Behind a symbolic link, empty disks do not find the ledger archive](bug-archive-link-to-new-disk.md)
 - [A replaced cluster's snapshot misses the erasures of its replacement](bug-archive-snapshot-misses-replacement.md)
 - [An access request omits the records under a damaged spelling of the id](bug-export-omits-damaged-spelling.md)
+- [A shard of over 2 GiB cannot be exported](bug-export-shard-over-2-gib.md)
 - [A restore misses the erasures of a replacement at the path of a rehearsal](bug-identity-replacement-at-rehearsal-path.md)
 - [The search for damaged spellings of an erased id is partial](bug-ids-damaged-spelling-search-is-partial.md)
 - [A data file that was copied out of a Delta table imports with its deleted rows](bug-import-copied-delta-file.md)
@@ -172,6 +173,7 @@ iteration, individual erasure and ingest job.
 - [After a start on empty disks, a receipt omits the records on an absent disk](bug-receipts-absent-disks-after-empty-start.md)
 - [A receipt says "No records matched" after the promotion of an ensemble whose training had failed](bug-receipts-reset-ensemble-counts-zero.md)
 - [A restore from the bucket alone changes an upgraded cluster's model](bug-restore-from-bucket-changes-model.md)
+- [A restore fails if a lost majority is replaced at new addresses](bug-restore-majority-at-new-addresses.md)
 - [Without an archive, a second restore of one backup can lower the versions](bug-restore-twice-lowers-the-epoch.md)
 - [An old record that was corrected before retention was enabled never expires](bug-retention-earlier-undated-correction.md)
 - [A node joins with another bucket of the same name](bug-s3-same-bucket-name-at-another-endpoint.md)

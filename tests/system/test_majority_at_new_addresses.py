@@ -1,0 +1,27 @@
+"""The runbook "etcd majority loss", when the replacements have other addresses than the lost members."""
+
+from contextlib import ExitStack
+
+import pytest
+
+from tests.support.commands import run_expunge
+from tests.support.disks import create_canary
+from tests.support.waiting import wait_until
+from tests.system.test_cluster_identity import NodeSet
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-restore-majority-at-new-addresses.md")
+def test_restore_succeeds_after_two_of_three_members_are_replaced_at_new_addresses(tmp_path):
+    with ExitStack() as resources:
+        nodes = NodeSet(tmp_path, resources)
+        nodes.start_nodes("abc", "abc")
+        with nodes.create_client() as client:
+            client.ingest([create_canary("u0")])
+        nodes.wipe_nodes("ab")
+        nodes.stop_nodes("c")
+        (tmp_path / "c" / "c" / "etcd").rename(tmp_path / "old-etcd")
+        nodes.launch_nodes("cde", "cde", "--restore")
+        # The survivor does not finish its start. The command waits for the ledger and the metadata store.
+        wait_until(lambda: all(list((tmp_path / name).glob("*/logs/store.log")) for name in "de"))
+        result = run_expunge("restore", "--config", tmp_path / "c.toml", "--from-disks", "--allow-lost-ledger")
+        assert result.returncode == 0, result.stderr
