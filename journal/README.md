@@ -169,6 +169,7 @@ iteration, individual erasure and ingest job.
 - [`erase --file` refuses a request with an unusual name as a total](bug-lists-unusual-name-is-refused.md)
 - [Behind nginx, a queued erasure of many string ids times out](bug-nginx-id-search-outlasts-read-timeout.md)
 - [Behind nginx, the status page blames the gateway when there is no leader](bug-nginx-status-page-hides-no-leader.md)
+- [Behind nginx, `wait_until` fails if a gateway freezes](bug-nginx-wait-fails-on-frozen-gateway.md)
 - [A member that was added after the snapshot damages the recovered cluster](bug-quorum-member-from-abandoned-history.md)
 - [After a start on empty disks, a receipt omits the records on an absent disk](bug-receipts-absent-disks-after-empty-start.md)
 - [A receipt says "No records matched" after the promotion of an ensemble whose training had failed](bug-receipts-reset-ensemble-counts-zero.md)

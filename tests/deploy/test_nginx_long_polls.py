@@ -3,6 +3,7 @@
 import os
 import shutil
 from concurrent.futures import ThreadPoolExecutor, wait
+from contextlib import ExitStack
 
 import pytest
 from playwright.sync_api import expect, sync_playwright
@@ -61,3 +62,22 @@ def test_status_page_behind_nginx_reports_a_missing_leader(cluster, tmp_path):
         page.locator("#dashboard").wait_for(timeout=1000 * WAIT_SECONDS)
         with suspend_role(cluster, "controller", NODE_NAMES):
             expect(page.locator("#state")).to_have_text("No leader", timeout=25_000)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-nginx-wait-fails-on-frozen-gateway.md")
+def test_wait_behind_nginx_outlasts_a_gateway_that_freezes(cluster, tmp_path):
+    port, call_count = find_free_port(), 2 * len(NODE_NAMES)
+    with (
+        run_nginx(tmp_path, port, create_server_config(cluster, port)),
+        Client(f"https://127.0.0.1:{port}", cluster.secrets.token, ca_file=cluster.ca_file) as client,
+        ThreadPoolExecutor(call_count) as executor,
+        ExitStack() as frozen_gateway,
+    ):
+        client.ingest({"user_id": f"u{index}", "text": "hello", "label": 0} for index in range(200))
+        client.wait_until_settled(WAIT_SECONDS)
+        with suspend_role(cluster, "trainer", NODE_NAMES):
+            erasure = client.erase(["u0"], wait="queued")
+            calls = [executor.submit(erasure.wait_until, "retrained") for _ in range(call_count)]
+            wait(calls, 2)  # The long polls reach every gateway.
+            frozen_gateway.enter_context(suspend_role(cluster, "gateway", ["c"]))
+        assert [call.exception(WAIT_SECONDS) for call in calls] == [None] * call_count
