@@ -112,3 +112,14 @@ def test_probes_that_are_late_at_any_rate_do_not_stop_bulk_writes(stall_count):
     for _ in range(1000):
         controller.record_window(min(controller.bytes_per_second, 125e6), WINDOW_SECONDS, is_congested=True)
     assert controller.bytes_per_second > 35e6
+
+
+@pytest.mark.parametrize("congested_window_count", [3, 5, 7])
+def test_rate_recovers_from_a_stall_although_only_some_windows_have_late_probes(congested_window_count):
+    controller = RateController()
+    simulate_disk(controller, 125e6, 100)
+    controller.record_window(1e4, 3, is_congested=True)
+    for index in range(1000):
+        is_congested = index * congested_window_count % 10 < congested_window_count
+        controller.record_window(min(controller.bytes_per_second, 125e6), WINDOW_SECONDS, is_congested)
+    assert controller.bytes_per_second > 35e6

@@ -62,6 +62,9 @@ class RateController:
     SATURATION_SHARE = 0.9
     # After this long a congestion without saturation, the capacity grows, because it may have been measured in a stall.
     UNSATURATED_CONGESTION_SECONDS = 10
+    # Time without congestion is subtracted with this weight. Congestion in over a fifth of the windows, at which the
+    # rate falls faster than it recovers, therefore accumulates, and that of probing a limit does not.
+    UNCONGESTED_WEIGHT = 0.25
     # A window that contains a stall has almost no throughput. At that rate, the next step would last as long again.
     MIN_CONGESTION_THROUGHPUT = 1024**2
     # Below half of the best throughput so far, the rate grows by at least this factor in a second. Congestion every few
@@ -99,11 +102,12 @@ class RateController:
         self.bytes_per_second = max(self._congestion_throughput * growth, self.MIN_PEAK_SHARE * self._peak_throughput)
 
     def _update_capacity(self, throughput: float, seconds: float, is_congested: bool) -> None:
-        is_saturated = throughput < self.SATURATION_SHARE * self.bytes_per_second
-        if is_saturated:
-            self._capacity = throughput
-        if is_saturated or not is_congested:
-            self._unsaturated_congestion_seconds = 0
+        if throughput < self.SATURATION_SHARE * self.bytes_per_second:
+            self._capacity, self._unsaturated_congestion_seconds = throughput, 0
+            return
+        if not is_congested:
+            congestion_seconds = min(self._unsaturated_congestion_seconds, self.UNSATURATED_CONGESTION_SECONDS)
+            self._unsaturated_congestion_seconds = max(0, congestion_seconds - self.UNCONGESTED_WEIGHT * seconds)
             return
         self._unsaturated_congestion_seconds += seconds
         if self._unsaturated_congestion_seconds > self.UNSATURATED_CONGESTION_SECONDS:
