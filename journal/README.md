@@ -346,6 +346,7 @@ iteration, individual erasure and ingest job.
 - [A machine that was lost during a removal blocked every later quorum change](bug-quorum-second-loss-blocks-changes.md)
 - [One of two nodes cannot change its address](bug-quorum-two-nodes-cannot-move.md)
 - [A wrong address in a move stays in that node's quorum record](bug-quorum-wrong-address-in-move.md)
+- [One stall slowed bulk writes for minutes on a disk whose syncs vary](bug-rate-decay-after-stall.md)
 - [A receipt omitted the records on disks that had been absent since a restore](bug-receipts-absent-disks.md)
 - [A receipt calls a full shard empty, and the index calls a remaining user purged](bug-receipts-empty-shard-and-purged-user.md)
 - [A receipt promises counts that are lost, and the report omits them silently](bug-receipts-lost-counts.md)
@@ -428,6 +429,7 @@ iteration, individual erasure and ingest job.
 - [The rolling restart's test counts errors from before the cluster existed](bug-tests-staggered-founding.md)
 - [A wave after corrections deadlocks the trainers](bug-trainers-deadlock-after-corrections.md)
 - [Erasing many records of one user freezes every trainer](bug-trainers-quadratic-record-lookup.md)
+- [A bucket that refuses only reads leaves the cluster healthy](bug-unreadable-bucket-is-healthy.md)
 - [A second upgrade after a return to 0.3.0 leaves the cluster down](bug-upgrade-again-after-return.md)
 - [A node blames the secrets when its peers run another release](bug-upgrade-mixed-releases-blame-secrets.md)
 - [A worker serves without TLS beyond loopback](bug-workers-plaintext-beyond-loopback.md)

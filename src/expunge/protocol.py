@@ -370,7 +370,7 @@ class PollSweep(Request[SweepView], frozen=True):
     counted_node_names: frozenset[str] | None = None
     # The members whose stores do not answer this one's heartbeats.
     unreachable_nodes: tuple[NodeConfig, ...] = ()
-    # With s3, the last failure of a request, until a later check of the bucket has succeeded.
+    # With s3, a failure of a request, until a later check of the bucket or read of the object has succeeded.
     bucket_error: str = ""
     free_bytes: int = 0
     # The store refuses batches.

@@ -82,7 +82,7 @@ class CacheObject(Request[None], frozen=True):
 
 
 class ReportCorruptCopy(Request[None], frozen=True):
-    """A process of this node found a corrupt file, or no valid object in the bucket. The store verifies that."""
+    """A process of this node found a corrupt file, or cannot read an object in the bucket. The store checks it."""
 
     key: str
 

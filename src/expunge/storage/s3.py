@@ -23,6 +23,10 @@ _MAX_UPLOADER_COUNT = 2
 _REPORT_TIMEOUT_SECONDS = 0.5
 
 
+class BucketReadError(ObjectUnavailableError):
+    """The bucket has refused or failed a read, so the object may still exist."""
+
+
 class S3ObjectStore(ObjectClient):
     def __init__(
         self, pool: RpcPool, node: NodeConfig, node_directory: str, nodes: Sequence[NodeConfig], bucket: Bucket
@@ -53,7 +57,8 @@ class S3ObjectStore(ObjectClient):
             await self._report_corrupt_copy(object_range.key, _REPORT_TIMEOUT_SECONDS)
             raise ObjectLostError(f"{object_range.key} is not in the bucket") from None
         except UnavailableError as error:
-            raise ObjectUnavailableError(f"{object_range.key}: {error}") from error
+            await self._report_corrupt_copy(object_range.key, _REPORT_TIMEOUT_SECONDS)
+            raise BucketReadError(f"{object_range.key}: {error}") from error
         if not await self._hash_bytes(matches_digest, data, object_range.digest):
             await self._report_corrupt_copy(object_range.key, _REPORT_TIMEOUT_SECONDS)
             raise ObjectLostError(f"{object_range.key} in the bucket does not match its digest")

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from expunge.errors import UnavailableError
 from expunge.services.store import bucket_directory, bucket_verifier
+from expunge.storage import s3_client
 from expunge.storage.object_client import ObjectLostError
 from tests.support.store_cluster import FAST_OPTIONS, put_shard, run_store_cluster
 from tests.support.waiting import wait_until_async
@@ -74,3 +75,19 @@ async def test_object_that_a_read_misses_in_the_bucket_is_lost_until_it_returns(
         await wait_until_async(lambda: cluster.last_polls["node-0"].lost_keys == (KEY,))
         mock_s3.objects[f"expunge/cluster/{KEY}"] = DATA
         await wait_until_async(lambda: not cluster.last_polls["node-0"].lost_keys)
+
+
+@pytest.mark.parametrize("response", [(403, "AccessDenied"), (500, "InternalError")])
+async def test_failed_read_is_reported_until_the_object_is_readable(tmp_path, mock_s3, monkeypatch, response):
+    monkeypatch.setattr(bucket_verifier, "RECHECK_INTERVAL_SECONDS", 0.1)
+    monkeypatch.setattr(bucket_directory, "SAFETY_CHECK_INTERVAL_SECONDS", 0)
+    monkeypatch.setattr(s3_client, "_MAX_RETRY_COUNT", 0)
+    async with run_store_cluster(tmp_path, 1, s3=mock_s3.config) as cluster:
+        segment = await commit_segment(cluster)
+        mock_s3.intercept_request = lambda request: response if request.key.endswith(KEY) else None
+        with pytest.raises(UnavailableError):
+            await cluster.open_objects().get(segment)
+        await wait_until_async(lambda: response[1] in cluster.last_polls["node-0"].bucket_error)
+        assert not cluster.last_polls["node-0"].lost_keys
+        mock_s3.intercept_request = lambda request: None
+        await wait_until_async(lambda: not cluster.last_polls["node-0"].bucket_error)

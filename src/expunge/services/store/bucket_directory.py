@@ -37,11 +37,13 @@ class BucketDirectory:
         self.change_counts: Counter[str] = Counter()
         self.late_uploads = LateUploads(delay_seconds)
         self.last_listed_attempt_id = 0
-        # See `PollSweep.bucket_error`.
-        self.error = ""
+        # The last failure of a write, a listing or a deletion.
+        self._error = ""
         self._error_time = 0.0
-        # The keys that a listing or a read has not found, for `BucketVerifier`.
+        # The keys that a listing has not found or a read has not returned, for `BucketVerifier`.
         self.suspect_keys: set[str] = set()
+        # By suspect key, why the bucket has failed the last read of `BucketVerifier`.
+        self.read_errors: dict[str, str] = {}
         self._bucket = bucket
         self._references = references
         self._is_swept = is_swept
@@ -65,6 +67,10 @@ class BucketDirectory:
         if not self.has_unfinished_uploads():
             with contextlib.suppress(OSError):  # Without the file, the next process only delays its first purge.
                 self._shutdown_path.touch()
+
+    def get_error(self) -> str:
+        """See `PollSweep.bucket_error`."""
+        return self._error or next(iter(self.read_errors.values()), "")
 
     def has_unfinished_uploads(self) -> bool:
         return bool(self._uploads) or self._may_follow_crash or self.late_uploads.has_unknown_outcome
@@ -95,10 +101,10 @@ class BucketDirectory:
         if (self._may_follow_crash and view.last_attempt_id > 0) or self._listed_node_names - node_names:
             self._record_unknown_outcome()
         self._may_follow_crash = False
-        if self.error and time.monotonic() >= self._error_time + SAFETY_CHECK_INTERVAL_SECONDS:
+        if self._error and time.monotonic() >= self._error_time + SAFETY_CHECK_INTERVAL_SECONDS:
             with self._record_errors():
                 await self._bucket.delete([])  # Checks the owner, a write and a deletion.
-            self.error = ""
+            self._error = ""
         start_time = time.monotonic()
         if node_names != self._listed_node_names or self.late_uploads.is_listing_due(start_time):
             with self._record_errors():
@@ -128,7 +134,7 @@ class BucketDirectory:
         try:
             yield
         except (UnavailableError, NotFoundError) as error:
-            self.error, self._error_time = str(error), time.monotonic()
+            self._error, self._error_time = str(error), time.monotonic()
             if isinstance(error, NotFoundError):
                 raise UnavailableError(f"the bucket does not exist: {error}") from error
             raise

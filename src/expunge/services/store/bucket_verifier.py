@@ -1,24 +1,26 @@
-"""Finds out whether the objects that a listing or a read has missed in the bucket are lost."""
+"""Finds out whether the objects that a listing or a read has missed in the bucket are lost or unreadable."""
 
-import contextlib
 import time
 
 from expunge.errors import UnavailableError
+from expunge.services.store.bucket_directory import BucketDirectory
 from expunge.services.store.references import References, get_group
 from expunge.services.store.repairer import Repairer
 from expunge.storage.object_client import ObjectLostError
 from expunge.storage.objects import ObjectStore
+from expunge.storage.s3 import BucketReadError
 
-# A lost object is read again at this interval, since the operator may put it back.
+# A lost or unreadable object is read again at this interval, since the operator may put it back.
 RECHECK_INTERVAL_SECONDS = 10
 
 
 class BucketVerifier:
     def __init__(
-        self, suspect_keys: set[str], references: References, objects: ObjectStore, repairer: Repairer
+        self, directory: BucketDirectory, references: References, objects: ObjectStore, repairer: Repairer
     ) -> None:
-        """Others add to `suspect_keys`. A key leaves it once it is readable or unreferenced."""
-        self._suspect_keys = suspect_keys
+        """Others add to `directory.suspect_keys`. A key leaves it once it is readable or unreferenced."""
+        self._suspect_keys = directory.suspect_keys
+        self._read_errors = directory.read_errors
         self._references = references
         self._objects = objects
         self._repairer = repairer
@@ -29,8 +31,14 @@ class BucketVerifier:
         self._recheck_times = {key: due_time for key, due_time in self._recheck_times.items() if due_time > now}
         for key in self._suspect_keys - self._recheck_times.keys():
             self._recheck_times[key] = time.monotonic() + RECHECK_INTERVAL_SECONDS
-            with contextlib.suppress(UnavailableError):
+            try:
                 await self._verify_key(key)
+            except BucketReadError as error:
+                self._read_errors[key] = str(error)
+                continue
+            except UnavailableError:
+                pass  # A manifest of the key's group is lost or damaged.
+            self._read_errors.pop(key, None)
 
     async def _verify_key(self, key: str) -> None:
         group = self._references.get_group(get_group(key))

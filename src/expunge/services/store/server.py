@@ -175,7 +175,7 @@ class Store:
                     await asyncio.sleep(_RETRY_SECONDS)
 
     def _start_bucket_checks(self, directory: BucketDirectory, tasks: asyncio.TaskGroup) -> None:
-        verifier = BucketVerifier(directory.suspect_keys, self._references, self._objects, self._repairer)
+        verifier = BucketVerifier(directory, self._references, self._objects, self._repairer)
         for step in (verifier.verify_keys, self._repairer.check_index_and_peers):
             tasks.create_task(repeat_forever(step, self._options.repair_interval_seconds))
 
@@ -245,7 +245,7 @@ class Store:
             lost_keys=self._repairer.list_lost_keys(),
             counted_node_names=None if self._bucket else self._repairer.counted_node_names,
             unreachable_nodes=tuple(self._repairer.unreachable_nodes),
-            bucket_error=self._bucket[0].error if self._bucket else "",
+            bucket_error=self._bucket[0].get_error() if self._bucket else "",
             free_bytes=self._directory.get_free_bytes(),
             model_error=self._settings.model_error,
             trainer_count=self._settings.trainer_count if "trainer" in roles else 0,
