@@ -155,13 +155,11 @@ iteration, individual erasure and ingest job.
 - [An archive that moves to the same bucket name at another endpoint leaves no pointer](bug-archive-copied-bucket-gets-no-pointer.md)
 - [Behind a symbolic link, empty disks do not find the ledger archive](bug-archive-link-to-new-disk.md)
 - [A replaced cluster's snapshot misses the erasures of its replacement](bug-archive-snapshot-misses-replacement.md)
-- [An access request omits the records under a damaged spelling of the id](bug-export-omits-damaged-spelling.md)
 - [A shard of over 2 GiB cannot be exported](bug-export-shard-over-2-gib.md)
 - [A restore misses the erasures of a replacement at the path of a rehearsal](bug-identity-replacement-at-rehearsal-path.md)
 - [The search for damaged spellings of an erased id is partial](bug-ids-damaged-spelling-search-is-partial.md)
 - [A data file that was copied out of a Delta table imports with its deleted rows](bug-import-copied-delta-file.md)
 - [A compact date of ten digits is read as a Unix time](bug-import-ten-digit-date-is-misread.md)
-- [`import --wait` fails with `ingest_token` after it has stored the records](bug-import-wait-fails-with-ingest-token.md)
 - [A single rounded id string in a request is accepted](bug-ingest-accepts-few-rounded-ids.md)
 - [A slow build that holds the GIL delays the promoted ensemble](bug-jobs-gil-blocks-other-ensembles.md)
 - [Steady erasures starve the audit of an unpromoted ensemble](bug-jobs-steady-erasures-starve-unpromoted-audit.md)
@@ -178,7 +176,6 @@ iteration, individual erasure and ingest job.
 - [Without an archive, a second restore of one backup can lower the versions](bug-restore-twice-lowers-the-epoch.md)
 - [An old record that was corrected before retention was enabled never expires](bug-retention-earlier-undated-correction.md)
 - [A node joins with another bucket of the same name](bug-s3-same-bucket-name-at-another-endpoint.md)
-- [The search for damaged ids delays the submission of other erasures](bug-sdk-id-search-delays-erasures.md)
 - [Predictions stop if grantors restart while no leader can commit](bug-serving-restarted-grantors.md)
 - [Without a leader, a restarted predictor may not start serving](bug-serving-start-without-leader.md)
 - [A node that misses a recovery keeps the batches of open ingests as unread data](bug-sweep-late-node-keeps-recovered-batch.md)
@@ -238,6 +235,7 @@ iteration, individual erasure and ingest job.
 - [One flipped bit of the commit number in one etcd member gives two leaders](bug-etcd-damaged-commit-number-splits-cluster.md)
 - [A recent copy of an etcd member's disk keeps its identity](bug-etcd-interrupted-counter.md)
 - [Managed etcd follows `HTTPS_PROXY`](bug-etcd-proxy-variable.md)
+- [An access request omitted the records under a damaged spelling of the id](bug-export-omits-damaged-spelling.md)
 - [An empty node that starts without a leader answers 500](bug-gateway-empty-node-error.md)
 - [A slow upload or stalled downloads block a gateway's ingests or backups](bug-gateway-slow-clients.md)
 - [Slow large uploads refuse each other on every retry](bug-gateway-uploads-refuse-each-other.md)
@@ -280,6 +278,7 @@ iteration, individual erasure and ingest job.
 - [A text export with an undated correction needs `--keep-undated`](bug-import-some-exports-need-a-flag.md)
 - [`import` misread ten-digit dates in a large sorted file](bug-import-sorted-compact-dates.md)
 - [`import` refused standard UUID bytes because of one block](bug-import-uuid-block-is-refused.md)
+- [`import --wait` failed with `ingest_token` after it had stored the records](bug-import-wait-fails-with-ingest-token.md)
 - [Arrow ingest drops later streams and unknown columns](bug-ingest-arrow-drops-streams-and-columns.md)
 - [A binary UUID is stored as text, so its erasure removes nothing](bug-ingest-binary-uuid-stored-as-text.md)
 - [Repeated values exhaust the memory of `import` and of a gateway](bug-ingest-dictionaries-exhaust-memory.md)
@@ -385,6 +384,7 @@ iteration, individual erasure and ingest job.
 - [`Client.erase` of a data frame erased its column labels](bug-sdk-data-frame-erases-column-labels.md)
 - [Predictor discovery keeps queued SDK calls from timing out](bug-sdk-discovery-defers-timeouts.md)
 - [A forked child dies of SIGSEGV at exit](bug-sdk-forked-child-crashes.md)
+- [The search for damaged ids delayed the submission of other erasures](bug-sdk-id-search-delays-erasures.md)
 - [`erase --file` hangs after a gateway's machine resets](bug-sdk-lost-connection-hangs.md)
 - [A client fails on a new field of the training specification](bug-sdk-new-reply-field.md)
 - [A client returns a prediction below a version that it has already returned](bug-sdk-prediction-older-than-erasure.md)

@@ -1,8 +1,8 @@
-# An access request omits the records under a damaged spelling of the id
+# An access request omitted the records under a damaged spelling of the id
 
-With `user_id_type = "string"`, `export --user-id 7` omits the records under `7.0` and exits with 0, although `erase` and `receipt` report them. Run `check-ids`, and export those spellings with `--verbatim-ids`.
+With `user_id_type = "string"`, `export --user-id 7` omitted the records under `7.0` and exited with 0, although `erase` and `receipt` report them.
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -14,18 +14,17 @@ With one record under `7` and one under `7.0`, the export had one record and no 
 
 ## Cause
 
-`POST /v1/user-exports` does not search for damaged spellings, and `export_token` may not call `POST /v1/damaged-id-searches`.
+`POST /v1/user-exports` did not search for damaged spellings, and `export_token` may not call `POST /v1/damaged-id-searches`.
 
 ## Fix
 
-None was attempted.
+The route runs the search of receipts, and refuses the export if it finds records. `verbatim_ids` exports exactly one spelling. Including the records was rejected:
+`7.0` may be another user, whose messages would be disclosed.
 
 ## Cost
 
-None.
+On a `string` cluster, an export also reads the shards of up to 23 other spellings, and fails while one is unreadable unless it has `verbatim_ids`.
 
 ## Tests
-
-Expected to fail:
 
 - tests/system/test_client_scopes_and_limits.py::test_user_export_reports_records_under_a_damaged_spelling

@@ -1,8 +1,8 @@
-# `import --wait` fails with `ingest_token` after it has stored the records
+# `import --wait` failed with `ingest_token` after it had stored the records
 
-With `ingest_token`, `import --wait` stores every record, and then exits with 1 and only says that it needs the monitor scope. Omit `--wait`.
+With `ingest_token`, `import --wait` stored every record, and then exited with 1 and only said that it needs the monitor scope.
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -14,18 +14,17 @@ The first command of the importing manual, run with the token for a data pipelin
 
 ## Cause
 
-`--wait` polls `GET /v1/status`. The command neither checks that scope before it sends, nor reports its result after the refusal.
+`--wait` polls `GET /v1/status`. The command neither checked that scope before it sent, nor reported its result after the refusal.
 
 ## Fix
 
-None was attempted.
+With `--wait`, the command reads the status before it validates, in a dry run too. A refusal says that nothing was imported, and names both ways out. Opening the status
+to `ingest_token` was rejected, because it shows erasures and nodes.
 
 ## Cost
 
-None.
+One more request.
 
 ## Tests
-
-Expected to fail:
 
 - tests/system/test_client_scopes_and_limits.py::test_import_with_wait_and_ingest_token_succeeds_or_stores_nothing

@@ -105,6 +105,16 @@ class ErasureInfo(Struct, frozen=True):
     requested_at: datetime | None = None
 
 
+# A request of an erasure with this header is answered without the search for damaged spellings of its ids.
+DEFER_ID_SEARCH_HEADER = "Expunge-Defer-Id-Search"
+
+
+class DeferredIdSearch(Struct, frozen=True):
+    """The field that such a reply has in addition to those of ErasureInfo, if the request needs a search."""
+
+    needs_id_search: bool = False
+
+
 class ShardStatus(Struct, frozen=True):
     index: int
     state: Literal["voting", "dropped", "empty"]

@@ -286,6 +286,8 @@ NO_HEADER = POSITION | {"no_header": True}
         ("Erasure requests\nKunde|Name\n2811|Ann\n2907|Bob\n", [], POSITION, "line 1 may be a title"),
         ("agent,name,user_id\nu1,Ann,u2\nVorname,Kunde,Bearbeiter\nCem,u3,u4\n", [], {}, "line 3 may start a table"),
         ("Our requests\nuser_id\tagent\nann\tbob\n", [], POSITION | {"verbatim_ids": True}, "line 1 may be a title"),
+        ("ann,by letter,2026-03-22\n1,Samtals,\n", [], POSITION, "line 1 may be a request"),
+        ("Our requests\n0|1\nann|bob\ncem|dan\n", [], POSITION | {"verbatim_ids": True}, "line 1 may be a title"),
         ("bobUserId\nann\ncem\n", ["bob"], POSITION, "line 1 may be a request"),
         ("Also erase bob\nann\ncem\n", ["bob"], POSITION, "line 1 may be a request"),
         ("ann,gdpr\n2907,gdpr\n", ["ann"], POSITION, "line 1 may be a request"),

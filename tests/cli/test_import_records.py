@@ -42,6 +42,9 @@ class RecordingClient:
         self.tables.append(table)
         return IngestResult(accepted=len(table), suppressed=0, undated=0, batch_number=len(self.tables))
 
+    def get_status(self) -> None:
+        pass
+
     def wait_until_trained(self, batch_number: int) -> None:
         self.awaited_batch_numbers.append(batch_number)
 

@@ -34,7 +34,6 @@ def create_environment(description, token):
     return {"EXPUNGE_GATEWAY_URLS": description.gateway_urls[0], "EXPUNGE_TOKEN": token}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-sdk-id-search-delays-erasures.md")
 async def test_slow_id_search_does_not_keep_other_erasures_in_the_client(start_cluster, mock_s3):
     description = start_cluster(create_string_id_config(format_s3_config(mock_s3.config)), 1).read_description()
     reads_resumed = threading.Event()
@@ -58,7 +57,6 @@ async def test_slow_id_search_does_not_keep_other_erasures_in_the_client(start_c
     assert erasure_count == ERASURE_COUNT
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-import-wait-fails-with-ingest-token.md")
 def test_import_with_wait_and_ingest_token_succeeds_or_stores_nothing(start_cluster, tmp_path):
     cluster = start_cluster(create_config(), node_count=1)
     description, path = cluster.read_description(), tmp_path / "records.csv"
@@ -84,7 +82,6 @@ def test_correction_check_hides_erased_users_or_the_token_table_states_it(start_
     assert check.missing_indexes == [0, 1] or "erased" in token_row
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-export-omits-damaged-spelling.md")
 def test_user_export_reports_records_under_a_damaged_spelling(start_cluster, tmp_path):
     cluster = start_cluster(create_string_id_config(), node_count=1)
     description = cluster.read_description()
@@ -93,3 +90,6 @@ def test_user_export_reports_records_under_a_damaged_spelling(start_cluster, tmp
     environment = create_environment(description, description.export_token)
     result = run_expunge("export", "--user-id", "7", "--output", tmp_path / "records.json", environment=environment)
     assert result.returncode != 0 or "damaged" in result.stdout + result.stderr
+    for user_id in ("7", "7.0"):
+        arguments = ["--user-id", user_id, "--verbatim-ids", "--output", tmp_path / "records.json"]
+        assert "Wrote 1 records" in run_expunge("export", *arguments, environment=environment).stdout

@@ -13,9 +13,11 @@ import msgspec
 
 from expunge.api import (
     ARROW_CONTENT_TYPE,
+    DEFER_ID_SEARCH_HEADER,
     AuditResult,
     ClusterStatus,
     CorrectionCheck,
+    DeferredIdSearch,
     EnsembleList,
     EnsembleStatus,
     ErasureInfo,
@@ -53,6 +55,7 @@ from expunge.errors import (
     ExpungeError,
     InvalidInputError,
     NotFoundError,
+    OverloadedError,
     RequestTooLargeError,
     StateChangedError,
     UnavailableError,
@@ -254,9 +257,19 @@ class AsyncClient:
     async def _erase_encoded(self, body: bytes, wait: ErasureState) -> AsyncErasure:
         wait_seconds = LONG_POLL_SECONDS if get_state_index(wait) > 0 and self._gateways.can_start_long_poll else 0
         headers = {**JSON_HEADERS, "Prefer": f"respond-async, wait={wait_seconds}"}
-        request = HttpRequest("POST", "/v1/erasures", body, headers)
+        request = HttpRequest("POST", "/v1/erasures", body, {**headers, DEFER_ID_SEARCH_HEADER: "true"})
         reply = await self._gateways.call(request, wait_seconds=wait_seconds, waits_for_capacity=True)
-        return await (await self._decode_erasure(reply)).wait_until(wait)
+        erasure = await self._decode_erasure(reply)
+        if decode_reply(reply, DeferredIdSearch).needs_id_search:
+            await self._check_damaged_spellings(body)
+        return await erasure.wait_until(wait)
+
+    async def _check_damaged_spellings(self, body: bytes) -> None:
+        """Repeat a durable erasure for its DamagedIdError. The search is slow, so it must hold no submission's slot."""
+        request = HttpRequest("POST", "/v1/erasures", body, {**JSON_HEADERS, "Prefer": "respond-async"})
+        # As on the gateway, a failed search does not withhold the result of the erasure.
+        with contextlib.suppress(UnavailableError, OverloadedError):
+            await self._gateways.call_long_running(request)
 
     async def get_erasure(self, erasure_id: str, *, wait: ErasureState | None = None) -> AsyncErasure:
         """Return the current state of an erasure. With `wait`, first wait up to 10 s for that state."""

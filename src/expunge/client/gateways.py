@@ -30,8 +30,8 @@ class Gateways:
         self._pool = EndpointPool("gateway", urls, random.getrandbits(16))
         self.timeout_seconds = timeout_seconds
         self._long_poll_semaphore = asyncio.Semaphore(MAX_CONCURRENT_CALLS)
-        # By method, and by the path's segment after /v1.
-        self._route_semaphores: defaultdict[tuple[str, str], asyncio.Semaphore] = defaultdict(
+        # By method, by the path's segment after /v1, and by whether the call is long-running.
+        self._route_semaphores: defaultdict[tuple[str, str, bool], asyncio.Semaphore] = defaultdict(
             lambda: asyncio.Semaphore(MAX_CONCURRENT_CALLS)
         )
         # The time of the last final reply or 429 to a call that held each semaphore.
@@ -63,13 +63,17 @@ class Gateways:
         return await self._run_call(request, policy, is_long_poll=wait_seconds > 0)
 
     async def call_long_running(self, request: HttpRequest) -> bytes:
-        """Send a request that is too expensive to hedge, and wait for as long as its gateway is live."""
+        """Send a request that is too expensive to hedge, and wait for as long as its gateway is live.
+
+        It does not queue with the hedged calls of its route.
+        """
         policy = RetryPolicy(self.timeout_seconds, is_long_running=True, waits_for_capacity=True)
         return await self._run_call(request, policy, is_long_poll=False)
 
     async def _run_call(self, request: HttpRequest, policy: RetryPolicy, *, is_long_poll: bool) -> bytes:
         """Time in the queue counts towards the timeout only while no other call of that queue makes progress."""
-        route, start_time = (request.method, request.path.partition("?")[0].split("/")[2]), time.monotonic()
+        route = request.method, request.path.partition("?")[0].split("/")[2], policy.is_long_running
+        start_time = time.monotonic()
         semaphore = self._long_poll_semaphore if is_long_poll else self._route_semaphores[route]
         async with semaphore:
             if time.monotonic() > max(start_time, self._progress_times[semaphore]) + policy.timeout_seconds:

@@ -21,7 +21,7 @@ from expunge.cli.rejects_file import RejectsWriter
 from expunge.client.sync_client import Client
 from expunge.data.readers.datasets import list_record_files, list_skipped_files
 from expunge.data.records import concatenate_records
-from expunge.errors import ExpungeError, InvalidInputError
+from expunge.errors import ExpungeError, ForbiddenError, InvalidInputError, UnavailableError
 
 MAX_IGNORED_COLUMNS = 100
 MAX_PRINTED_FILES = 10
@@ -89,6 +89,8 @@ def run_import_records(
     skipped_files = tuple(str(path) for argument in files for path in list_skipped_files(argument))
     with open_client(connection) as client, create_progress() as progress:
         source = ImportSource(client, paths, client.get_specification().ensemble, mapping, keep_undated)
+        if wait:
+            check_status_scope(client)
 
         def validate_source() -> ImportResult:
             result = ImportResult(is_dry_run=dry_run, skipped_files=skipped_files)
@@ -118,6 +120,19 @@ def run_import_records(
             progress.update(task, total=1, completed=1)
             result.is_trained = True
     print_result(result, describe_result(result, rejects_file), json)
+
+
+def check_status_scope(client: Client) -> None:
+    """Raise ForbiddenError before anything is sent, if the token cannot observe the training."""
+    try:
+        client.get_status()
+    except ForbiddenError:
+        raise ForbiddenError(
+            "--wait reads the cluster's status, which ingest_token may not. Nothing was imported. Omit --wait, or use"
+            " the admin token"
+        ) from None
+    except UnavailableError:
+        pass  # A gateway checks the token before it waits for a leader, and the import has retries of its own.
 
 
 def get_file_state(path: Path) -> tuple[int, int]:

@@ -181,7 +181,9 @@ def _check_unnamed_header(header: Row, requests: list[Row], id_index: int, mappi
         " header, give --user-id-column with its text, or rename the column to user_id"
     )
     entries = [UserIdEntry(trim_id(cells[id_index]), line_number) for cells, line_number in requests]
-    if not _is_heading(heading, entries) or (STRUCTURED_TEXT.search(heading) and not _is_heading(heading, [])):
+    # The only row below a request may be its count.
+    may_be_request = STRUCTURED_TEXT.search(heading) or [entry.user_id for entry in entries] == ["1"]
+    if not _is_heading(heading, entries) or (may_be_request and not _is_heading(heading, [])):
         raise InvalidInputError(message)
     is_only_header = (
         all(header.cells[1:])
@@ -190,8 +192,12 @@ def _check_unnamed_header(header: Row, requests: list[Row], id_index: int, mappi
     )
     # A title of one cell hides the separator, so the real header would be read as one id.
     fields = re.split(f"[{DELIMITERS}]", entries[0].user_id)
+    is_sentence = " " in heading and not _is_heading(heading, [])
     precedes_header = len(fields) > 1 and (
-        _is_heading(entries[0].user_id, entries[1:]) or any(map(HEADING.fullmatch, fields))
+        is_sentence
+        or _is_numbering(fields)
+        or _is_heading(entries[0].user_id, entries[1:])
+        or any(map(HEADING.fullmatch, fields))
     )
     if precedes_header or not (is_only_header or _is_heading(heading, [])):
         raise InvalidInputError(

@@ -64,16 +64,21 @@ class DamagedIdCheck:
             tasks.create_task(self._short_list_queue.process_groups())
             tasks.create_task(self._long_list_queue.process_groups())
 
-    async def check_erasure(self, erasure_id: str, targets: ErasureTargets) -> None:
-        """Raise DamagedIdError if the search finds records that the durable erasure of `targets` leaves."""
+    def list_searched_ids(self, targets: ErasureTargets) -> list[str]:
+        """Return the whole users of `targets`, or none if no damaged spelling of them can be stored."""
         id_type, keys = self._context.ensemble.user_id_type, zip(targets.user_ids, targets.record_ids, strict=True)
         if targets.is_verbatim or id_type not in ("auto", "string"):
-            return
+            return []
         user_ids = [user_id for user_id, record_id in keys if record_id is None]
-        is_long_list = len(user_ids) > MAX_SHORT_LIST_IDS
-        if not user_ids or not (is_long_list or id_type == "string" or _list_spellings(user_ids, id_type)):
+        # The spellings of a long list are not listed in the event loop.
+        has_spellings = id_type == "string" or len(user_ids) > MAX_SHORT_LIST_IDS or _list_spellings(user_ids, id_type)
+        return user_ids if has_spellings else []
+
+    async def check_erasure(self, erasure_id: str, targets: ErasureTargets) -> None:
+        """Raise DamagedIdError if the search finds records that the durable erasure of `targets` leaves."""
+        if not (user_ids := self.list_searched_ids(targets)):
             return
-        queue = self._long_list_queue if is_long_list else self._short_list_queue
+        queue = self._long_list_queue if len(user_ids) > MAX_SHORT_LIST_IDS else self._short_list_queue
         timeout_seconds = SEARCH_TIMEOUT_SECONDS + LONGEST_LIST_TIMEOUT_SECONDS * len(user_ids) / MAX_ERASURE_IDS
         try:
             record_count = await asyncio.wait_for(queue.submit_item(user_ids, len(user_ids)), timeout_seconds)

@@ -136,15 +136,19 @@ class PrivacyRoutes:
     async def export_user(self, request: Request) -> Response:
         """Return the remaining records of one user as an Arrow IPC stream."""
         context, schema = self._context, get_record_schema(self._context.ensemble)
-        users, tables = await self._read_user_records(request)
-        token_scope = Authorizer(context.settings.secrets).get_scope(request.headers["authorization"].encode())
+        user_id, is_verbatim = await self._read_user_id(request)
+        if not is_verbatim and (damaged_ids := await find_damaged_ids([user_id], context, self._exports)):
+            raise InvalidInputError(
+                f"the export would omit {sum(item.record_count for item in damaged_ids):,} records under a damaged"
+                " spelling of the id, which `expunge erase --dry-run` shows. Export the id and each of those spellings"
+                " with --verbatim-ids (verbatim_ids in a request)"
+            )
+        users, tables = await self._read_user_records(user_id)
         audit_fields = {
             # The user's hash is keyed. Hashing it again keeps the log from being joined with the ledger.
             "user_pseudonym": blake3(users.hashes.tobytes(), derive_key_context="expunge access log").hexdigest(8),
             "record_count": sum(map(len, tables)),
-            "token_scope": token_scope,
-            "client_address": request.client.host if request.client else None,
-            "forwarded_for": _parse_forwarded_address(request),
+            **describe_caller(request, context),
         }
         logger.info("exported the records of a user", extra=audit_fields)
 
@@ -156,7 +160,8 @@ class PrivacyRoutes:
 
     async def search_conflicts(self, request: Request) -> Response:
         """List the ids for which one user has several different records. It returns no content of a record."""
-        _, tables = await self._read_user_records(request)
+        user_id, _ = await self._read_user_id(request)
+        _, tables = await self._read_user_records(user_id)
         counts = Counter(record_id for table in tables for record_id in table["record_id"].drop_null().to_pylist())
         return create_json_response(ConflictList([record_id for record_id, count in counts.items() if count > 1]))
 
@@ -206,9 +211,13 @@ class PrivacyRoutes:
         data = await self._context.leader.call(protocol.GetClusterStatus(ensemble_name))
         return msgspec.json.decode(data, type=api.ClusterStatus)
 
-    async def _read_user_records(self, request: Request) -> tuple[HashedUsers, list[pa.Table]]:
-        body, context = decode_body(await read_body(request, MAX_USER_REQUEST_BYTES), UserRequest), self._context
-        user_id = self._normalize_user_id(body.user_id, body.verbatim_ids)
+    async def _read_user_id(self, request: Request) -> tuple[str, bool]:
+        """Return the canonical id, and whether the request has `verbatim_ids`."""
+        body = decode_body(await read_body(request, MAX_USER_REQUEST_BYTES), UserRequest)
+        return self._normalize_user_id(body.user_id, body.verbatim_ids), bool(body.verbatim_ids)
+
+    async def _read_user_records(self, user_id: str) -> tuple[HashedUsers, list[pa.Table]]:
+        context = self._context
         users = hash_users([user_id], context, await context.fetch_ensemble())
         return users, await self._exports.read_records(users, [*get_record_schema(context.ensemble).names, "revision"])
 
@@ -236,6 +245,15 @@ class PrivacyRoutes:
                 "records remain under a damaged spelling of a given id, which `expunge erase --dry-run` shows. Erase"
                 " them, or give --verbatim-ids (verbatim_ids in a request) if they are another user's"
             )
+
+
+def describe_caller(request: Request, context: GatewayContext) -> dict[str, str | None]:
+    """Return the fields of a log line that identify who has read data about users."""
+    return {
+        "token_scope": Authorizer(context.settings.secrets).get_scope(request.headers["authorization"].encode()),
+        "client_address": request.client.host if request.client else None,
+        "forwarded_for": _parse_forwarded_address(request),
+    }
 
 
 def _parse_forwarded_address(request: Request) -> str | None:

@@ -2,12 +2,14 @@
 
 import asyncio
 import contextlib
+import logging
 import re
 import time
 from functools import partial
 from typing import Annotated
 
 from msgspec import Meta, Struct
+from msgspec.structs import asdict
 from starlette.requests import Request
 from starlette.responses import Response
 
@@ -39,7 +41,7 @@ from expunge.services.gateway.http import (
 )
 from expunge.services.gateway.ingest import MIN_THREAD_BYTES, Ingestor
 from expunge.services.gateway.ingest_budget import IngestBudget, Reservation
-from expunge.services.gateway.privacy_routes import PrivacyRoutes
+from expunge.services.gateway.privacy_routes import PrivacyRoutes, describe_caller
 from expunge.services.gateway.quorum_routes import QuorumRoutes
 from expunge.services.gateway.shards import ShardService
 from expunge.services.gateway.status import StatusQuery, create_status_response
@@ -47,6 +49,8 @@ from expunge.services.gateway.user_matches import UserReader
 from expunge.services.gateway.versions import find_version_ensemble, read_voters
 from expunge.services.gateway.worker_routes import WorkerRoutes
 from expunge.services.openapi import Contract
+
+logger = logging.getLogger(__name__)
 
 SPECIFICATION_TIMEOUT_SECONDS = 1
 # RFC 7240: preferences are separated by commas, and a value may be quoted.
@@ -67,7 +71,10 @@ class NodeQuery(Struct):
 _ERASURE_CONTRACT = Contract(
     api.ErasureInfo,
     [api.ErasureBody],
-    headers={"Prefer": "`respond-async`, optionally with `wait=SECONDS`, allows the answer 202."},
+    headers={
+        "Prefer": "`respond-async`, optionally with `wait=SECONDS`, allows the answer 202.",
+        api.DEFER_ID_SEARCH_HEADER: "Skips the search for damaged ids. `needs_id_search` says if one applies.",
+    },
     other_statuses={202: "The erasure is durable and queued. This is no acknowledgment."},
 )
 _INGEST_CONTRACT = Contract(api.IngestResult, [RecordsBody, api.ARROW_CONTENT_TYPE])
@@ -161,9 +168,13 @@ class CoreRoutes:
             match = _PREFERRED_WAIT.search(preferences)
             timeout_seconds = int(match[1]) if match else 0
         status = await self.erasures.erase_targets(targets, timeout_seconds, partial(wait_for_disconnect, request))
-        await self.damaged_ids.check_erasure(status.id, targets)
         info = create_erasure_info(status)
-        response = create_json_response(info, 202 if info.state == "queued" else 200)
+        reply: object = info
+        if api.DEFER_ID_SEARCH_HEADER not in request.headers:
+            await self.damaged_ids.check_erasure(status.id, targets)
+        elif self.damaged_ids.list_searched_ids(targets):
+            reply = asdict(info) | asdict(api.DeferredIdSearch(needs_id_search=True))
+        response = create_json_response(reply, 202 if info.state == "queued" else 200)
         response.headers["Location"] = f"/v1/erasures/{info.id}"
         return response
 
@@ -189,7 +200,11 @@ class CoreRoutes:
     async def check_corrections(self, request: Request) -> Response:
         """List the records whose undated correction retention would refuse. Nothing is stored."""
         body = decode_body(await read_body(request, LARGE_BODY_BYTES), api.CorrectionCheckBody)
-        return create_json_response(await self.ingestor.corrections.check_corrections(body.records))
+        check = await self.ingestor.corrections.check_corrections(body.records)
+        if check.has_retention and body.records:
+            fields = {"record_count": len(body.records), **describe_caller(request, self._context)}
+            logger.info("checked whether records are stored or erased", extra=fields)
+        return create_json_response(check)
 
     async def get_specification(self, request: Request) -> Response:
         """Return the training specification of an ensemble. Without a leader, the last known catalog applies."""
