@@ -25,7 +25,7 @@ Asking about every other archive was rejected, because each rehearsal would then
 
 ## Cost
 
-The leader makes two listings every 5 s, or every second while versions advance. A rehearsal with trial erasures while the original is
+The leader makes two listings every 5 s, and [reads each fork](bug-identity-replacement-at-rehearsal-path.md). A rehearsal with trial erasures while the original is
 stopped makes such a restore ask, until the original has run again. [Some replacements are not noticed](bug-archive-snapshot-misses-replacement.md).
 
 ## Tests

@@ -1,7 +1,7 @@
-# A replaced cluster's snapshot misses the erasures of its replacement
+# A replaced cluster that starts with its last state misses the erasures of its replacement
 
-After a cluster was replaced by a restore or a copy at another location, the original's snapshots serve the users whom the replacement has erased. So do its
-backups, if the original ran after the replacement's first start or the two have different archive locations. Delete both after a replacement.
+If a replaced cluster starts again with the state in which it stopped, it serves the users whom its replacement has erased, and its backups and snapshots
+then miss those erasures too. They also do if they do not use the replacement's archive location. Delete all three after a replacement.
 
 Status: open.
 
@@ -19,12 +19,21 @@ Such a start is the same as that of an original after a rehearsal during its dow
 
 ## Fix
 
-None is possible from that evidence, except a refusal that would let any such rehearsal stop production. A fix needs the operator to declare a
-replacement when it is restored, so that the original's archive can point to it.
+[Disks that are rolled back, emptied or were seen to be absent](bug-archive-rollback-misses-replacement.md) are refused, and every restore asks.
+Two parts remain.
+
+**The last state.** Take these steps: stop A, restore its backup as B, erase a user in B, start A. If B is a rehearsal, A must serve that user (P7).
+If B is the replacement, A must not (P2). The commands, the disks and both archives are identical, so no rule gives both answers. A refusal
+would let every rehearsal in a maintenance window stop production, which the manual promises that it cannot. Once A runs, it records B as a
+fork, for the same reason. Only a declaration at the restore could separate the cases, and it would have to be mandatory to change the default.
+
+**Another location.** A restore needs only read access to the original's archive, and none with `--skip-archive-check`. The replacement then
+changes nothing that the original's disks or backups name. An optional pointer from each copy was considered and not built: a rehearsal would
+write into production's archive, and production could not tell a deleted rehearsal's location from an unreachable replacement's.
 
 ## Cost
 
-`restore --include-archive ID` applies the replacement's erasures to the disks, or to a backup, if both archives have one location.
+Before the old disks start, `restore --from-disks --include-archive ID` applies the replacement's erasures.
 
 ## Tests
 

@@ -344,6 +344,8 @@ class ProcessSettings(Struct, frozen=True, kw_only=True):
     default_ledger_archive: str | None = None
     # The operator accepts a start without the ledger archive, if that is unreachable or lost.
     skips_archive_check: bool = False
+    # The operator states that the data directory is no copy, although its cluster last ran elsewhere.
+    is_moved: bool = False
     # The keys of the training specification that the configuration file does not set, as in "ensemble.seed".
     omitted_keys: tuple[str, ...] = ()
     # The roles that this node runs.

@@ -181,6 +181,7 @@ class Deployment:
                 is_local_cluster=self.node_name is None,
                 default_ledger_archive=default_archive,
                 skips_archive_check=self.skips_archive_check,
+                is_moved=self.is_moved,
                 # A restore replaces the metadata, and decides by itself how many ledger nodes it needs.
                 trusts_disk=self.trusts_disk or self.is_restoring,
             )

@@ -1,10 +1,24 @@
-"""The other archives that existed in a location while a cluster ran. None of them is that of its replacement.
+"""What the other archives of a location held while a cluster ran. No replacement of that cluster had written it.
 
-CLUSTER/ID/forks/OTHER_ID is an empty file for each, beside the files that `ledger_archive.py` describes.
+A later entry may be a replacement's: a copy can take over, and a restore at a copy's location continues its archive.
+CLUSTER/ID/forks/OTHER_ID is the ForkRecord of each, as JSON, beside the files that `ledger_archive.py` describes.
 """
 
+from collections.abc import Container, Iterable
+
+import msgspec
+
+from expunge.formats import LedgerEntry, LedgerHead
 from expunge.storage.archive_files import ArchiveFiles
-from expunge.storage.ledger_archive import LedgerArchive
+from expunge.storage.archive_ownership import is_owner_directory_absent
+from expunge.storage.ledger import decode_entry, get_entry_head
+from expunge.storage.ledger_archive import ArchiveLocation, LedgerArchive
+
+
+class ForkRecord(msgspec.Struct, frozen=True):
+    head: LedgerHead = LedgerHead()
+    # Under `expunge up`, the fork's version when its data directory was last seen to be absent from this machine.
+    absent_version: int | None = None
 
 
 class ForkIndex:
@@ -15,14 +29,44 @@ class ForkIndex:
         self._archive = archive
         self._directory = f"{archive.id}/forks"
 
-    async def read_fork_ids(self) -> set[str]:
-        return set(await self._files.list_names(self._directory))
+    async def read_forks(self) -> dict[str, ForkRecord]:
+        """Return the records by archive id."""
+        return {fork_id: await self._read_fork(fork_id) for fork_id in await self._files.list_names(self._directory)}
 
-    async def record_forks(self, marker: str) -> None:
-        """Record every other archive of the location. The id of a deleted one is dropped, because it may recur."""
+    async def record_forks(self, marker: str) -> int:
+        """Record every other archive of the location, and return their number."""
         fork_ids = set(await self._files.list_names("owners")) - {self._archive.id}
-        if fork_ids != (stored_ids := await self.read_fork_ids()):
-            await self._archive.check_marker(marker)  # Another directory may be mounted now.
-            for fork_id in fork_ids - stored_ids:
-                await self._files.write_file(f"{self._directory}/{fork_id}", b"")
-            await self._archive.delete_files(f"{self._directory}/{fork_id}" for fork_id in stored_ids - fork_ids)
+        stored_records, location = await self.read_forks(), ArchiveLocation(self._files)
+        owners = await location.read_owners() if fork_ids else {}
+        for fork_id in fork_ids & owners.keys():
+            fork, stored = await location.open_archive(fork_id, owners[fork_id]), stored_records.get(fork_id)
+            is_absent = is_owner_directory_absent(fork.owner, self._archive.owner.host_name)
+            record = ForkRecord(fork.head, fork.version if is_absent else (stored or ForkRecord()).absent_version)
+            if record != stored:
+                await self._archive.check_marker(marker)  # Another directory may be mounted now.
+                await self._files.write_file(f"{self._directory}/{fork_id}", msgspec.json.encode(record))
+        await self._archive.delete_files(f"{self._directory}/{fork_id}" for fork_id in stored_records.keys() - fork_ids)
+        return len(fork_ids)
+
+    async def _read_fork(self, fork_id: str) -> ForkRecord:
+        try:
+            return msgspec.json.decode(await self._files.read_file(f"{self._directory}/{fork_id}"), type=ForkRecord)
+        except msgspec.DecodeError:  # The file is damaged, or empty as in release 0.5.0, and so covers no entry.
+            return ForkRecord()
+
+
+def collect_erasure_ids(entries: Iterable[LedgerEntry]) -> set[str]:
+    return {erasure.id for entry in entries for erasure in entry.erasures}
+
+
+async def read_erasure_ids(archive: LedgerArchive, after_heads: Container[LedgerHead] = ()) -> set[str]:
+    """Return the ids of the erasures that follow the last entry in `after_heads`, or all if `archive` has none."""
+    erasure_ids = set[str]()
+    if archive.head in after_heads:
+        return erasure_ids
+    async for items in archive.iterate_intact_entries():
+        for item in items:
+            if get_entry_head(item) in after_heads:
+                return erasure_ids
+            erasure_ids |= collect_erasure_ids([decode_entry(item)])
+    return erasure_ids

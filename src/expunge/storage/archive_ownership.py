@@ -28,15 +28,18 @@ def is_archive_owner(cluster: ClusterLocation, recorded: Owner) -> bool:
     if cluster.owner.host_name:
         if cluster.owner.host_name != recorded.host_name:
             return False
-        recorded_path = recorded.locations[0]
-        return os.path.realpath(recorded_path) in cluster.owner.locations or _is_directory_absent(recorded_path)
+        is_linked = os.path.realpath(recorded.locations[0]) in cluster.owner.locations
+        return is_linked or is_owner_directory_absent(recorded, cluster.owner.host_name)
     # The data directories of `expunge node` refuse to start at other addresses, so only the record is out of date.
     return not recorded.host_name and cluster.owner.generation > recorded.generation
 
 
-def _is_directory_absent(data_directory: str) -> bool:
+def is_owner_directory_absent(owner: Owner, host_name: str) -> bool:
+    """Return whether `owner` is a directory of `expunge up` that is gone from this machine, which has `host_name`."""
+    if not owner.host_name or owner.host_name != host_name:
+        return False
     try:
-        os.stat(os.path.join(data_directory, QUORUM_FILE_NAME))
+        os.stat(os.path.join(owner.locations[0], QUORUM_FILE_NAME))
     except OSError as error:
         return isinstance(error, FileNotFoundError)
     return False

@@ -6,7 +6,7 @@ search therefore also reads the archive that the ledger has recorded, and follow
 
 import contextlib
 import functools
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 
 from msgspec import msgpack
@@ -15,8 +15,9 @@ from msgspec.structs import asdict, astuple, replace
 from expunge.config import S3_CREDENTIAL_SOURCES, Config, ProcessSettings, S3Config
 from expunge.data.keys import compute_key_fingerprint
 from expunge.errors import UnavailableError
+from expunge.formats import LedgerHead
 from expunge.storage.archive_files import ArchiveFiles, open_archive_files
-from expunge.storage.archive_forks import ForkIndex
+from expunge.storage.archive_forks import ForkIndex, read_erasure_ids
 from expunge.storage.archive_ownership import find_archive_by_location, find_split_archives, is_archive_owner
 from expunge.storage.ledger_archive import (
     ArchiveLocation,
@@ -210,6 +211,39 @@ async def list_other_archives(
             if (record.location, archive_id) not in found_keys:
                 archives[await location.open_archive(archive_id, owner)] = record
     return archives
+
+
+async def read_fork_heads(
+    settings: ProcessSettings,
+    history: Mapping[LedgerArchive, ArchiveRecord],
+    others: Mapping[LedgerArchive, ArchiveRecord],
+) -> dict[LedgerArchive, set[LedgerHead]]:
+    """Return the heads with which the archives in `history` have recorded each of `others` as a fork."""
+    heads: dict[LedgerArchive, set[LedgerHead]] = {other: set() for other in others}
+    for archive, record in history.items():
+        forks = await open_fork_index(settings, record, archive).read_forks() if others else {}
+        for other, other_record in others.items():
+            if other.id in forks and is_same_location(record, other_record):
+                heads[other].add(forks[other.id].head)
+    return heads
+
+
+async def describe_missing_erasures(
+    candidates: Mapping[LedgerArchive, ArchiveRecord],
+    fork_heads: Mapping[LedgerArchive, set[LedgerHead]],
+    applied_archives: Iterable[LedgerArchive],
+    known_ids: Iterable[str] = (),
+) -> str:
+    """Name the `candidates` with erasures after their `fork_heads` that `applied_archives` and `known_ids` lack."""
+    erasure_ids = {archive: await read_erasure_ids(archive, fork_heads.get(archive, ())) for archive in candidates}
+    applied_ids = set(known_ids)
+    for archive in applied_archives if any(erasure_ids.values()) else ():
+        applied_ids |= await read_erasure_ids(archive)
+    return "; ".join(
+        f"{describe_archive(archive, record)} has {len(missing_ids):,}"
+        for archive, record in candidates.items()
+        if (missing_ids := erasure_ids[archive] - applied_ids)
+    )
 
 
 def describe_archive(archive: LedgerArchive, record: ArchiveRecord) -> str:

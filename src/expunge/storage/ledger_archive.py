@@ -6,6 +6,7 @@ One location holds the archives of any number of clusters, and of their copies:
     CLUSTER/ID/markers/MARKER                                         empty; identifies this directory or bucket
     CLUSTER/ID/settings/id-rules                                      the IdRules of the tombstones, as JSON
     CLUSTER/ID/settings/disks                                         the disk list of `control/membership.py`, as JSON
+    CLUSTER/ID/settings/host-name                                     see `read_host_name`, as JSON
     CLUSTER/ID/settings/probe                                         never read; shows that a member can write
     CLUSTER/ID/settings/successor                                     after a move, the next ArchiveRecord, as JSON
     CLUSTER/ID/watermarks/GENERATION_SEQUENCE_VERSION                 empty; the search for the head starts here
@@ -54,6 +55,7 @@ _FIRST_GENERATION = "000000"
 _OWNERS_DIRECTORY = "owners"
 _LAYOUTS_DIRECTORY = "layouts"
 _DISK_LIST_NAME = "disks"
+_HOST_SETTING_NAME = "host-name"
 _ID_RULES_NAME = "id-rules"
 _SUCCESSOR_NAME = "successor"
 _CONCURRENT_READ_COUNT = 16
@@ -200,6 +202,13 @@ class LedgerArchive:
     async def write_probe(self) -> None:
         """The file has content, so that the write fails on a full disk too."""
         await self._files.write_file(self._get_setting_key("probe"), b"true")
+
+    async def read_host_name(self) -> str:
+        """Return the machine of the last start of `expunge up`. Unlike `owner`, no running leader overwrites it."""
+        return await self._read_setting(_HOST_SETTING_NAME, str) or self.owner.host_name
+
+    async def write_host_name(self, host_name: str) -> None:
+        await self._files.write_file(self._get_setting_key(_HOST_SETTING_NAME), msgspec.json.encode(host_name))
 
     async def read_id_rules(self) -> IdRules | None:
         """Return None for an archive of release 0.2.0."""

@@ -1,13 +1,17 @@
 """Archives that no disk or backup names, so that only a location or the operator identifies them."""
 
 import shutil
+import socket
+from contextlib import suppress
 
 import pytest
 
 from expunge.cluster.backup.archive_selection import RestoreSource, detach_archive, select_archives
-from expunge.errors import ArchiveUnreadableError, InvalidInputError
+from expunge.errors import ArchiveForkedError, ArchiveUnreadableError, InvalidInputError
 from expunge.formats import LedgerHead
-from expunge.services.controller.unnamed_archives import check_unnamed_archives
+from expunge.recovery.evidence import OldState
+from expunge.services.controller.archive_hosts import record_archive_host
+from expunge.services.controller.unnamed_archives import check_replacements, check_unnamed_archives
 from expunge.storage.archive_search import find_archives, open_fork_index
 from expunge.storage.quorum_view import QUORUM_FILE_NAME
 from tests.services.store.test_archive_moves import adopt_archive, create_client
@@ -119,9 +123,65 @@ async def test_replacement_at_the_path_of_a_deleted_fork_is_no_fork(create_path_
             await select_for_restore(name, backup_record)
 
 
+async def test_fork_needs_a_decision_only_for_the_entries_after_its_record(create_path_client, select_for_restore):
+    fork, items = await create_path_client("standby").open_archive(), create_chain(3)
+    await fork.append_entries(items[:2], RESTORED_VERSION)
+    archive, backup_record = await adopt_archive(client := create_path_client("original"))
+    await record_forks(client, archive, backup_record)
+    assert not (await select_for_restore("third", backup_record)).included
+    await fork.append_entries(items[2:], RESTORED_VERSION + 1)
+    with pytest.raises(InvalidInputError, match=f"{fork.id} in .* has 1\\."):
+        await select_for_restore("third", backup_record)
+    await record_forks(client, archive, backup_record)
+    assert not (await select_for_restore("third", backup_record)).included
+
+
+@pytest.mark.parametrize("fault", ["archive is written again", "record is from release 0.5.0"])
+async def test_fork_record_hides_no_entry_that_it_does_not_name(
+    create_path_client, select_for_restore, tmp_path, fault
+):
+    fork = await archive_erasure(create_path_client("second"), RESTORED_VERSION + 9, "trial")
+    archive, backup_record = await adopt_archive(client := create_path_client("original"))
+    await record_forks(client, archive, backup_record)
+    (record_path,) = (tmp_path / "archive").glob(f"*/{archive.id}/forks/{fork.id}")
+    if fault == "archive is written again":
+        (tmp_path / "original").mkdir()
+        (tmp_path / "original" / QUORUM_FILE_NAME).touch()
+        (record_path.parents[2] / "owners" / fork.id).unlink()
+        shutil.rmtree(record_path.parents[2] / fork.id)
+        assert (await archive_erasure(create_path_client("second"), RESTORED_VERSION)).id == fork.id
+    else:
+        record_path.write_bytes(b"")
+    with pytest.raises(InvalidInputError, match=fork.id):
+        await select_for_restore("third", backup_record)
+
+
+async def test_restore_finds_a_replacement_in_its_own_archive_location(cluster, select_for_restore, tmp_path):
+    changes = {"is_local_cluster": True, "node_directory": str(tmp_path / "replacement" / "node-0")}
+    archive = await archive_erasure(create_client(cluster, str(tmp_path / "archive"), **changes), RESTORED_VERSION)
+    _, backup_record = await adopt_archive(create_client(cluster, str(tmp_path / "archive-of-the-original")))
+    with pytest.raises(InvalidInputError, match=archive.id):
+        await select_for_restore("third", backup_record)
+
+
+async def test_original_that_ran_beside_its_clone_is_refused(create_path_client, monkeypatch):
+    archive, _ = await adopt_archive(client := create_path_client("data"))
+    state = OldState(client.settings.config, {}, 0)
+    with monkeypatch.context() as patch:
+        patch.setattr(socket, "gethostname", lambda: "clone")
+        await record_archive_host(client.settings, await client.find_archives(), state)
+    # The owner record names the original, whose leader repairs it.
+    await archive.append_entries(create_chain(1), 0)
+    with pytest.raises(ArchiveForkedError, match="at this path on clone"):
+        await record_archive_host(client.settings, await client.find_archives(), state)
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-archive-snapshot-misses-replacement.md")
 async def test_snapshot_of_a_replaced_cluster_gets_the_later_erasures_or_is_refused(create_path_client):
+    """The snapshot has the cluster's last state, and the replacement has not seen its directory to be absent."""
     await archive_erasure(create_path_client("replacement"), RESTORED_VERSION)
     await adopt_archive(client := create_path_client("original"))
     search = await client.find_archives()
-    assert search.error or count_entries(search) == 1
+    with suppress(ArchiveUnreadableError):
+        await check_replacements(client, search, OldState(client.settings.config, {}, 0))
+        assert search.error or count_entries(search) == 1

@@ -55,4 +55,4 @@ def run_up(
             raise InvalidInputError(reason)
         deployment = resolve_local_deployment(data_directory, config, nodes, metadata, base_port, zones)
         record_directory_location(deployment, moved)
-        run_in_foreground(dataclasses.replace(deployment, skips_archive_check=skip_archive_check), json)
+        run_in_foreground(dataclasses.replace(deployment, skips_archive_check=skip_archive_check, is_moved=moved), json)

@@ -16,7 +16,7 @@ import msgspec
 from msgspec.structs import replace
 
 from expunge.api import RecoveryReport
-from expunge.cluster.backup.archive_selection import RestoreSource, collect_erasure_ids, detach_archive, select_archives
+from expunge.cluster.backup.archive_selection import RestoreSource, detach_archive, select_archives
 from expunge.cluster.backup.directory import Backup
 from expunge.cluster.backup.free_space import check_free_space
 from expunge.cluster.backup.record_merge import RecordMerge, ReportProgress
@@ -47,6 +47,7 @@ from expunge.recovery.plan import RecoveryPlan, plan_recovery
 from expunge.recovery.shards import ShardPlan
 from expunge.services.ensemble_models import load_ensemble_model
 from expunge.services.identity import IDENTITY_KEY
+from expunge.storage.archive_forks import collect_erasure_ids
 from expunge.storage.archive_search import NO_LOCATION, find_archives
 from expunge.storage.commit_log import CommitLog, Position, read_position
 from expunge.storage.ledger import WATERMARK_KEY, Ledger
@@ -316,8 +317,8 @@ class Restoration:
         search = await find_archives(self._settings, records, superseded_records)
         options, skips_check = self._options, self._settings.skips_archive_check
         is_continued = nodes.has_archive and (backup is None or backup.is_known)
-        if (skips_check or not search.error) and (options.included_archive_ids or not is_continued):
-            record = self._copies.archive_records[-1] if (backup.ledger if backup else nodes).has_archive else None
+        if skips_check or not search.error:
+            record = records[-1] if is_continued or (backup and backup.ledger.has_archive) else None
             source = RestoreSource(
                 record if record and record.location != NO_LOCATION else None,
                 backup.ledger.commit_number if backup else None,

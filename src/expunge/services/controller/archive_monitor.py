@@ -39,8 +39,6 @@ RETRY_INTERVAL_SECONDS = 1
 OPEN_POLL_SECONDS = 0.05
 # Below the shortest `lease_seconds`, for which a change of the quorum waits after it has taken effect.
 OWNER_POLL_SECONDS = 0.4
-# While versions advance. An idle cluster looks for forks every CHECK_INTERVAL_SECONDS.
-FORK_POLL_SECONDS = 1
 # Longer than the timeout of a stalled mount or bucket, so that the member reports it.
 MEMBER_TIMEOUT_SECONDS = 30
 # Acknowledgments wait this long for the first answers of a term, so that frozen standbys do not break P6.
@@ -233,15 +231,13 @@ class ArchiveMonitor:
                     await self._record_archive(archive)
 
     async def _record_forks(self) -> None:
-        """An archive that exists while this cluster runs is not that of its replacement, so a restore may ignore it."""
-        checked_version, check_time = None, 0.0
+        """No replacement writes an archive while this cluster runs, so a recovery may ignore what the others hold."""
+        fork_count = 0
         while True:
             archive, record = await self._wait_for_archive(), self._session.record
-            if archive.version != checked_version or time.monotonic() >= check_time + CHECK_INTERVAL_SECONDS:
-                checked_version, check_time = archive.version, time.monotonic()
-                with contextlib.suppress(UnavailableError):
-                    await open_fork_index(self._settings, record, archive).record_forks(record.marker)
-            await asyncio.sleep(FORK_POLL_SECONDS)
+            with contextlib.suppress(UnavailableError):
+                fork_count = await open_fork_index(self._settings, record, archive).record_forks(record.marker)
+            await asyncio.sleep(CHECK_INTERVAL_SECONDS * max(fork_count, 1))  # This bounds the rate of requests.
 
     async def _record_archive(self, archive: LedgerArchive | None) -> None:
         if archive:  # Another directory at the same path must not be recorded as the archive.

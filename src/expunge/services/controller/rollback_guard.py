@@ -21,8 +21,9 @@ from expunge.recovery.execution import PlanExecutor
 from expunge.recovery.ledger_copies import LedgerCopies
 from expunge.recovery.plan import plan_recovery
 from expunge.services.controller.archive_client import ArchiveClient, RollbackSuspectedError, is_archive_on_chain
+from expunge.services.controller.archive_hosts import record_archive_host
 from expunge.services.controller.object_inventory import collect_inventory
-from expunge.services.controller.unnamed_archives import check_unnamed_archives
+from expunge.services.controller.unnamed_archives import check_replacements, check_unnamed_archives
 from expunge.services.controller.version_reservation import (
     VersionReservation,
     plan_clock_reservation,
@@ -97,6 +98,10 @@ class RollbackGuard:
                 await check_unnamed_archives(
                     self.archive_client, search, state.version_history.version, state.header.ledger_head
                 )
+        with self._apply_override(), self._report_archive_errors():
+            await check_replacements(self.archive_client, search, state)
+        with self._apply_override(), self._report_archive_errors():
+            await record_archive_host(self._settings, search, state)
         # The evidence includes the whole ledger, so it is collected only if the ends of the chains differ.
         if search.error or not await self._is_state_current(state, search):
             state = await self._recover_cluster(log, leader_id, state, search)

@@ -1,16 +1,53 @@
-"""The start of disks from before their cluster had a ledger archive, so that their ledger names none."""
+"""Checks, at a start from rest, for erasures of this cluster's history in archives that its ledger does not name."""
 
 from expunge.errors import ArchiveUnreadableError
 from expunge.formats import EPOCH_SHIFT, LedgerHead
+from expunge.recovery.evidence import OldState
 from expunge.recovery.history import get_first_version_limit
 from expunge.services.controller.archive_client import ArchiveClient, is_archive_on_chain
-from expunge.storage.archive_search import NO_LOCATION, ArchiveSearch, describe_archive, list_other_archives
+from expunge.storage.archive_search import (
+    NO_LOCATION,
+    ArchiveSearch,
+    describe_archive,
+    describe_missing_erasures,
+    list_other_archives,
+    open_fork_index,
+    read_fork_heads,
+)
+
+
+async def check_replacements(client: ArchiveClient, search: ArchiveSearch, state: OldState) -> None:
+    """Raise ArchiveUnreadableError if the disks may be a snapshot, and lack erasures of their cluster's replacement.
+
+    Disks with their cluster's last state are an ordinary restart, unless another cluster has seen them to be absent.
+    """
+    settings, epoch = client.settings, state.version_history.version >> EPOCH_SHIFT
+    # A restore starts a new epoch, and has made this decision.
+    if all(archive.version >> EPOCH_SHIFT < epoch for archive in search.archives):
+        return
+    history = {archive: search.records[archive] for archive in search.archives}
+    candidates = await list_other_archives(settings, search, [client.configured_record, *history.values()])
+    if not any(state.is_behind(archive.version, archive.change_number) for archive in history):
+        absences = {
+            (fork_id, fork.absent_version)
+            for other, record in candidates.items()
+            for fork_id, fork in (await open_fork_index(settings, record, other).read_forks()).items()
+        }
+        if not any((archive.id, archive.version) in absences for archive in history):
+            return
+    fork_heads = await read_fork_heads(settings, history, candidates)
+    if description := await describe_missing_erasures(candidates, fork_heads, history):
+        raise ArchiveUnreadableError(
+            f"these disks may be a snapshot, and other ledger archives have erasures that they lack: {description}. If"
+            " that cluster has replaced this one, run `expunge restore` with --include-archive ID. If it is a rehearsal"
+            " or another cluster, start once with --skip-archive-check."
+        )
 
 
 async def check_unnamed_archives(client: ArchiveClient, search: ArchiveSearch, version: int, head: LedgerHead) -> None:
     """Raise ArchiveUnreadableError if an archive of another location may continue the state at `version` and `head`.
 
-    These disks may be a snapshot of that archive's cluster, or the original of which that cluster is a copy.
+    Disks from before their cluster had an archive may be a snapshot of that archive's cluster, or its original.
     """
     epoch_start, (record, _) = version >> EPOCH_SHIFT << EPOCH_SHIFT, await client.read_record()
     # A restore commits the first version of a new epoch, and has made this decision.
