@@ -152,11 +152,8 @@ iteration, individual erasure and ingest job.
 ## Open bugs
 
 - [A cloned disk at the same path writes its original's archive](bug-archive-cloned-disk.md)
-- [An archive that moves to the same bucket name at another endpoint leaves no pointer](bug-archive-copied-bucket-gets-no-pointer.md)
-- [Behind a symbolic link, empty disks do not find the ledger archive](bug-archive-link-to-new-disk.md)
-- [A replaced cluster's snapshot misses the erasures of its replacement](bug-archive-snapshot-misses-replacement.md)
+- [A replaced cluster that starts with its last state misses the erasures of its replacement](bug-archive-snapshot-misses-replacement.md)
 - [A shard of over 2 GiB cannot be exported](bug-export-shard-over-2-gib.md)
-- [A restore misses the erasures of a replacement at the path of a rehearsal](bug-identity-replacement-at-rehearsal-path.md)
 - [The search for damaged spellings of an erased id is partial](bug-ids-damaged-spelling-search-is-partial.md)
 - [A data file that was copied out of a Delta table imports with its deleted rows](bug-import-copied-delta-file.md)
 - [A compact date of ten digits is read as a Unix time](bug-import-ten-digit-date-is-misread.md)
@@ -175,7 +172,6 @@ iteration, individual erasure and ingest job.
 - [A restore fails if a lost majority is replaced at new addresses](bug-restore-majority-at-new-addresses.md)
 - [Without an archive, a second restore of one backup can lower the versions](bug-restore-twice-lowers-the-epoch.md)
 - [An old record that was corrected before retention was enabled never expires](bug-retention-earlier-undated-correction.md)
-- [A node joins with another bucket of the same name](bug-s3-same-bucket-name-at-another-endpoint.md)
 - [Predictions stop if grantors restart while no leader can commit](bug-serving-restarted-grantors.md)
 - [Without a leader, a restarted predictor may not start serving](bug-serving-start-without-leader.md)
 - [A node that misses a recovery keeps the batches of open ingests as unread data](bug-sweep-late-node-keeps-recovered-batch.md)
@@ -187,10 +183,14 @@ iteration, individual erasure and ingest job.
 - [A rollback undoes an erasure that was acknowledged while the archive lagged](bug-archive-acknowledgment-without-archive.md)
 - [An original's backup missed the erasures of its replacement](bug-archive-backup-misses-replacement.md)
 - [The archive's `changes/` leaks files, and a versioned bucket is checked six times a second](bug-archive-change-files-and-bucket-checks.md)
+- [An archive that moves to the same bucket name at another endpoint leaves no pointer](bug-archive-copied-bucket-gets-no-pointer.md)
 - [A copied directory at the same path on another machine wrote its original's archive](bug-archive-copy-at-same-path.md)
+- [Behind a symbolic link, empty disks do not find the ledger archive](bug-archive-link-to-new-disk.md)
 - [A restore cannot read an archive of 0.3.0 with read-only keys](bug-archive-listing-needs-write-access.md)
 - [A backup from before the archive gets the erasures of a copied directory](bug-archive-old-backup-reads-copy.md)
 - [Disks from before the archive miss later erasures at another location](bug-archive-older-disks-elsewhere.md)
+- [An original applied the erasures of its clone on another machine](bug-archive-original-applies-clone-erasures.md)
+- [A rolled-back cluster missed the erasures of its replacement](bug-archive-rollback-misses-replacement.md)
 - [A second rehearsal at one path has the first one's erasures](bug-archive-second-rehearsal.md)
 - [One version gives two scores after a rollback](bug-archive-version-repeats-after-rollback.md)
 - [The last voter keeps voting after a failed audit](bug-audit-failed-last-voter.md)
@@ -253,6 +253,7 @@ iteration, individual erasure and ingest job.
 - [A moved data directory, or an omitted `shard_count`, hid archived erasures](bug-identity-moved-directory-or-layout.md)
 - [A new node joined the cluster with another bucket prefix](bug-identity-new-node-other-prefix.md)
 - [A rehearsal on removed machines took over production's bucket prefix and archive](bug-identity-rehearsal-on-removed-machines.md)
+- [A restore misses the erasures of a replacement at the path of a rehearsal](bug-identity-replacement-at-rehearsal-path.md)
 - [A replacement that was renamed to the lost directory's path did not start after its next restore](bug-identity-replacement-renamed-to-lost-path.md)
 - [After two machine replacements, the third node was locked out of the bucket](bug-identity-replacements-lock-out-store.md)
 - [After two machine replacements, the ledger archive was not found or had split](bug-identity-replacements-lose-archive.md)
@@ -380,6 +381,7 @@ iteration, individual erasure and ingest job.
 - [One start without the data disk applied an unconfirmed retention limit](bug-retention-unmounted-start-confirms-limit.md)
 - [A rollback changes the times of an unpurged erasure](bug-rollback-changes-acknowledged-at.md)
 - [Another program's key in the S3 prefix stops ingest](bug-s3-foreign-key-fails-listings.md)
+- [A node joins with another bucket of the same name](bug-s3-same-bucket-name-at-another-endpoint.md)
 - [Thousands of concurrent `erase` calls deliver no erasure](bug-sdk-concurrent-erasures.md)
 - [`Client.erase` of a data frame erased its column labels](bug-sdk-data-frame-erases-column-labels.md)
 - [Predictor discovery keeps queued SDK calls from timing out](bug-sdk-discovery-defers-timeouts.md)

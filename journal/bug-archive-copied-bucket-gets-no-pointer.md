@@ -1,9 +1,9 @@
 # An archive that moves to the same bucket name at another endpoint leaves no pointer
 
 If the archive's bucket is copied to another endpoint under the same name and prefix, a snapshot with the old configuration serves the users who
-were erased after the move. No problem is reported. Delete the old archive after the move.
+were erased after the move. No problem is reported.
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -23,10 +23,19 @@ therefore writes no pointer. With an empty bucket, `open_archive` takes the arch
 
 ## Fix
 
-None was attempted.
+Another endpoint is another location, so the leader leaves a pointer, and creates the archive if the bucket is empty. It also writes a new marker,
+which the old bucket lacks unless the endpoints are aliases. A start that finds the recorded marker at the configured endpoint
+reads the recorded one too, but does not require it. Otherwise it requires it.
+
+Requiring every recorded endpoint was rejected, because a cluster could then not start after its endpoint was renamed.
+
+## Cost
+
+The configured keys are tried at the previous endpoint. If that is gone or refuses them, `archive_pointer_missing` remains until a start
+with `--skip-archive-check`, also after a rename. Members with different aliases must reach each other's.
 
 ## Tests
 
-Expected to fail:
-
-- tests/system/test_storage_aliases.py::test_snapshot_from_before_a_move_to_another_endpoint_serves_no_erased_user
+- `tests/system/test_storage_aliases.py::test_snapshot_from_before_a_move_to_another_endpoint_serves_no_erased_user`
+- `tests/services/store/test_archive_moves.py::test_move_to_the_same_bucket_name_at_another_endpoint_leaves_a_pointer`
+- `tests/services/store/test_archive_moves.py::test_alias_of_the_endpoint_keeps_the_archive`

@@ -1,9 +1,9 @@
 # Behind a symbolic link, empty disks do not find the ledger archive
 
 If the data directory of `up` is behind a symbolic link, and after a disk loss the link gets a target at another path, the empty cluster has no
-erasures and stores erased users again. Give the new disk the old target's path.
+erasures and stores erased users again.
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -21,10 +21,19 @@ and machine at another path, also if that path holds no cluster any more.
 
 ## Fix
 
-None was attempted.
+An empty directory without an archive at its path looks for those of its key and machine whose directories are gone (`claim_lost_archive`).
+It takes one whose path now links to it. If its own path has a link, it also takes the machine's only archive. Otherwise it refuses
+to start if such an archive has erasures.
+
+Storing the unresolved path was rejected: existing archives lack it, and one start under another spelling would replace it.
+
+## Cost
+
+A new cluster with the secrets of a deleted one needs `--skip-archive-check` once. While the old target still holds its cluster, the empty
+directory is a second cluster, as at any other path. A new directory of `up` needs its archive's location to be reachable.
 
 ## Tests
 
-Expected to fail:
-
-- tests/system/test_storage_aliases.py::test_empty_directory_behind_the_same_symbolic_link_finds_the_archive
+- `tests/system/test_storage_aliases.py::test_empty_directory_behind_the_same_symbolic_link_finds_the_archive`
+- `tests/services/store/test_archive_ownership.py::test_empty_directory_asks_which_lost_directory_it_replaces`
+- `tests/services/store/test_archive_ownership.py::test_empty_directory_behind_a_link_takes_no_archive_of_an_existing_one`

@@ -1,9 +1,9 @@
 # A node joins with another bucket of the same name
 
 A node whose `[cluster.s3]` names another endpoint with a bucket of the same name is not refused. It acknowledges records that no other node can
-read, and every shard's retraining then fails. Copy its `batches/` objects to the cluster's bucket.
+read, and every shard's retraining then fails.
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -21,10 +21,16 @@ owner record into the other bucket.
 
 ## Fix
 
-None was attempted.
+Before its processes start, a node writes an object with a random name, and asks the quorum's members to read it (`check_peer_bucket`). It is
+refused if so many cannot that no majority can. If the members or the bucket do not answer, it starts, and repeats the check until they do.
+
+Comparing endpoints was rejected because of aliases, and an id in the bucket because a copy of the bucket has it too.
+
+## Cost
+
+A start makes up to two such checks, each with one PUT, one DELETE and a GET for each member. A node that started before its peers or during
+an outage of the bucket can serve for up to 5 s after they are back. The supervisors have a new request.
 
 ## Tests
 
-Expected to fail:
-
-- tests/system/test_storage_aliases.py::test_new_node_with_the_same_bucket_name_at_another_endpoint_is_refused
+- `tests/system/test_storage_aliases.py::test_new_node_with_the_same_bucket_name_at_another_endpoint_is_refused`

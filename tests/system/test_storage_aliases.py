@@ -3,7 +3,6 @@
 import shutil
 from contextlib import ExitStack
 
-import pytest
 from msgspec.structs import replace
 
 from expunge.cluster.temporary import TemporaryCluster
@@ -11,18 +10,16 @@ from tests.support.disks import replace_directory
 from tests.support.garage import format_s3_config
 from tests.support.mock_s3 import run_mock_s3
 from tests.support.system import create_config
-from tests.support.waiting import wait_until
+from tests.support.waiting import WAIT_SECONDS, wait_until
 from tests.system.test_cluster_identity import NodeSet, count_suppressed_records
 from tests.system.test_ledger_archive_checks import purge_user_without_records
 from tests.system.test_ledger_archive_recovery import (
     create_archive_config,
     ingest_records,
-    list_problem_codes,
     take_snapshot,
 )
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-archive-link-to-new-disk.md")
 def test_empty_directory_behind_the_same_symbolic_link_finds_the_archive(tmp_path):
     link_path, old_target, new_target = tmp_path / "data", tmp_path / "old-disk", tmp_path / "new-disk"
     old_target.mkdir()
@@ -39,7 +36,6 @@ def test_empty_directory_behind_the_same_symbolic_link_finds_the_archive(tmp_pat
         assert count_suppressed_records(cluster, "u1") == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-s3-same-bucket-name-at-another-endpoint.md")
 def test_new_node_with_the_same_bucket_name_at_another_endpoint_is_refused(tmp_path, mock_s3):
     with run_mock_s3() as other_s3, ExitStack() as resources:
         nodes = NodeSet(tmp_path, resources)
@@ -52,9 +48,22 @@ def test_new_node_with_the_same_bucket_name_at_another_endpoint_is_refused(tmp_p
         with nodes.create_client() as client:
             wait_until(lambda: nodes.supervisors["d"].poll() or len(client.get_status().nodes) > 3)
             assert len(client.get_status().nodes) == 3
+            assert "so they use another bucket" in nodes.read_log("d")
+            alias = replace(mock_s3.config, endpoint=mock_s3.config.endpoint.replace("127.0.0.1", "localhost"))
+            nodes.cluster_keys = archive_key + format_s3_config(alias).removeprefix("[cluster]\n")
+            nodes.start_nodes("d", "abcd")
+            wait_until(lambda: len(client.get_status().nodes) == 4)
+        # This node starts while no peer can answer.
+        nodes.stop_nodes("abcd")
+        cluster_keys = nodes.cluster_keys
+        nodes.cluster_keys = archive_key + format_s3_config(other_s3.config).removeprefix("[cluster]\n")
+        nodes.launch_nodes("d", "abcd")
+        wait_until(lambda: nodes.is_listening("d"))
+        nodes.cluster_keys = cluster_keys
+        nodes.launch_nodes("ab", "abc")
+        assert nodes.supervisors["d"].wait(WAIT_SECONDS) == 1 and "so they use another bucket" in nodes.read_log("d")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-archive-copied-bucket-gets-no-pointer.md")
 def test_snapshot_from_before_a_move_to_another_endpoint_serves_no_erased_user(start_cluster, tmp_path, mock_s3):
     def create_bucket_config(server):
         # A role gives access to the old bucket too, so the leader can write the pointer.
@@ -77,4 +86,4 @@ def test_snapshot_from_before_a_move_to_another_endpoint_serves_no_erased_user(s
         replace_directory(cluster.data_directory, tmp_path / "snapshot")
         cluster.config_text = create_bucket_config(mock_s3)
         cluster.start()
-        assert "archive_unreadable" in list_problem_codes(cluster) or count_suppressed_records(cluster, "u1") == 1
+        assert count_suppressed_records(cluster, "u1") == 1

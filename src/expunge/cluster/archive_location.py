@@ -12,10 +12,11 @@ from expunge.cluster.files import create_private_directory
 from expunge.cluster.ports import is_listening
 from expunge.config import Config, ProcessSettings
 from expunge.errors import InvalidInputError, UnavailableError
-from expunge.storage.archive_ownership import is_archive_superseded, supersede_archives
+from expunge.storage.archive_ownership import is_archive_superseded, is_owner_directory_absent, supersede_archives
 from expunge.storage.archive_search import (
     UNKNOWN_ID_RULES_MESSAGE,
     create_archive_record,
+    describe_archive,
     describe_id_rule_conflict,
     describe_layout_conflict,
     find_archives_by_key,
@@ -56,6 +57,37 @@ def check_archive_location(settings: ProcessSettings, is_new_directory: bool) ->
                 "a new cluster must set [cluster] ledger_archive: a shared directory or a bucket outside the nodes'"
                 ' disks, by which it notices that they were restored from snapshots, or "none" (see docs/backup.md)'
             )
+
+
+async def claim_lost_archive(settings: ProcessSettings, is_behind_link: bool) -> None:
+    """Give an empty directory of `expunge up` the archive of the lost directory that it replaces on this machine.
+
+    Raises InvalidInputError if it is unclear whether it replaces one that has erasures.
+    """
+    if not settings.is_local_cluster or settings.is_restoring or settings.skips_archive_check:
+        return
+    owner, record = read_cluster_location(settings).owner, create_archive_record(settings)
+    try:
+        # A detached archive has no path.
+        found = await find_archives_by_key(
+            settings, lambda _, other: other.host_name == owner.host_name and os.path.isabs(other.locations[0])
+        )
+    except UnavailableError as error:
+        raise UnavailableError(f"cannot read the ledger archive: {record.location}: {error}") from error
+    if any(archive.owner.locations == owner.locations for _, archive in found):
+        return
+    archives = [archive for _, archive in found if not await is_archive_superseded(archive)]
+    lost = [archive for archive in archives if is_owner_directory_absent(archive.owner, owner.host_name)]
+    # The owner record has the resolved path, so it does not show which link has led there.
+    matches = [archive for archive in lost if os.path.realpath(archive.owner.locations[0]) in owner.locations]
+    if len(matches := matches or (lost if is_behind_link and len(archives) == 1 else [])) == 1:
+        await matches[0].write_owner(replace(owner, legacy_locations=matches[0].owner.get_legacy_locations()))
+    elif names := [describe_archive(item, record) for item in lost if item.last_sequence]:
+        raise InvalidInputError(
+            "this directory is empty, and clusters with its secrets whose directories are gone have erasures in the"
+            f" ledger archives {'; '.join(names)}. If it replaces one, make that cluster's path a symbolic link to this"
+            " directory, or restore a backup. For a new cluster, start once with --skip-archive-check"
+        )
 
 
 async def inherit_id_rules(settings: ProcessSettings, omitted_keys: Collection[str]) -> Config:

@@ -80,6 +80,8 @@ class Deployment:
     skips_archive_check: bool = False
     # The operator states that this is no copy, and that `[cluster] nodes` has the members' new addresses.
     is_moved: bool = False
+    # The path that the operator gave for `data_directory` includes a symbolic link.
+    is_behind_link: bool = False
     model_error: str = ""
     # Why this machine lacks the founding ensemble's model in the cluster's version. That ensemble may be deleted.
     missing_model_error: str = ""
@@ -267,7 +269,9 @@ def resolve_local_deployment(
     secrets_path = Path(config.cluster.secrets_file or data_directory / SECRETS_FILE_NAME)
     has_secrets = stored or config.cluster.secrets_file or secrets_path.exists()
     secrets = read_secrets(secrets_path) if has_secrets else generate_secrets()
-    return _complete_deployment(Deployment(data_directory.resolve(), config, secrets), config_path, stored)
+    is_behind_link = any(path.is_symlink() for path in (data_directory, *data_directory.parents))
+    deployment = Deployment(data_directory.resolve(), config, secrets, is_behind_link=is_behind_link)
+    return _complete_deployment(deployment, config_path, stored)
 
 
 def resolve_node_deployment(

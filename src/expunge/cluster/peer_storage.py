@@ -6,7 +6,7 @@ from collections.abc import Iterable
 
 from expunge.config import BucketPrefix, ClusterConfig, NodeConfig, ProcessSettings, Quorum, Secrets
 from expunge.control.quorum import compute_majority_size
-from expunge.errors import InvalidInputError
+from expunge.errors import InvalidInputError, UnavailableError
 from expunge.formats import Message
 from expunge.protocol import Request
 from expunge.services.identity import describe_object_store
@@ -16,6 +16,9 @@ from expunge.transport.rpc import RpcPool
 
 PEER_TIMEOUT_SECONDS = 2
 POLL_INTERVAL_SECONDS = 0.5
+# Below PEER_TIMEOUT_SECONDS, which includes it.
+PROBE_TIMEOUT_SECONDS = 1.5
+PROBE_RETRY_SECONDS = 5
 
 
 class StorageReport(Message, frozen=True):
@@ -28,6 +31,12 @@ class StorageReport(Message, frozen=True):
 
 class GetStorageReport(Request[StorageReport], frozen=True):
     """A supervisor answers this."""
+
+
+class FindBucketProbe(Request[bool], frozen=True):
+    """Asks a supervisor whether its bucket has the probe `name`."""
+
+    name: str
 
 
 def create_storage_report(settings: ProcessSettings) -> StorageReport:
@@ -55,6 +64,53 @@ async def check_peer_archive(settings: ProcessSettings) -> None:
             f"the cluster's ledger archive is at {reports[0].archive_location}, and this new node's is {location}: copy"
             " [cluster] ledger_archive from another node"
         )
+
+
+async def find_bucket_probe(cluster: ClusterConfig, secrets: Secrets, name: str) -> bool:
+    if cluster.s3 is None:
+        raise UnavailableError("this node has no [cluster.s3]")
+    from expunge.storage.bucket_owners import BucketProbes  # Only clusters with a bucket import obstore.
+
+    return await BucketProbes(cluster.s3, secrets, PROBE_TIMEOUT_SECONDS).has_probe(name)
+
+
+async def check_peer_bucket(settings: ProcessSettings) -> bool:
+    """Return whether a majority of the quorum sees this node's bucket, or raise InvalidInputError if none can.
+
+    The configuration cannot show that, because an endpoint has aliases, and two endpoints may have one bucket name.
+    """
+    cluster = settings.config.cluster
+    if cluster.s3 is None or settings.is_local_cluster or len(cluster.nodes) == 1:
+        return True
+    from expunge.storage.bucket_owners import BucketProbes
+
+    if not (reports := await fetch_storage_reports(cluster, settings.secrets, set(cluster.nodes) - {settings.node})):
+        return False
+    members = max((report.quorum for report in reports), key=lambda quorum: quorum.generation).members
+    peers, majority_size = set(members) - {settings.node}, compute_majority_size(len(members))
+    try:
+        async with (
+            BucketProbes(cluster.s3, settings.secrets, PROBE_TIMEOUT_SECONDS).create_probe() as name,
+            RpcPool(settings.secrets.internal_token, cluster.tls) as pool,
+        ):
+            replies = await pool.call_nodes(peers, "supervisor", FindBucketProbe(name), PEER_TIMEOUT_SECONDS)
+    except UnavailableError:
+        return False
+    if len(names := sorted(node.name for node in replies if not replies[node])) > len(members) - majority_size:
+        raise InvalidInputError(
+            f"{', '.join(names)} cannot see this node's objects in {cluster.s3}, so they use another bucket: copy"
+            " [cluster.s3] from another node"
+        )
+    return sum(replies.values()) + (settings.node in members) >= majority_size
+
+
+async def wait_for_peer_bucket(settings: ProcessSettings) -> None:
+    """Repeat `check_peer_bucket` until it has a result. The peers or the bucket may be down at a node's start."""
+    while True:
+        await wait_for_cluster_storage(settings)
+        if await check_peer_bucket(settings):
+            return
+        await asyncio.sleep(PROBE_RETRY_SECONDS)
 
 
 async def wait_for_cluster_storage(settings: ProcessSettings) -> StorageReport:

@@ -6,7 +6,7 @@ import logging
 import resource
 import signal
 import time
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import AsyncExitStack, asynccontextmanager
 from pathlib import Path
 from typing import TYPE_CHECKING
@@ -15,12 +15,17 @@ import msgspec
 from msgspec.structs import replace
 
 from expunge.client.description import DESCRIPTION_FILE_NAME, ClusterDescription, ProcessDescription
-from expunge.cluster.archive_location import check_archive_location, inherit_id_rules
+from expunge.cluster.archive_location import check_archive_location, claim_lost_archive, inherit_id_rules
 from expunge.cluster.deployment import Deployment, read_model_version, read_stored_cluster
 from expunge.cluster.files import write_private_file
 from expunge.cluster.founding import fetch_leader_identity, wait_for_cluster_identity
 from expunge.cluster.model_requirement import check_promoted_model, prepare_deployment
-from expunge.cluster.peer_storage import check_peer_archive, wait_for_cluster_storage
+from expunge.cluster.peer_storage import (
+    check_peer_archive,
+    check_peer_bucket,
+    wait_for_cluster_storage,
+    wait_for_peer_bucket,
+)
 from expunge.cluster.process_group import ProcessGroup
 from expunge.cluster.processes import SupervisedProcess
 from expunge.cluster.quorum_keeper import QuorumKeeper
@@ -226,6 +231,7 @@ def run_deployment(deployment: Deployment, on_ready: Callable[[ClusterDescriptio
     soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     open_file_limit = MAX_OPEN_FILES if hard_limit == resource.RLIM_INFINITY else min(MAX_OPEN_FILES, hard_limit)
     resource.setrlimit(resource.RLIMIT_NOFILE, (max(soft_limit, open_file_limit), hard_limit))
+    asyncio.run(check_peer_bucket(processes[0]))
     is_new_cluster = is_new_directory
     if deployment.node_name and is_new_cluster:
         asyncio.run(check_peer_archive(processes[0]))
@@ -234,6 +240,7 @@ def run_deployment(deployment: Deployment, on_ready: Callable[[ClusterDescriptio
         deployment = deployment.inherit_identity(source) if source else deployment.inherit_specification(None)
         is_new_cluster = source is None
     if is_new_cluster:
+        asyncio.run(claim_lost_archive(processes[0], deployment.is_behind_link))
         config = asyncio.run(inherit_id_rules(deployment.list_processes()[0], deployment.omitted_keys))
         deployment = dataclasses.replace(deployment, config=config)
     next_deployment: Deployment | None = deployment
@@ -281,10 +288,10 @@ async def _supervise_until_signal(
     next_deployment: Deployment | None = None
     refusal: ExpungeError | None = None
 
-    async def follow_specification() -> None:
+    async def follow_peers(check: Callable[[], Awaitable[Deployment | None]]) -> None:
         nonlocal next_deployment, refusal
         try:
-            inherited = await _find_inherited_deployment(deployment)
+            inherited = await check()
         except ExpungeError as error:
             inherited, refusal = None, error
         if (inherited or refusal) and not task.cancelling():
@@ -313,9 +320,13 @@ async def _supervise_until_signal(
         if signal_number != signal.SIGHUP or signal.getsignal(signal_number) != signal.SIG_IGN:
             asyncio.get_running_loop().add_signal_handler(signal_number, handle_stop_signal)
     async with asyncio.TaskGroup() as task_group:
-        follower = task_group.create_task(follow_specification())
+        followers = [task_group.create_task(follow_peers(lambda: _find_inherited_deployment(deployment)))]
+        if deployment.node_name and deployment.config.cluster.s3:
+            settings = deployment.list_processes()[0]
+            followers.append(task_group.create_task(follow_peers(lambda: wait_for_peer_bucket(settings))))
         await asyncio.wait([task])
-        follower.cancel()
+        for follower in followers:
+            follower.cancel()
     if refusal:
         raise refusal
     if not task.cancelled():

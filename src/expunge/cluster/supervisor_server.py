@@ -5,7 +5,13 @@ from contextlib import asynccontextmanager
 from typing import TYPE_CHECKING
 
 from expunge.cluster.deployment import Deployment
-from expunge.cluster.peer_storage import GetStorageReport, StorageReport, create_storage_report
+from expunge.cluster.peer_storage import (
+    FindBucketProbe,
+    GetStorageReport,
+    StorageReport,
+    create_storage_report,
+    find_bucket_probe,
+)
 from expunge.cluster.quorum_keeper import QuorumKeeper
 from expunge.cluster.start_counters import ExchangeCounter, GetMemberState
 from expunge.config import NodeConfig
@@ -45,6 +51,7 @@ async def serve_supervisor_port(
         {
             ExchangeQuorum: exchange_quorum,
             GetStorageReport: get_storage_report,
+            FindBucketProbe: lambda probe: find_bucket_probe(deployment.config.cluster, deployment.secrets, probe.name),
             DeclareDiskCurrent: keeper.declare_disk_current,
             ExchangeCounter: lambda request: get_etcd().counters.handle_exchange(request),
             GetMemberState: lambda _: get_etcd().read_member_state(),

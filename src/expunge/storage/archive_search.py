@@ -68,9 +68,17 @@ def create_archive_record(settings: ProcessSettings) -> ArchiveRecord:
     return ArchiveRecord(bucket or settings.default_ledger_archive or NO_LOCATION, owner)
 
 
+def get_location_key(record: ArchiveRecord) -> tuple[str, str]:
+    """A bucket of the same name at another endpoint may be the same bucket, a copy of it, or an unrelated one."""
+    return record.location, record.bucket.endpoint if record.bucket else ""
+
+
 def is_same_location(record: ArchiveRecord, other: ArchiveRecord) -> bool:
-    """A bucket at another endpoint counts as the same, since endpoints have aliases. The marker tells them apart."""
-    return record.location == other.location
+    return get_location_key(record) == get_location_key(other)
+
+
+def describe_location(record: ArchiveRecord) -> str:
+    return f"{record.location} at {record.bucket.endpoint}" if record.bucket else record.location
 
 
 def get_shard_layout(config: Config) -> ShardLayout:
@@ -115,14 +123,17 @@ def _open_files(settings: ProcessSettings, record: ArchiveRecord, directory_name
 
 def _find_bucket(settings: ProcessSettings, record: ArchiveRecord) -> S3Config:
     """The ledger stores no keys, so another bucket is opened with the credentials that its endpoint has here."""
-    cluster = settings.config.cluster
-    if isinstance(cluster.ledger_archive, S3Config) and is_same_location(record, create_archive_record(settings)):
+    cluster, configured = settings.config.cluster, create_archive_record(settings)
+    if isinstance(cluster.ledger_archive, S3Config) and is_same_location(record, configured):
         return cluster.ledger_archive
     for section in (cluster.ledger_archive, cluster.s3):
         if record.bucket and isinstance(section, S3Config) and section.endpoint == record.bucket.endpoint:
             return replace(section, bucket=record.bucket.bucket, prefix=record.bucket.prefix)
     if record.bucket and any(getattr(record.bucket, name) for name, *_ in S3_CREDENTIAL_SOURCES):
         return record.bucket  # A role needs no keys.
+    if record.bucket and isinstance(cluster.ledger_archive, S3Config) and record.location == configured.location:
+        # The keys are valid if the recorded endpoint is an alias of the configured one.
+        return replace(cluster.ledger_archive, endpoint=record.bucket.endpoint)
     raise MissingKeysError("the configuration has no credentials for the endpoint of this bucket")
 
 
@@ -223,7 +234,7 @@ async def read_fork_heads(
     for archive, record in history.items():
         forks = await open_fork_index(settings, record, archive).read_forks() if others else {}
         for other, other_record in others.items():
-            if other.id in forks and is_same_location(record, other_record):
+            if other.id in forks and record.location == other_record.location:
                 heads[other].add(forks[other.id].head)
     return heads
 
@@ -259,24 +270,27 @@ class _ArchiveFinder:
         self._cluster = read_cluster_location(settings)
         self.configured = create_archive_record(settings)
         self.search = ArchiveSearch()
-        # By location and archive id.
-        self._archives: dict[tuple[str, str], LedgerArchive] = {}
+        # By `get_location_key` and archive id.
+        self._archives: dict[tuple[tuple[str, str], str], LedgerArchive] = {}
 
     @contextlib.contextmanager
     def record_errors(self, record: ArchiveRecord) -> Iterator[None]:
         try:
             yield
         except UnavailableError as error:
-            self._record_error(f"{record.location}: {error}")
+            self._record_error(f"{describe_location(record)}: {error}")
 
     async def add_recorded_archive(self, record: ArchiveRecord, *, is_required: bool) -> None:
         """An archive keeps its marker when its files are moved, so it may also be at the configured location."""
         candidates, is_found = [record], False
-        if self.configured.location not in (NO_LOCATION, record.location):
-            candidates.append(replace(self.configured, owner=record.owner, marker=record.marker))
+        if self.configured.location != NO_LOCATION and not is_same_location(record, self.configured):
+            configured = replace(self.configured, owner=record.owner, marker=record.marker)
+            candidates = [configured, record] if configured.location == record.location else [record, configured]
         for candidate in candidates:
             archive = None
-            with self.record_errors(candidate) if is_required else contextlib.suppress(UnavailableError):
+            # The recorded endpoint may be an alias of the configured one that no longer exists.
+            is_optional = not is_required or (is_found and self.configured.location == record.location)
+            with contextlib.suppress(UnavailableError) if is_optional else self.record_errors(candidate):
                 archive = await open_location(self._settings, candidate).find_archive(candidate)
             is_own = self._is_owner(archive.owner if archive else record.owner)
             if is_own:
@@ -285,13 +299,13 @@ class _ArchiveFinder:
                 is_found = True
                 await self.add_archive(candidate, archive, is_own=is_own, requires_successor=is_required)
         if is_required and not is_found:
-            self._record_error(f"{record.location}: {ABSENT_ARCHIVE_MESSAGE}")
+            self._record_error(f"{describe_location(record)}: {ABSENT_ARCHIVE_MESSAGE}")
 
     async def add_configured_archives(self, *, requires_successor: bool) -> None:
         """Add the archives that were written at this cluster's location, unless a record has named its own."""
         configured, cluster = self.configured, self._cluster
         location = open_location(self._settings, configured)
-        named_archives = (item for (name, _), item in self._archives.items() if name == configured.location)
+        named_archives = (item for (key, _), item in self._archives.items() if key == get_location_key(configured))
         archive = next((item for item in named_archives if item.is_own), None)
         if archive is None and (archive := await find_archive_by_location(location, cluster)):
             await self.add_archive(configured, archive, is_own=True, requires_successor=requires_successor)
@@ -323,7 +337,7 @@ class _ArchiveFinder:
         self, record: ArchiveRecord, archive: LedgerArchive, *, is_own: bool, requires_successor: bool
     ) -> None:
         """Add `archive`, which is at `record.location`, its other parts and its successors."""
-        if self._archives.setdefault((record.location, archive.id), archive) is not archive:
+        if self._archives.setdefault((get_location_key(record), archive.id), archive) is not archive:
             return
         archive.is_own = is_own
         self.search.archives.append(archive)

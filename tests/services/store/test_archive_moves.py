@@ -10,6 +10,7 @@ from expunge.services.controller.archive_client import ArchiveClient
 from expunge.services.controller.archive_monitor import ArchiveAccess, ArchiveVerifier, VerifyArchiveAccess
 from expunge.storage.archive_search import find_archives, get_id_rules
 from tests.storage.test_ledger_archive import create_chain
+from tests.support.mock_s3 import run_mock_s3
 
 
 def create_client(cluster, location, **changes):
@@ -91,3 +92,29 @@ async def test_lost_owner_watermark_and_id_rules_are_written_again(cluster, tmp_
     other_config = replace(config, ensemble=replace(config.ensemble, user_id_type="auto"))
     with pytest.raises(ArchiveForkedError, match='user_id_type = "string"'):
         await create_client(cluster, str(tmp_path / "archive"), config=other_config).open_archive()
+
+
+@pytest.mark.parametrize("is_copied", [False, True])
+async def test_move_to_the_same_bucket_name_at_another_endpoint_leaves_a_pointer(cluster, mock_s3, is_copied):
+    old_client = create_client(cluster, mock_s3.config)
+    _, old_record = await adopt_archive(old_client)
+    with run_mock_s3() as other_s3:
+        other_s3.objects.update(mock_s3.objects if is_copied else {})
+        archive, record = await adopt_archive(create_client(cluster, other_s3.config))
+        await archive.write_watermark(7)
+        search = await find_archives(old_client.settings, [old_record])
+        assert (record.predecessors, search.error, [found.version for found in search.archives]) == ((), None, [7, 0])
+        other_s3.objects.clear()
+        assert other_s3.config.endpoint in (await find_archives(old_client.settings, [old_record])).error
+
+
+async def test_alias_of_the_endpoint_keeps_the_archive(cluster, mock_s3):
+    first_archive, first_record = await adopt_archive(create_client(cluster, mock_s3.config))
+    alias = replace(mock_s3.config, endpoint=mock_s3.config.endpoint.replace("127.0.0.1", "localhost"))
+    for config in (alias, mock_s3.config, alias):
+        archive, record = await adopt_archive(client := create_client(cluster, config))
+        assert (archive.id, record.predecessors, client.pointer_errors) == (first_archive.id, (), {})
+        assert (await client.find_archives()).error is None
+    unreachable_record = replace(first_record, bucket=replace(first_record.bucket, endpoint="http://127.0.0.1:1"))
+    search = await find_archives(client.settings, [unreachable_record])
+    assert (search.error, [found.id for found in search.archives]) == (None, [archive.id])

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from expunge.cluster import archive_location
 from expunge.config import NodeConfig, Quorum
+from expunge.errors import InvalidInputError
 from expunge.formats import EPOCH_SHIFT
 from expunge.recovery.history import SKIPPED_EPOCH_COUNT
 from expunge.storage.archive_search import find_archives, get_id_rules, open_location
@@ -216,3 +217,28 @@ async def test_directory_that_has_its_own_archive_reads_an_adopted_one(create_di
         assert await archive_location.adopt_archive(client.settings, prefix_owner)
         assert await list_head_sequences(client, [record]) == [0, 2]
         assert await list_head_sequences(client, []) == [2]
+
+
+@pytest.mark.parametrize("is_behind_link", [False, True])
+async def test_empty_directory_asks_which_lost_directory_it_replaces(create_directory_client, tmp_path, is_behind_link):
+    for entry_count, name in enumerate(["data", "rehearsal"][: 1 + is_behind_link], start=1):
+        archive, _ = await adopt_archive(create_directory_client(name))
+        await archive.append_entries(create_chain(entry_count), 3)
+    client = create_directory_client("new")
+    with pytest.raises(InvalidInputError, match=f"{archive.id}.*symbolic link"):
+        await archive_location.claim_lost_archive(client.settings, is_behind_link)
+    await archive_location.claim_lost_archive(replace(client.settings, skips_archive_check=True), is_behind_link)
+    assert await list_head_sequences(client, []) == []
+    (tmp_path / "data").symlink_to(tmp_path / "new")
+    await archive_location.claim_lost_archive(client.settings, is_behind_link)
+    assert await list_head_sequences(client, []) == [1]
+
+
+async def test_empty_directory_behind_a_link_takes_no_archive_of_an_existing_one(create_directory_client, tmp_path):
+    archive, _ = await adopt_archive(create_directory_client("data"))
+    await archive.append_entries(create_chain(1), 3)
+    (tmp_path / "data").mkdir()
+    (tmp_path / "data" / QUORUM_FILE_NAME).touch()
+    client = create_directory_client("new")
+    await archive_location.claim_lost_archive(client.settings, is_behind_link=True)
+    assert await list_head_sequences(client, []) == []

@@ -26,6 +26,7 @@ from expunge.storage.archive_search import (
     describe_id_rule_conflict,
     find_archives,
     get_id_rules,
+    get_location_key,
     is_same_location,
     open_location,
     record_shard_layout,
@@ -138,6 +139,9 @@ class ArchiveClient:
             if archive.owner != record.owner:
                 await archive.write_owner(record.owner)
             is_marked = previous and previous.marker and await archive.has_marker(previous.marker)
+            # A new marker tells a copy of the bucket at another endpoint from the bucket that it was copied from.
+            if previous and previous.location == record.location and not is_same_location(previous, record):
+                is_marked = False
             record = replace(record, marker=previous.marker if previous and is_marked else secrets.token_hex(16))
             if not is_marked:
                 await archive.write_marker(record.marker)
@@ -148,7 +152,7 @@ class ArchiveClient:
         if has_returned or (previous and not is_same_location(previous, record)):
             predecessors += (await self.find_archives()).own_records
         predecessors_by_location = {
-            predecessor.location: replace(predecessor, predecessors=())
+            get_location_key(predecessor): replace(predecessor, predecessors=())
             for predecessor in predecessors
             if not is_same_location(predecessor, record)
         }

@@ -15,7 +15,6 @@ from expunge.services.controller.archive_client import ArchiveClient
 from expunge.storage.archive_search import (
     ABSENT_ARCHIVE_MESSAGE,
     create_archive_record,
-    is_same_location,
     open_location,
 )
 from expunge.storage.ledger_archive import ArchiveRecord
@@ -39,9 +38,9 @@ class ProbeArchiveWrite(Request[None], frozen=True):
 
 async def probe_archive_write(settings: ProcessSettings, request: ProbeArchiveWrite) -> None:
     """Raise UnavailableError unless this controller could continue the archive as the leader."""
-    if not is_same_location(request.record, create_archive_record(settings)):
+    if (configured := create_archive_record(settings)).location != request.record.location:
         raise UnavailableError(f"the configured ledger archive is not {request.record.location}")
-    archive = await open_location(settings, request.record).find_archive(request.record)
+    archive = await open_location(settings, configured).find_archive(request.record)
     if archive is None or archive.last_sequence < request.sequence or archive.version < request.version:
         raise UnavailableError(ABSENT_ARCHIVE_MESSAGE)
     await archive.write_probe()
