@@ -1,8 +1,8 @@
 # Behind nginx, the status page blames the gateway when there is no leader
 
-Behind `deploy/nginx.conf`, the status page of a cluster without a leader says "No gateway". Open a gateway's own page.
+Behind `deploy/nginx.conf`, the status page of a cluster without a leader said "No gateway".
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -18,14 +18,12 @@ nginx repeats a 503 on three gateways, each of which waits for a leader: 5 s for
 
 ## Fix
 
-None was attempted.
+nginx passes a status request to the next gateway only within its first 4 s.
 
 ## Cost
 
-None.
+A gateway that alone is cut off from the leader gives its 503 to the client, which asks again.
 
 ## Tests
-
-Expected to fail:
 
 - tests/deploy/test_nginx_long_polls.py::test_status_page_behind_nginx_reports_a_missing_leader

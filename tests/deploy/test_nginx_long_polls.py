@@ -5,11 +5,13 @@ import shutil
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import ExitStack
 
+import pyarrow as pa
 import pytest
 from playwright.sync_api import expect, sync_playwright
 
 from expunge import Client
 from expunge.client.async_client import LONG_POLL_SECONDS
+from expunge.data.arrow_records import encode_arrow_records
 from tests.deploy.test_nginx import create_server_config, run_nginx, suspend_role
 from tests.support.commands import get_json_output
 from tests.support.fake_serving import find_free_port
@@ -51,7 +53,6 @@ def test_erase_behind_nginx_outlasts_its_timeout_while_queued(cluster, tmp_path)
         assert erasure.exception(WAIT_SECONDS) is None
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-nginx-status-page-hides-no-leader.md")
 def test_status_page_behind_nginx_reports_a_missing_leader(cluster, tmp_path):
     port = find_free_port()
     with run_nginx(tmp_path, port, create_server_config(cluster, port)), sync_playwright() as playwright:
@@ -81,3 +82,27 @@ def test_wait_behind_nginx_outlasts_a_gateway_that_freezes(cluster, tmp_path):
             wait(calls, 2)  # The long polls reach every gateway.
             frozen_gateway.enter_context(suspend_role(cluster, "gateway", ["c"]))
         assert [call.exception(WAIT_SECONDS) for call in calls] == [None] * call_count
+
+
+@pytest.mark.parametrize("call_name", ["preview", "ingest"])
+def test_request_of_a_gateway_that_freezes_reaches_another_one(cluster, tmp_path, call_name):
+    port, record = find_free_port(), {"user_id": "u1", "text": "hello", "label": 0}
+    with cluster.create_client() as client:
+        client.ingest([record])
+    config = create_server_config(cluster, port).replace("proxy_read_timeout 2m", "proxy_read_timeout 5s")
+    # nginx sends its first request to the first gateway.
+    with (
+        ThreadPoolExecutor(1) as executor,
+        run_nginx(tmp_path, port, config.replace("fail_timeout=1s", "weight=100 fail_timeout=1h", 1)),
+        Client(f"https://127.0.0.1:{port}", cluster.secrets.token, ca_file=cluster.ca_file) as client,
+        ExitStack() as suspensions,
+    ):
+        client.get_specification()
+        with suspend_role(cluster, "controller", NODE_NAMES):
+            if call_name == "preview":
+                call = executor.submit(client.preview_erasure, ["u1"])
+            else:
+                call = executor.submit(client.ingest_arrow, encode_arrow_records(pa.Table.from_pylist([record])))
+            assert not wait([call], 2).done
+            suspensions.enter_context(suspend_role(cluster, "gateway", NODE_NAMES[:1]))
+        assert call.exception(WAIT_SECONDS) is None
