@@ -1,9 +1,9 @@
 # A receipt says "No records matched" after the promotion of an ensemble whose training had failed
 
-If an ensemble's training fails during an erasure, and it then recovers, is promoted, and the previous one is deleted before its own retrain
-ends, the receipt says "No records matched". The user is erased. Wait for `retrained` before `ensemble delete`.
+If an ensemble's training failed during an erasure, and it then recovered, was promoted, and the previous one was deleted before its own
+retrain ended, the receipt said "No records matched". The user was erased.
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -23,14 +23,13 @@ A reset removes the records without counting them, and relies on the ensemble th
 
 ## Fix
 
-None was attempted.
+Each shard stores the sequence of its last reset. The promoted ensemble counts as having reported only on erasures after its build and after
+all its resets. So the deletion waits for the other ensemble's retrain, and if that fails too, the receipt has no counts.
 
 ## Cost
 
-None.
+One more field in each shard's record. A reset of one shard also delays the deletion for earlier erasures in other shards.
 
 ## Tests
-
-Expected to fail:
 
 - tests/system/test_ensemble_interference.py::test_erasure_is_not_unmatched_after_the_promotion_of_an_ensemble_that_was_reset

@@ -68,7 +68,6 @@ def create_plug_in_config(class_name: str, pause_path: Path, shard_count: int, s
     """
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-receipts-reset-ensemble-counts-zero.md")
 def test_erasure_is_not_unmatched_after_the_promotion_of_an_ensemble_that_was_reset(start_cluster, tmp_path):
     pause_path = tmp_path / "pause"
     cluster = start_cluster(create_plug_in_config("PausingModel", pause_path, shard_count=4, slot_count=2))

@@ -136,7 +136,8 @@ class EnsembleManager:
             raise ConflictError(f"ensemble {ensemble.name} is promoted: promote another one first")
         if self._is_copy_source(ensemble.id):
             raise EnsembleBusyError(f"the records of ensemble {ensemble.name} are still being copied to another one")
-        if shard_count := sum(map(self._has_unreported_counts, self._shards.by_ensemble[ensemble.id])):
+        shards, max_sequence = self._shards.by_ensemble[ensemble.id], self._shards.compute_uncounted_sequence()
+        if shard_count := sum(self._has_unreported_counts(shard, max_sequence) for shard in shards):
             raise EnsembleBusyError(
                 f"ensemble {ensemble.name} is still retraining {shard_count} of its shards for erasures that the"
                 " promoted ensemble cannot count: repeat the deletion when those erasures are retrained"
@@ -192,9 +193,8 @@ class EnsembleManager:
         self._erasures.apply_catalog()
         self._handle_change()
 
-    def _has_unreported_counts(self, shard: Shard) -> bool:
-        """Return whether a train job of `shard` will count an erasure from before the promoted ensemble was built."""
-        max_sequence = self._shards.promoted[0].ready_sequence
+    def _has_unreported_counts(self, shard: Shard, max_sequence: float) -> bool:
+        """Return whether a train job of `shard` will count an erasure through `max_sequence`."""
         return not shard.record.has_failed_training and any(
             shard.ready_sequence < erasure.sequence <= max_sequence for erasure in shard.untrained
         )

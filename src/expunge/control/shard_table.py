@@ -18,6 +18,10 @@ class ShardTable(Collection[Shard]):
         self.pending_copy_counts = Counter(key for shard in self for key in shard.record.copy_target_ids)
         self.apply_catalog(catalog)
 
+    def compute_uncounted_sequence(self) -> float:
+        """Return the last erasure that the promoted ensemble may not count, because of its build or a reset."""
+        return max(self.promoted[0].ready_sequence, *(shard.record.reset_sequence for shard in self.promoted))
+
     def __len__(self) -> int:
         return len(self._shards)
 

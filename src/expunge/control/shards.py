@@ -329,7 +329,8 @@ class ShardTransitions:
         if (sequence := attempt.job.snapshot.erasure_sequence) > shard.record.trained_sequence:
             self.abandon_results([shard])
             self.fence_shard(shard, sequence, unix_time)
-            shard.record.trained_sequence, shard.needs_reset = sequence, False
+            shard.record.trained_sequence = shard.record.reset_sequence = sequence
+            shard.needs_reset = False
         self._commit_manifest(shard, attempt, result, now, unix_time)
 
     def _commit_manifest(
@@ -381,8 +382,7 @@ class ShardTransitions:
     def abandon_results(self, shards: list[Shard]) -> None:
         """No train job of the unpromoted `shards` will report on their pending erasures."""
         self._erasures.drop_restored_results(shards)
-        # The promoted ensemble was built without the records of earlier erasures, so it cannot count those.
-        self._erasures.mark_partial_counts(shards, self._shards.promoted[0].ready_sequence)
+        self._erasures.mark_partial_counts(shards, self._shards.compute_uncounted_sequence())
 
     def delete_shard(self, shard: Shard, header: HeaderRecord, unix_time: float) -> None:
         """Empty the shard, so that no erasure and no batch waits for it. The caller removes it from the table."""

@@ -94,6 +94,8 @@ class ShardRecord(Struct, array_like=True):
     has_failed_training: bool = False
     # The ledger archive may lack the version that applied `trained_cutoff_day`, so a rollback could undo it unnoticed.
     has_unarchived_expiry: bool = False
+    # The last reset removed the records that were erased through this sequence, without counting them.
+    reset_sequence: int = 0
 
 
 class ErasureRecord(Struct, array_like=True, gc=False):
