@@ -21,7 +21,7 @@ The SDK waits for such a request while its URL answers liveness probes, and ngin
 nginx waits 2 minutes, and then sends the request once more with the timeout of an hour. A streamed ingest cannot be repeated by nginx, so it
 gets 504 and the client repeats it.
 
-Rejected: hedging in the SDK, which cannot tell a proxy from a single gateway.
+Rejected: a second attempt by the SDK, [as for short requests](bug-nginx-wait-fails-on-frozen-gateway.md). These two would run at once.
 
 ## Cost
 

@@ -1,8 +1,8 @@
 # Behind nginx, `wait_until` fails if a gateway freezes
 
-Behind `deploy/nginx.conf`, `wait_until` and `erase` raise `UnavailableError` after 40 s if a gateway freezes during their long poll. The erasure proceeds. Repeat the call.
+Behind `deploy/nginx.conf`, `wait_until` and `erase` raised `UnavailableError` after 40 s if a gateway froze during their long poll. The erasure proceeded.
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -18,14 +18,13 @@ Two of six waits failed after one of three gateways was frozen, although the era
 
 ## Fix
 
-None was attempted.
+A client with one gateway URL sends a second attempt to it after a third of its timeout, plus the time of the long poll. This covers JSON
+ingests and the status too.
 
 ## Cost
 
-None.
+A single gateway that is silent for 10 s gets a duplicate request.
 
 ## Tests
-
-Expected to fail:
 
 - tests/deploy/test_nginx_long_polls.py::test_wait_behind_nginx_outlasts_a_gateway_that_freezes

@@ -65,7 +65,6 @@ def test_status_page_behind_nginx_reports_a_missing_leader(cluster, tmp_path):
             expect(page.locator("#state")).to_have_text("No leader", timeout=25_000)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-nginx-wait-fails-on-frozen-gateway.md")
 def test_wait_behind_nginx_outlasts_a_gateway_that_freezes(cluster, tmp_path):
     port, call_count = find_free_port(), 2 * len(NODE_NAMES)
     with (

@@ -41,6 +41,8 @@ class RetryPolicy(NamedTuple):
     max_concurrent_attempts: int = 1
     # Each further unanswered attempt multiplies `hedge_delay_seconds` by this.
     hedge_backoff_factor: float = 1
+    # The only endpoint may be a proxy, so it gets another attempt after this silence.
+    repeat_delay_seconds: float = math.inf
     # The timeout counts from the first failure and never cancels an attempt. The attempt must detect a dead server.
     is_long_running: bool = False
     # A 429 restarts the timeout, because back-pressure shows that the cluster works.
@@ -58,6 +60,7 @@ class FailoverCall(Generic[Result]):
         self._policy = policy
         self._deadline = math.inf if policy.is_long_running else time.monotonic() + policy.timeout_seconds
         self._next_attempt_time = 0.0
+        self._repeat_time = math.inf
         # In the order of their start.
         self._attempts: dict[asyncio.Task[Result], Endpoint] = {}
         self._attempt_counts: Counter[Endpoint] = Counter()
@@ -96,7 +99,8 @@ class FailoverCall(Generic[Result]):
         is_at_limit = len(self._attempts) >= policy.max_concurrent_attempts
         if now >= self._next_attempt_time and not (is_at_limit and policy.is_long_running):
             retry_times = {endpoint: due for endpoint, due in self._retry_times.items() if due > now}
-            excluded = {*self._attempts.values(), *retry_times}
+            may_repeat = len(self._pool.endpoints) == 1 and now >= self._repeat_time
+            excluded = {*(() if may_repeat else self._attempts.values()), *retry_times}
             endpoint = self._select_replacement(excluded) if is_at_limit else self._pool.select_endpoint(excluded, now)
             if endpoint is None:
                 # The upper bound lets the call use an endpoint that discovery adds meanwhile.
@@ -106,6 +110,7 @@ class FailoverCall(Generic[Result]):
                     self._cancel_newest_attempt(now)
                 self._attempts[asyncio.create_task(self._send(endpoint.url))] = endpoint
                 self._attempt_counts[endpoint] += 1
+                self._repeat_time = now + policy.repeat_delay_seconds
                 delay_seconds = policy.hedge_delay_seconds * policy.hedge_backoff_factor ** (len(self._attempts) - 1)
                 if len(self._attempts) >= policy.max_concurrent_attempts:
                     delay_seconds = self._replacement_delay_seconds

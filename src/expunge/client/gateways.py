@@ -18,6 +18,8 @@ HEDGE_DELAY_SECONDS = 0.2
 MAX_CONCURRENT_ATTEMPTS = 3
 # The third attempt starts 1 s after the second, so that an ordinary slow call is duplicated only once.
 HEDGE_BACKOFF_FACTOR = 5
+# A single URL gets a second attempt after this share of the timeout.
+REPEAT_TIMEOUT_SHARE = 1 / 3
 # A large body extends the hedge delay and the timeout by its size over this rate.
 MIN_BODY_BYTES_PER_SECOND = 4 * 1024**2
 # For each route, and for all long polls. Further calls queue, or their connections would starve the event loop.
@@ -58,6 +60,7 @@ class Gateways:
             hedge_delay_seconds=HEDGE_DELAY_SECONDS + body_seconds,
             max_concurrent_attempts=MAX_CONCURRENT_ATTEMPTS,
             hedge_backoff_factor=HEDGE_BACKOFF_FACTOR,
+            repeat_delay_seconds=REPEAT_TIMEOUT_SHARE * self.timeout_seconds + wait_seconds + body_seconds,
             waits_for_capacity=waits_for_capacity,
         )
         return await self._run_call(request, policy, is_long_poll=wait_seconds > 0)
