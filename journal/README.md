@@ -153,7 +153,6 @@ iteration, individual erasure and ingest job.
 
 - [A cloned disk at the same path writes its original's archive](bug-archive-cloned-disk.md)
 - [A replaced cluster that starts with its last state misses the erasures of its replacement](bug-archive-snapshot-misses-replacement.md)
-- [A shard of over 2 GiB cannot be exported](bug-export-shard-over-2-gib.md)
 - [The search for damaged spellings of an erased id is partial](bug-ids-damaged-spelling-search-is-partial.md)
 - [A data file that was copied out of a Delta table imports with its deleted rows](bug-import-copied-delta-file.md)
 - [A compact date of ten digits is read as a Unix time](bug-import-ten-digit-date-is-misread.md)
@@ -163,11 +162,8 @@ iteration, individual erasure and ingest job.
 - [`erase --file` misreads a line that has exactly the form of another kind](bug-lists-line-has-the-form-of-another-kind.md)
 - [`erase --file` refuses a request with an unusual name as a total](bug-lists-unusual-name-is-refused.md)
 - [Behind nginx, a queued erasure of many string ids times out](bug-nginx-id-search-outlasts-read-timeout.md)
-- [Behind nginx, the status page blames the gateway when there is no leader](bug-nginx-status-page-hides-no-leader.md)
-- [Behind nginx, `wait_until` fails if a gateway freezes](bug-nginx-wait-fails-on-frozen-gateway.md)
 - [A member that was added after the snapshot damages the recovered cluster](bug-quorum-member-from-abandoned-history.md)
 - [After a start on empty disks, a receipt omits the records on an absent disk](bug-receipts-absent-disks-after-empty-start.md)
-- [A receipt says "No records matched" after the promotion of an ensemble whose training had failed](bug-receipts-reset-ensemble-counts-zero.md)
 - [A restore from the bucket alone changes an upgraded cluster's model](bug-restore-from-bucket-changes-model.md)
 - [A restore fails if a lost majority is replaced at new addresses](bug-restore-majority-at-new-addresses.md)
 - [Without an archive, a second restore of one backup can lower the versions](bug-restore-twice-lowers-the-epoch.md)
@@ -236,6 +232,7 @@ iteration, individual erasure and ingest job.
 - [A recent copy of an etcd member's disk keeps its identity](bug-etcd-interrupted-counter.md)
 - [Managed etcd follows `HTTPS_PROXY`](bug-etcd-proxy-variable.md)
 - [An access request omitted the records under a damaged spelling of the id](bug-export-omits-damaged-spelling.md)
+- [A shard of over 2 GiB cannot be exported](bug-export-shard-over-2-gib.md)
 - [An empty node that starts without a leader answers 500](bug-gateway-empty-node-error.md)
 - [A slow upload or stalled downloads block a gateway's ingests or backups](bug-gateway-slow-clients.md)
 - [Slow large uploads refuse each other on every retry](bug-gateway-uploads-refuse-each-other.md)
@@ -333,9 +330,12 @@ iteration, individual erasure and ingest job.
 - [`audit --records` fails a correct plug-in, and `plan` approves a refused placement](bug-models-audit-threads-and-planned-placement.md)
 - [Nodes and workers check the plug-in of the wrong ensemble](bug-models-plug-in-of-wrong-ensemble.md)
 - [A restarted process uses another version of the founding plug-in](bug-models-restarted-process-other-version.md)
+- [Behind nginx, an import or a preview hangs for an hour on a frozen gateway](bug-nginx-frozen-gateway-holds-long-requests.md)
 - [Behind nginx, erasures hang on a frozen node, and one client's 503s fail the others](bug-nginx-frozen-node-and-503.md)
 - [Behind nginx, `erase` times out while its erasure is queued](bug-nginx-long-poll-times-out.md)
 - [nginx keeps trying a silent node](bug-nginx-silent-node-not-avoided.md)
+- [Behind nginx, the status page blames the gateway when there is no leader](bug-nginx-status-page-hides-no-leader.md)
+- [Behind nginx, `wait_until` fails if a gateway freezes](bug-nginx-wait-fails-on-frozen-gateway.md)
 - [A node that is refused for its plug-in blocks every purge](bug-nodes-refused-node-blocks-purges.md)
 - [A repeated `remove-node` gets 404 after a failover](bug-nodes-repeated-removal-fails.md)
 - [A node with a wrong version of the unpromoted founding plug-in fails backups](bug-nodes-wrong-plug-in-fails-backups.md)
@@ -351,6 +351,7 @@ iteration, individual erasure and ingest job.
 - [A receipt calls a full shard empty, and the index calls a remaining user purged](bug-receipts-empty-shard-and-purged-user.md)
 - [A receipt promises counts that are lost, and the report omits them silently](bug-receipts-lost-counts.md)
 - [Concurrent erasures count one record several times](bug-receipts-records-counted-twice.md)
+- [A receipt says "No records matched" after the promotion of an ensemble whose training had failed](bug-receipts-reset-ensemble-counts-zero.md)
 - [A receipt signs 0 matched records for a user whose records were unread](bug-receipts-unread-records.md)
 - [A restore changes `purged_at` of every erasure](bug-restore-changes-purged-at.md)
 - [A restored ensemble keeps superseded records](bug-restore-ensembles-with-different-corrections.md)

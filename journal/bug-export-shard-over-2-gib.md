@@ -1,8 +1,8 @@
 # A shard of over 2 GiB cannot be exported
 
-`export` fails with "no gateway answered" for a shard whose records exceed 2 GiB. Choose a `shard_count` that keeps shards smaller.
+`export` failed with "no gateway answered" for a shard whose records exceeded 2 GiB.
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -19,11 +19,13 @@ backups and restores of that shard worked.
 
 ## Fix
 
-None was attempted.
+The exports of a shard and of a user are sent in chunks of 4 MiB.
+
+## Cost
+
+None.
 
 ## Tests
-
-Expected to fail:
 
 - tests/services/test_large_shard_export.py::test_export_passes_no_write_of_2_gib_to_the_event_loop
 

@@ -4,15 +4,12 @@ import asyncio
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
-import pytest
-
 from expunge.services.gateway import routes
 
 # uvloop closes the connection after a larger write.
 MAX_WRITE_BYTES = 2**31 - 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-export-shard-over-2-gib.md")
 async def test_export_passes_no_write_of_2_gib_to_the_event_loop(monkeypatch):
     monkeypatch.setattr(routes, "fetch_requested_shard", AsyncMock(return_value=(None, 0)))
     shards = SimpleNamespace(export_records=AsyncMock(return_value=memoryview(bytes(MAX_WRITE_BYTES + 1))))

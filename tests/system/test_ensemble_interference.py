@@ -6,7 +6,6 @@ import time
 from pathlib import Path
 
 import numpy as np
-import pytest
 
 from expunge.errors import ExpungeError
 from expunge.models.base import unpack_texts

@@ -16,10 +16,10 @@ from starlette.applications import Starlette
 from starlette.convertors import IntegerConvertor, register_url_convertor
 from starlette.exceptions import HTTPException
 from starlette.requests import Request
-from starlette.responses import Response
+from starlette.responses import Response, StreamingResponse
 from starlette.routing import Route
 
-from expunge.api import MAX_ERASURE_IDS, ErrorBody
+from expunge.api import ARROW_CONTENT_TYPE, MAX_ERASURE_IDS, ErrorBody
 from expunge.data.json_limits import check_value_count
 from expunge.errors import (
     ExpungeError,
@@ -43,6 +43,7 @@ MAX_BUFFERED_BYTES = 512 * 1024**2
 # Uploads of large ingests leave this much of MAX_BUFFERED_BYTES to erasures and other requests.
 HEADROOM_BYTES = 128 * 1024**2
 LARGE_BODY_BYTES = 1024**2
+_RESPONSE_CHUNK_BYTES = 4 * 1024**2
 # The largest body of `decode_body` is an erasure of records, each of which has two ids.
 MAX_BODY_VALUE_COUNT = 2 * MAX_ERASURE_IDS
 
@@ -73,6 +74,18 @@ class Endpoint:
     def describe_operation(self) -> Operation:
         name, description = self.handler.__name__, self.handler.__doc__ or ""
         return Operation(self.method, self.path, self.scope, name, description, self.contract)
+
+
+def create_arrow_response(data: memoryview) -> Response:
+    """Send `data` in chunks, because uvloop closes the connection after a write of 2 GiB."""
+
+    async def iterate_chunks() -> AsyncIterator[memoryview]:
+        for offset in range(0, len(data), _RESPONSE_CHUNK_BYTES):
+            yield data[offset : offset + _RESPONSE_CHUNK_BYTES]
+
+    return StreamingResponse(
+        iterate_chunks(), headers={"Content-Length": str(len(data))}, media_type=ARROW_CONTENT_TYPE
+    )
 
 
 def create_json_response(content: object, status_code: int = 200) -> Response:

@@ -41,7 +41,14 @@ from expunge.services.authorization import Authorizer
 from expunge.services.gateway.context import GatewayContext
 from expunge.services.gateway.damaged_ids import find_damaged_ids
 from expunge.services.gateway.erasure_requests import normalize_json_ids, normalize_targets
-from expunge.services.gateway.http import Endpoint, create_json_response, decode_body, decode_query, read_body
+from expunge.services.gateway.http import (
+    Endpoint,
+    create_arrow_response,
+    create_json_response,
+    decode_body,
+    decode_query,
+    read_body,
+)
 from expunge.services.gateway.receipt_issuer import ReceiptIssuer
 from expunge.services.gateway.shards import ShardService
 from expunge.services.gateway.user_matches import HashedUsers, UserReader, hash_users, select_results
@@ -156,7 +163,7 @@ class PrivacyRoutes:
             records = (select_record_columns(table, context.ensemble) for table in tables)
             return encode_arrow_records(concatenate_records([schema.empty_table(), *records]).sort_by("created_at"))
 
-        return Response(await asyncio.to_thread(encode_records), media_type=api.ARROW_CONTENT_TYPE)
+        return create_arrow_response(await asyncio.to_thread(encode_records))
 
     async def search_conflicts(self, request: Request) -> Response:
         """List the ids for which one user has several different records. It returns no content of a record."""

@@ -33,6 +33,7 @@ from expunge.services.gateway.erasures import ErasureService
 from expunge.services.gateway.http import (
     LARGE_BODY_BYTES,
     Endpoint,
+    create_arrow_response,
     create_json_response,
     decode_body,
     decode_query,
@@ -236,7 +237,7 @@ class CoreRoutes:
     async def export_shard(self, request: Request) -> Response:
         """Return the remaining records of a shard as an Arrow IPC stream."""
         ensemble, shard_index = await fetch_requested_shard(self._context, request)
-        return Response(await self.shards.export_records(ensemble, shard_index), media_type=api.ARROW_CONTENT_TYPE)
+        return create_arrow_response(await self.shards.export_records(ensemble, shard_index))
 
     async def audit_shard(self, request: Request) -> Response:
         """Retrain a shard from nothing, and compare the result with the served weights."""
