@@ -25,11 +25,12 @@ class Format:
 
 
 # The requests between processes. A process talks only to those of the same version.
-PROTOCOL_VERSION = 5
+PROTOCOL_VERSION = 6
 
 # The leader's state in the metadata store. Version 4 has checksums of the log, and compresses large voter pages.
 # Version 5 has checksums of the served version, and records open ingests and unread disks.
-CONTROL_STATE_FORMAT = Format(5)
+# Version 6 records the times and cutoffs that the ledger archive has yet to store, and each shard's last reset.
+CONTROL_STATE_FORMAT = Format(6)
 # A leader that finds an older control state migrates every shard's objects.
 FIRST_FORMAT_WITH_CURRENT_OBJECTS = 3
 
