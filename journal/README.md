@@ -135,6 +135,8 @@ iteration, individual erasure and ingest job.
 - [Damage and slow faults in the harness](damage-and-slow-faults.md)
 - [Operator faults in the fault harness](operator-faults.md)
 - [The independent check of the promises](promise-check.md)
+- [Verdicts on suspected bugs](suspected-bugs.md)
+- [Contradictions in the manual of 0.3.0](manual-contradictions.md)
 - [Review against etcd, S3, HTTP and the Open Inference Protocol](protocol-review.md)
 - [Reading the whole tree before the release](release-read.md)
 - [Reading the one recovery against the paths that it replaced](recovery-review.md)
