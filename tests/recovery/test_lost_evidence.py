@@ -5,11 +5,13 @@ import dataclasses
 import pytest
 from msgspec.structs import replace
 
+from expunge.config import NodeConfig
 from expunge.control import events
+from expunge.control.membership import MemberRecord
 from expunge.recovery.evidence import Inventory, LedgerContents, OldState
 from tests.control.test_leader import SUBMISSION, ScriptedDriver
 from tests.support.control import ControlDriver
-from tests.support.recovery import collect_evidence, create_backup, execute_plan, plan_restore
+from tests.support.recovery import collect_evidence, create_archive, create_backup, execute_plan, plan_restore
 
 
 def restore_status_without_metadata(driver, erasure_id):
@@ -83,3 +85,21 @@ def test_snapshot_with_the_last_version_takes_the_archived_times():
     driver.machine.erasures.adopt_archived_times([reported])
     driver.advance_time(1)
     assert driver.machine.erasures.get_details(erasure_id).status == reported
+
+
+@pytest.mark.parametrize(("surviving_ids", "is_reported"), [("de", True), ("cde", False)])
+@pytest.mark.parametrize("has_backup", [False, True])
+def test_loss_of_three_disks_without_the_metadata_is_reported(surviving_ids, is_reported, has_backup):
+    driver = ControlDriver()
+    evidence = collect_evidence(driver, metadata=OldState(driver.config, {}, 0))
+    nodes = dataclasses.replace(evidence.nodes, change_number=1)
+    disks = [MemberRecord(NodeConfig(name), name) for name in "abcde"] + [MemberRecord(NodeConfig("e"), "previous")]
+    evidence = dataclasses.replace(
+        evidence,
+        nodes=nodes,
+        archives=[dataclasses.replace(create_archive(nodes, change_number=1), disks=disks)],
+        inventory=Inventory(last_attempt_id=1, readable_keys={"batches/1-batch"}, disk_ids=frozenset(surviving_ids)),
+        backup=dataclasses.replace(create_backup(driver), started_at=50) if has_backup else None,
+    )
+    lost_since = plan_restore(evidence, accepts_lost_ledger=True)[1].record.report.changes_lost_since
+    assert (lost_since and lost_since.timestamp()) == (50 * has_backup if is_reported else None)

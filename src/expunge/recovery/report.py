@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from expunge.api import RecoveryReport
 from expunge.control.recovery_report import RecoveryRecord, describe_findings
+from expunge.control.replicas import REPLICA_COUNT
 from expunge.formats import EPOCH_SHIFT
 from expunge.recovery.erasures import ErasurePlan
 from expunge.recovery.evidence import Evidence
@@ -21,7 +22,7 @@ def plan_report(
 ) -> RecoveryRecord:
     old_state, catalog, newest = evidence.metadata, shards.catalog, shards.newest_catalog
     served = (old_state.shards.catalog if old_state.stored else newest).get_ensemble(None)
-    lost_since = _find_start_of_lost_changes(evidence)
+    lost_since = _find_start_of_lost_changes(evidence, shards)
     report = RecoveryReport(
         version=history.epoch_start + 1,
         recovered_at=datetime.fromtimestamp(evidence.unix_time, UTC),
@@ -62,9 +63,22 @@ def _find_start_of_unknown_erasures(evidence: Evidence) -> datetime | None:
     return datetime.fromtimestamp(backup.started_at if backup else 0, UTC)
 
 
-def _find_start_of_lost_changes(evidence: Evidence) -> float | None:
+def _may_have_lost_all_replicas(evidence: Evidence) -> bool:
+    """Return whether the cluster has had records, and has lost as many disks as an object has replicas."""
+    for archive in evidence.archives:
+        # The list has each member's current disk before its previous directories.
+        disk_ids = {record.node.name: record.disk_id for record in reversed(archive.disks)}
+        if archive.change_number != 0 and len({*disk_ids.values()} - evidence.inventory.disk_ids) >= REPLICA_COUNT:
+            return not evidence.config.cluster.s3
+    return False
+
+
+def _find_start_of_lost_changes(evidence: Evidence, shards: ShardPlan) -> float | None:
     """Return the time of the latest source of records, if an archive knows of later ingests or changes of ensembles."""
     old_state, backup = evidence.metadata, evidence.backup
+    if not shards.has_old_references and _may_have_lost_all_replicas(evidence):
+        # No surviving object refers to a lost shard or batch, so `missing_keys` cannot list it.
+        return backup.started_at if backup else 0
     # An interrupted restore has written its objects in an epoch that no leader has put into an archive.
     last_epoch = max((item.version for item in evidence.archives), default=0) >> EPOCH_SHIFT
     attempt_ids = map(get_attempt_id, evidence.inventory.readable_keys)

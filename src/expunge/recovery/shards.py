@@ -43,6 +43,8 @@ class ShardPlan:
     missing_keys: set[str]
     # Whether the old state is the last commit of the cluster whose objects the disks hold.
     is_metadata_current: bool
+    # Whether the old state names the objects that the disks should hold.
+    has_old_references: bool
     # Whether the cluster has lost no records since the backup, which then adds none.
     is_backup_covered: bool
     # Whether the disks may add records that an earlier restore could not read.
@@ -100,6 +102,7 @@ def plan_shards(evidence: Evidence, history: History) -> ShardPlan:
         conditions,
         missing_keys=set() if consent.discards_newer_records else missing_keys,
         is_metadata_current=assessor.is_metadata_current,
+        has_old_references=assessor.has_old_references,
         is_backup_covered=assessor.is_backup_covered,
         has_unread_objects=_has_unread_objects(evidence),
         has_lost_results=not all(key in inventory.readable_keys for key in (*old_state.list_root_keys(), *old_keys)),
@@ -149,7 +152,7 @@ class _ShardAssessor:
         self._has_unread_objects = _has_unread_objects(evidence)
         self.is_metadata_current = _is_metadata_current(evidence)
         # Even an old state that may not be the last one names what the disks should hold, unless they are newer.
-        self._has_old_references = self.is_metadata_current or (
+        self.has_old_references = self.is_metadata_current or (
             bool(old_state.list_root_keys())
             and max(map(get_attempt_id, evidence.inventory.readable_keys), default=0)
             <= old_state.header.reserved_attempt_id
@@ -191,7 +194,7 @@ class _ShardAssessor:
     def find_missing_keys(self, shard_index: int) -> set[str]:
         """Return the unreadable objects of the shard's last known state."""
         inventory, keys = self._evidence.inventory, []
-        if not self._has_old_references:
+        if not self.has_old_references:
             manifest_key = max(inventory.manifests.get(shard_index, ()), key=get_attempt_id, default=None)
         elif shard := self._evidence.metadata.shards.find_shard(shard_index):
             manifest_key = shard.record.manifest.key if shard.record.manifest else None
@@ -249,7 +252,7 @@ def _add_deleted_sources(newest: Catalog, catalogs: list[Catalog], evidence: Evi
 
 
 def _check_ensemble_ids(catalog: Catalog, catalogs: list[Catalog], evidence: Evidence) -> None:
-    """After a rollback that no archive has shown, a new ensemble gets the id and the shard indexes of a lost one."""
+    """After a rollback that no archive showed, releases through 0.4.0 gave a new ensemble the id of a lost one."""
     stored_ids = set(map(get_ensemble_id, evidence.inventory.manifests))
     known = [item for source in catalogs for item in source.ensembles]
     known += (item for item in evidence.inventory.deleted_ensembles if item.id in stored_ids)

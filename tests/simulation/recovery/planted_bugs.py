@@ -45,7 +45,7 @@ _BUGS = {
     "lost_shard_gets_no_copy": ("P7", shards.ShardPlan, "list_copy_target_ids", lambda plan, ensemble_id: ()),
     "promoted_ensemble_is_not_filled": ("ensembles", shards.ShardPlan, "list_fill_sources", lambda plan, copies: []),
     "repeated_restore_forgets_report": ("report", report, "_add_previous_findings", lambda new, *arguments: new),
-    "rollback_reports_no_lost_records": ("report", report, "_find_start_of_lost_changes", lambda evidence: None),
+    "rollback_reports_no_lost_records": ("report", report, "_find_start_of_lost_changes", lambda *_: None),
     "rollback_keeps_expired_records": ("P2", commit, "fence_stored_shard", fence_only_for_erasures),
     "restore_acknowledges": ("P2", erasures, "_reset_status", acknowledge_in_recovery),
     "rollback_keeps_purges": ("P1 P2 P8", erasures, "_find_rolled_back_ids", lambda *arguments: set()),
