@@ -50,7 +50,7 @@ class FakeGateway:
         self.completion_count += 1
 
     def get_status(self):
-        return SimpleNamespace(total_shards=1, ensemble="default", ensembles=[])
+        return SimpleNamespace(total_shards=1, ensemble="default", ensembles=[], problems=[])
 
     def download_backup_archive(self, shard_index, file, ensemble=None):
         writer = ArchiveWriter(lambda data: (file.write(data), self.handle_write()))

@@ -65,9 +65,16 @@ def create_backup(client: Client, directory: Path, report_progress: Callable[[in
     """Download a backup into `directory`, and verify it. `report_progress` gets the finished and total shards."""
     with _reserve_directory(directory):
         summary = _download_archives(client, directory, report_progress)
+        problems = client.get_status().problems
         # These are the checks of a restore. The summary marks the backup as complete, so it is written after them.
         Backup(directory, summary)
         write_private_file(directory / SUMMARY_FILE_NAME, msgspec.json.format(msgspec.json.encode(summary)))
+    if problem := next((item for item in problems if item.code == "unread_data"), None):
+        # The files stay, because they protect the other records during the restore that the problem advises.
+        raise UnavailableError(
+            f"the backup in {directory} is restorable and has {summary.record_count:,} records, but omits those that"
+            f" the cluster has not read. {problem.message} Then back up into a new directory"
+        )
     # The backup is whole without this. Its age is then overstated, and an earlier release lacks the route.
     with suppress(ExpungeError):
         client.complete_backup()
