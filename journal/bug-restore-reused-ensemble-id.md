@@ -20,7 +20,7 @@ Ids are unique only within one history, and the restore matched the backup's sha
 
 The restore refuses, and changes nothing. The message says to replace the cluster's ensemble with a new one, after which the backup's returns as a source and every record is merged.
 
-Renumbering one of them in the restore was rejected: the id is in the keys and manifests of all its objects. Random ids would not help existing backups.
+Renumbering one of them in the restore was rejected: the id is in the keys and manifests of all its objects. Random ids would not help existing backups. New ensembles [no longer reuse an id](bug-ensemble-reuses-id-of-unread-data.md).
 
 ## Cost
 
@@ -28,4 +28,4 @@ One more build of an ensemble in that case.
 
 ## Tests
 
-- `tests/cluster/test_restored_catalogs.py::test_backup_whose_ensemble_id_has_another_layout_is_refused_until_that_one_is_replaced`
+- `tests/recovery/test_shards.py::test_backup_whose_ensemble_id_has_another_layout_is_refused`

@@ -40,7 +40,7 @@ def test_backup_directly_after_a_restore_has_the_records_of_an_undeleted_ensembl
     assert run_backup(cluster, tmp_path / "second-backup")["record_count"] == 40
 
 
-def test_backup_whose_ensemble_id_has_another_layout_is_refused_until_that_one_is_replaced(start_cluster, tmp_path):
+def test_backup_is_merged_with_an_ensemble_that_was_created_after_a_rollback(start_cluster, tmp_path):
     cluster = start_cluster(create_config(extra=NO_ARCHIVE_CONFIG), node_count=1)
     take_snapshot(cluster, tmp_path / "snapshot")
     with cluster.create_client() as client:
@@ -51,12 +51,6 @@ def test_backup_whose_ensemble_id_has_another_layout_is_refused_until_that_one_i
     with cluster.create_client() as client:
         client.ingest(create_canaries("late", 30))
         replace_ensemble(cluster, client, "default", "next", shard_count=2)
-    cluster.stop()
-    assert "same id" in run_restore(cluster, tmp_path / "backup", "--allow-lost-ledger", expected_status=1)["error"]
-
-    cluster.start()
-    with cluster.create_client() as client:
-        replace_ensemble(cluster, client, "next", "third", shard_count=2)
     cluster.stop()
     assert run_restore(cluster, tmp_path / "backup", "--allow-lost-ledger")["record_count"] == 60
     cluster.start()

@@ -2,12 +2,17 @@
 
 import shutil
 
+import pytest
+
 from tests.cluster.test_restore_after_losses import restore_from_disks
 from tests.support.commands import get_json_output
+from tests.support.disks import create_canary
+from tests.support.ensembles import build_ensemble, check_ensembles
 from tests.support.restores import NO_ARCHIVE_CONFIG, RECORDS
 from tests.support.system import create_config
 from tests.support.waiting import WAIT_SECONDS, wait_until
 from tests.system.test_ledger_archive_recovery import list_problem_codes
+from tests.system.test_partial_rollbacks import replace_ensemble
 
 
 def start_on_unread_records(start_cluster, tmp_path):
@@ -39,3 +44,37 @@ def test_backup_fails_until_the_unread_records_are_merged(start_cluster, tmp_pat
     restore_from_disks(cluster, "--allow-lost-ledger")
     cluster.start()
     assert get_json_output(*arguments, tmp_path / "second")["record_count"] == len(RECORDS)
+
+
+@pytest.mark.parametrize("is_disk_late", [False, True], ids=["deleted beside unread data", "created before the disk"])
+def test_new_ensemble_does_not_reuse_the_id_of_unread_records(start_cluster, tmp_path, is_disk_late):
+    cluster = start_cluster(create_config(extra=NO_ARCHIVE_CONFIG), node_count=1)
+    node_directory, new_record = cluster.data_directory / "node-0", create_canary("new")
+    with cluster.create_client() as client:
+        client.ingest(RECORDS)
+        replace_ensemble(client, "default", "lost")
+        client.erase(["other"], wait="purged")
+    cluster.stop()
+    node_directory.rename(tmp_path / "old-disk")
+    shutil.rmtree(cluster.data_directory / "metadata")
+    cluster.start()
+    with cluster.create_client() as client:
+        client.ingest([new_record])
+        if is_disk_late:
+            build_ensemble(client, "new")
+    cluster.stop()
+    shutil.copytree(tmp_path / "old-disk" / "objects", node_directory / "objects", dirs_exist_ok=True)
+    shutil.copy(tmp_path / "old-disk" / "ensembles.json", node_directory)
+    cluster.start()
+    wait_until(lambda: "unread_data" in list_problem_codes(cluster))
+    if not is_disk_late:
+        with cluster.create_client() as client:
+            build_ensemble(client, "new")
+            client.delete_ensemble("new")
+    cluster.stop()
+    result = restore_from_disks(cluster, "--allow-lost-ledger")
+    assert (result["record_count"], result["unread_keys"]) == (len(RECORDS) + 1, [])
+    cluster.start()
+    with cluster.create_client() as client:
+        expected_names = {"default", "lost", *(["new"] if is_disk_late else result["report"]["undeleted_ensembles"])}
+        check_ensembles(client, [*RECORDS, new_record], list(expected_names))

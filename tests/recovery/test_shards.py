@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from expunge.catalog import get_ensemble_id
 from expunge.control.status import create_status
-from expunge.errors import EnsembleBusyError
+from expunge.errors import EnsembleBusyError, InvalidInputError
 from expunge.protocol import AcceptRecovery, DeleteEnsemble, PinShard, PromoteEnsemble, UnreadData
 from expunge.recovery.evidence import Inventory, LedgerContents, OldState
 from expunge.recovery.shards import ShardCondition
@@ -38,6 +38,16 @@ def has_problem(driver):
 def driver():
     """Has the promoted ensemble `default` and the built ensemble `second`."""
     return create_driver()
+
+
+def test_backup_whose_ensemble_id_has_another_layout_is_refused(driver):
+    backup = create_backup(driver)
+    assert plan_restore(collect_evidence(driver, backup=backup))[1].refusal is None
+    founding, second = backup.catalog.ensembles
+    specification = replace(second.specification, ensemble=replace(second.specification.ensemble, seed=99))
+    catalog = replace(backup.catalog, ensembles=(founding, replace(second, specification=specification)))
+    with pytest.raises(InvalidInputError, match="same id"):
+        plan_restore(collect_evidence(driver, backup=dataclasses.replace(backup, catalog=catalog)))
 
 
 def test_intact_and_empty_shards_are_not_copied(driver):

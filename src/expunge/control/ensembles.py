@@ -31,6 +31,7 @@ from expunge.control.loading import LoadedState
 from expunge.control.scheduler import compute_minimum_voter_counts
 from expunge.control.shard_table import CATALOG_KEY
 from expunge.control.shards import ShardTransitions
+from expunge.control.skipped_attempts import CLOCK_START_SECONDS
 from expunge.control.state import Shard
 from expunge.control.versions import VersionTracker
 from expunge.errors import ConflictError, EnsembleBusyError, InvalidInputError, PromotionPendingError
@@ -75,7 +76,7 @@ class EnsembleManager:
         self._reviewed_at = 0.0
 
     def create_ensemble(self, request: CreateEnsemble) -> None:
-        """A repeat with the same specification succeeds, and changes nothing."""
+        """A repeat with the same specification succeeds, and changes nothing. `header.saved_at` must be current."""
         catalog = self._shards.catalog
         check_ensemble_name(request.name)
         for key in CLUSTER_WIDE_KEYS:
@@ -90,7 +91,7 @@ class EnsembleManager:
             raise ConflictError(f"a cluster has at most {MAX_ENSEMBLE_COUNT} ensembles: delete one first")
         self.history.record_change(request.name)
         template = EnsembleDefinition(0, request.name, request.specification, request.model_version)
-        self._start_build(replace(template, request_digest=request.request_digest))
+        self._start_build(replace(template, request_digest=request.request_digest), self._header.saved_at)
 
     def promote_ensemble(self, request: PromoteEnsemble) -> None:
         catalog, name = self._shards.catalog, request.name
@@ -166,7 +167,7 @@ class EnsembleManager:
         for ensemble in catalog.ensembles:
             if ensemble.id != catalog.promoted_id and self._is_lagging(ensemble.id):
                 self._remove_ensemble(ensemble.id, unix_time)
-                self._start_build(ensemble)
+                self._start_build(ensemble, unix_time)
             elif not ensemble.is_ready and not self._shards.pending_copy_counts[ensemble.id]:
                 self._copied_batch_numbers.setdefault(ensemble.id, self._header.last_batch_number)
                 if all(self._is_built(shard, ensemble.id) for shard in self._shards.by_ensemble[ensemble.id]):
@@ -216,11 +217,14 @@ class EnsembleManager:
             and not self._is_copy_source(ensemble_id)
         )
 
-    def _start_build(self, template: EnsembleDefinition) -> None:
+    def _start_build(self, template: EnsembleDefinition, unix_time: float) -> None:
         catalog, epoch = self._shards.catalog, self._versions.header.version >> EPOCH_SHIFT
+        # A lost history of this epoch may have used the ids after `last_id`, and the disk with its objects may start
+        # only after this creation. The clock is the only counter that a rollback does not reset.
+        clock_offset = max(int(unix_time) - CLOCK_START_SECONDS, 0)
         ensemble = replace(
             template,
-            id=max(catalog.last_id, epoch * IDS_PER_EPOCH) + 1,
+            id=max(catalog.last_id, epoch * IDS_PER_EPOCH + clock_offset) + 1,
             created_sequence=self._header.ledger_head.sequence,
             ready_sequence=None,
         )

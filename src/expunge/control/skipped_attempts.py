@@ -18,7 +18,7 @@ from expunge.protocol import SkippedAttempts, UnreadData
 # Each sweep view lists the ranges, so older ones are dropped once no disk holds an object of theirs.
 MAX_SKIPPED_RANGE_COUNT = 32
 # From this Unix time on and at this rate, the ids below the limit last until the year 2054.
-_CLOCK_START_SECONDS = 1_700_000_000
+CLOCK_START_SECONDS = 1_700_000_000
 _CLOCK_IDS_PER_SECOND = 1000
 _MAX_CLOCK_ID = 7 << (EPOCH_SHIFT - 3)
 
@@ -35,5 +35,5 @@ def compute_clock_attempt_id(last_attempt_id: int, unix_time: float) -> int:
 
     Without an archive, a leader cannot tell that its state was rolled back, and the disk that shows it may start late.
     """
-    clock_id = int((unix_time - _CLOCK_START_SECONDS) * _CLOCK_IDS_PER_SECOND)
+    clock_id = int((unix_time - CLOCK_START_SECONDS) * _CLOCK_IDS_PER_SECOND)
     return (last_attempt_id >> EPOCH_SHIFT << EPOCH_SHIFT) + min(clock_id, _MAX_CLOCK_ID)

@@ -43,7 +43,8 @@ class CatalogWriter:
             await asyncio.to_thread(self._write_files, catalog, data)
             if self._bucket is not None:
                 # Each revision has its own key, so neither a late PUT nor a lagging store replaces a later catalog.
-                key = f"{catalog.revision}-{CATALOG_FILE_NAME}"
+                # `last_id` distinguishes it from the same revision of a lost history, whose objects may be unread.
+                key = f"{catalog.revision}-{catalog.last_id}-{CATALOG_FILE_NAME}"
                 await self._bucket.write(key, memoryview(data), report_unknown_outcome=lambda: None)
         except (OSError, ExpungeError) as error:
             logger.error("cannot save the catalog of ensembles: %s", error)
