@@ -35,6 +35,14 @@ def start_on_unread_records(start_cluster, tmp_path):
     return cluster
 
 
+def test_restore_of_the_records_of_a_lost_ledger_needs_the_flag_and_warns(start_cluster, tmp_path):
+    cluster = start_on_unread_records(start_cluster, tmp_path)
+    cluster.stop()
+    assert "--allow-lost-ledger" in restore_from_disks(cluster, expected_status=1)["error"]
+    result = restore_from_disks(cluster, "--allow-lost-ledger")
+    assert result["record_count"] == len(RECORDS) and result["report"]["erasures_unknown_since"]
+
+
 def test_backup_fails_until_the_unread_records_are_merged(start_cluster, tmp_path):
     cluster = start_on_unread_records(start_cluster, tmp_path)
     arguments = ["backup", "--data-directory", cluster.data_directory, "--output"]

@@ -8,6 +8,8 @@ from msgspec.structs import replace
 from expunge.config import NodeConfig
 from expunge.control import events
 from expunge.control.membership import MemberRecord
+from expunge.control.skipped_attempts import add_skipped_attempts
+from expunge.formats import EPOCH_SHIFT
 from expunge.recovery.evidence import Inventory, LedgerContents, OldState
 from tests.control.test_leader import SUBMISSION, ScriptedDriver
 from tests.support.control import ControlDriver
@@ -85,6 +87,28 @@ def test_snapshot_with_the_last_version_takes_the_archived_times():
     driver.machine.erasures.adopt_archived_times([reported])
     driver.advance_time(1)
     assert driver.machine.erasures.get_details(erasure_id).status == reported
+
+
+@pytest.mark.parametrize(
+    ("skipped_range", "attempt_id", "is_refused"),
+    [
+        ((1, 100), 5, True),
+        ((200, (1 << EPOCH_SHIFT) + 5), (1 << EPOCH_SHIFT) + 5, True),
+        (None, 5, True),
+        ((1, 100), 101, False),
+        ((1, 1 << EPOCH_SHIFT), 5, False),
+    ],
+    ids=["before the first id", "later epoch", "no issued id", "own object", "automatic recovery"],
+)
+def test_records_of_a_lost_ledger_need_consent_despite_a_new_archive(skipped_range, attempt_id, is_refused):
+    inventory = Inventory(last_attempt_id=attempt_id, readable_keys={f"batches/{attempt_id}-batch"})
+    evidence = collect_evidence(ControlDriver(), inventory=inventory)
+    evidence = dataclasses.replace(evidence, archives=[create_archive(evidence.nodes, version=0)])
+    evidence.metadata.unread_data = skipped_range and add_skipped_attempts(None, *skipped_range)
+    evidence.metadata.header.reserved_attempt_id = skipped_range[1] + 1 if skipped_range else 0
+    assert (plan_restore(evidence)[1].refusal is not None) == is_refused
+    _, plan = plan_restore(evidence, accepts_lost_ledger=True)
+    assert plan.refusal is None and (plan.record.report.erasures_unknown_since is not None) == is_refused
 
 
 @pytest.mark.parametrize(("surviving_ids", "is_reported"), [("de", True), ("cde", False)])

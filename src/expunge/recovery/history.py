@@ -21,6 +21,8 @@ class History:
     served_ledger: LedgerContents
     # The lowest sequence of an entry that is known to have existed, and that no copy holds.
     lost_sequence: int | None
+    # Some object belongs to a history of which neither the nodes nor an archive have the ledger.
+    has_objects_without_ledger: bool
 
     @property
     def epoch_start(self) -> int:
@@ -43,7 +45,32 @@ def plan_history(evidence: Evidence) -> History:
     keeps_base = (has_served or not evidence.consent.is_restore) and is_chain_complete(entries, base_head)
     ledger = merge_entries(entries, epoch << EPOCH_SHIFT, base_head if keeps_base else None)
     served_ledger = nodes if has_served else LedgerContents()
-    return History(epoch, ledger, served_ledger, _find_lost_sequence(evidence, entries, ledger))
+    lost_sequence = _find_lost_sequence(evidence, entries, ledger)
+    return History(epoch, ledger, served_ledger, lost_sequence, _has_objects_without_ledger(evidence))
+
+
+def _has_objects_without_ledger(evidence: Evidence) -> bool:
+    """Return whether the restore merges objects from before the founding of this cluster, or from a lost epoch.
+
+    Empty disks that find no archive found a new cluster, whose ledger and archive look complete.
+    """
+    state, inventory, consent = evidence.metadata, evidence.inventory, evidence.consent
+    if not consent.is_restore or consent.discards_newer_records or not state.stored or evidence.is_archive_ahead():
+        return False
+    if state.header.reserved_attempt_id == 0:
+        return bool(inventory.readable_keys) and state.commit_number >= evidence.nodes.commit_number
+    ranges = [
+        range(item.first_attempt_id, item.last_attempt_id + 1)
+        for item in (state.unread_data.skipped if state.unread_data else ())
+        # An automatic recovery skips to the start of an epoch, and has applied or reported the erasures before it.
+        if item.last_attempt_id % (1 << EPOCH_SHIFT)
+    ]
+    next_epoch_start = ((state.commit_number >> EPOCH_SHIFT) + 1) << EPOCH_SHIFT
+    return any(
+        attempt_id in item and (item.start == 1 or attempt_id > next_epoch_start)
+        for attempt_id in set(map(get_attempt_id, inventory.readable_keys))
+        for item in ranges
+    )
 
 
 def _find_lost_sequence(evidence: Evidence, entries: dict[LedgerHead, LedgerEntry], ledger: MergedLedger) -> int | None:

@@ -96,6 +96,8 @@ def _describe_ledger_loss(evidence: Evidence, history: History) -> str | None:
             f"the ledger was lost or rolled back, and has a gap: the entry with sequence {history.lost_sequence} is in"
             " no copy"
         )
+    if history.has_objects_without_ledger:
+        return "the ledger was lost or rolled back, and the stores hold objects of a history that it does not have"
     return None
 
 

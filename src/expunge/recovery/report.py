@@ -39,7 +39,7 @@ def plan_report(
         ],
         undeleted_ensembles=[item.name for item in catalog.ensembles if not newest.find_ensemble(item.id)],
         has_unread_archive=evidence.has_unread_archive,
-        erasures_unknown_since=_find_start_of_unknown_erasures(evidence) if has_lost_ledger else None,
+        erasures_unknown_since=_find_start_of_unknown_erasures(evidence, history) if has_lost_ledger else None,
     )
     has_all_records = shards.is_metadata_current and not shards.missing_keys and lost_since is None
     has_all_records &= not evidence.consent.discards_newer_records
@@ -55,9 +55,11 @@ def plan_report(
     return replace(record, report=report, state=previous_record.state if has_findings else record.state)
 
 
-def _find_start_of_unknown_erasures(evidence: Evidence) -> datetime | None:
+def _find_start_of_unknown_erasures(evidence: Evidence, history: History) -> datetime | None:
     """Return None if an archive has the end of the lost ledger. One that is later than the backup may not have it."""
     backup = evidence.backup
+    if history.has_objects_without_ledger and (backup is None or backup.is_known):
+        return datetime.fromtimestamp(0, UTC)  # The archive and the backup belong to the new history.
     if evidence.archives and (backup is None or backup.ledger.has_archive):
         return None
     return datetime.fromtimestamp(backup.started_at if backup else 0, UTC)

@@ -31,11 +31,11 @@ async def test_records_from_before_the_start_stay_while_a_manifest_of_any_group_
 
 
 async def test_records_of_skipped_attempts_stay_on_the_disks_that_no_restore_has_read(cluster):
-    kept_keys = ["batches/2-batch", "partial-batches/2-batch", "shard-0/3-segment-0"]
+    kept_keys = ["batches/2-batch", "partial-batches/2-batch", "shard-0/3-segment-0", "shard-0/3-manifest"]
     other_keys = ["shard-0/1-segment-0", "shard-0/3-checkpoint-0", "shard-0/4-segment-0"]
     await put_objects(cluster, kept_keys + other_keys)
     skipped = SkippedAttempts(2, 3, frozenset([cluster.last_polls["node-0"].disk_id]))
     cluster.publish_view(last_attempt_id=4, unread_data=UnreadData(0, frozenset(), frozenset(), (skipped,)))
     await wait_until_async(lambda: cluster.has_confirmed(0))
     await wait_until_async(lambda: all(cluster.last_polls[name].has_unread_data for name in ("node-1", "node-2")))
-    assert list(map(cluster.list_holders, kept_keys + other_keys)) == [{1, 2}] * 3 + [set()] * 3
+    assert list(map(cluster.list_holders, kept_keys + other_keys)) == [{1, 2}] * 4 + [set()] * 3

@@ -2,7 +2,7 @@
 
 That a view does not reference an object is such evidence only if the view's state knew the object, and its successor
 exists. The guard therefore keeps an object with records in two cases, in both of which purges wait:
-- The state has never read it (`UnreadData`).
+- The state has never read it (`UnreadData`). Unread manifests stay too, as evidence of erasures that the ledger lacks.
 - It predates this process, and some referenced manifest has not been readable since. The disks may then be older than
   the metadata. Later manifests prove nothing more, and a busy node nearly always has one that it has yet to read.
 """
@@ -53,7 +53,9 @@ class SweepGuard:
     def is_unread(self, key: str) -> bool:
         view = self._references.view
         # `remove-node` has discarded a draining disk.
-        if view.unread_data is None or (view.is_draining and self._disk_id is not None) or not _holds_records(key):
+        if view.unread_data is None or (view.is_draining and self._disk_id is not None):
+            return False
+        if not _holds_records(key) and get_object_kind(key) is not ObjectKind.MANIFEST:
             return False
         if key in self._recovered_keys:
             return False
