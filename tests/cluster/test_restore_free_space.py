@@ -2,9 +2,11 @@
 
 import random
 import shutil
+import signal
 
 from expunge.cluster.temporary import TemporaryCluster
 from tests.cluster.test_interrupted_restores import COMMIT_POINT, interrupt_restore, list_objects
+from tests.cluster.test_restore_after_losses import kill_cluster, restore_from_disks
 from tests.support.commands import get_json_output
 from tests.support.ensembles import build_ensemble
 from tests.support.in_memory_shard import create_record
@@ -18,10 +20,14 @@ TEXT_BYTES = 4000
 ENSEMBLE_BYTES = RECORD_COUNT * TEXT_BYTES
 
 
-def load_records(client):
+def ingest_records(client):
     generator = random.Random(0)
     texts = (generator.randbytes(TEXT_BYTES // 2).hex() for _ in range(RECORD_COUNT))
     client.ingest([{**create_record(f"u{index}", 0), "text": text} for index, text in enumerate(texts)])
+
+
+def load_records(client):
+    ingest_records(client)
     client.wait_until_settled(WAIT_SECONDS)
 
 
@@ -72,6 +78,26 @@ def repeat_interrupted_restore(directory):
         segment_path.write_bytes(bytes(3 * ENSEMBLE_BYTES))
         set_usable_bytes(directory, 0)
         assert get_json_output(*arguments)["record_count"] == RECORD_COUNT
+
+
+def restore_uncompacted_batches(directory):
+    with TemporaryCluster(directory / "cluster", create_config(), node_count=1) as cluster:
+        cluster.signal_processes(signal.SIGSTOP, role="trainer")
+        with cluster.create_client() as client:
+            ingest_records(client)
+        kill_cluster(cluster)
+        set_usable_bytes(directory, 0.7 * ENSEMBLE_BYTES)
+        assert "and needs" in restore_from_disks(cluster, expected_status=1)["error"]
+        shutil.rmtree(cluster.data_directory / "metadata")
+        set_usable_bytes(directory, 0.7 * ENSEMBLE_BYTES)
+        assert "and needs" in restore_from_disks(cluster, expected_status=1)["error"]
+        assert not list_objects(cluster, epoch=1)
+        set_usable_bytes(directory, 4 * ENSEMBLE_BYTES)
+        assert restore_from_disks(cluster)["record_count"] == RECORD_COUNT
+
+
+def test_restore_counts_the_records_of_uncompacted_batches(tmp_path):
+    run_on_tmpfs(restore_uncompacted_batches, tmp_path)
 
 
 def test_restore_of_two_ensembles_counts_the_copy_to_the_promoted_one(tmp_path):

@@ -1,5 +1,6 @@
 """Plug-ins that are upgraded or uninstalled, on real nodes and workers."""
 
+import contextlib
 import os
 import shutil
 import signal
@@ -13,7 +14,7 @@ from tests.support import model_plugins
 from tests.support.commands import get_json_output
 from tests.support.ensembles import SECOND_CONFIG, TEXTS, build_ensemble, check_ensembles
 from tests.support.machines import MachineCluster
-from tests.support.restores import run_backup, run_restore
+from tests.support.restores import run_backup, run_nodes, run_restore, write_cluster_config
 from tests.support.system import SHARD_COUNT, create_config, create_records, send_request
 from tests.support.waiting import WAIT_SECONDS, wait_until
 from tests.support.workers import run_worker
@@ -154,6 +155,36 @@ def test_restore_needs_no_plug_in_of_a_deleted_ensemble(start_cluster, plug_in_d
         run_restore(cluster, tmp_path / "backup")
         get_json_output("restore", "--from-disks", "--data-directory", cluster.data_directory)
         cluster.start()
+        check_ensembles(client, RECORDS, ["second"])
+
+
+@pytest.fixture
+def node_config_path(plug_in_directory, tmp_path):
+    """The configuration of the node `a`, whose founding model is the plug-in."""
+    with contextlib.ExitStack() as resources:
+        write_cluster_config(tmp_path, ["a"], resources, PLUG_IN_TABLE)
+        get_json_output("init-secrets", "--output", tmp_path / "secrets.json")
+        yield tmp_path / "cluster.toml"
+
+
+def test_restore_without_a_data_directory_keeps_the_plug_in_version(node_config_path, plug_in_directory, tmp_path):
+    arguments = ["restore", "--from-disks", "--config", node_config_path]
+    with run_nodes(tmp_path, ["a"]) as client:
+        client.ingest(RECORDS)
+    install_plug_in(plug_in_directory, "2")
+    with run_nodes(tmp_path, ["a"], "--restore"):
+        assert "Install version '1'" in get_json_output(*arguments, expected_status=1)["error"]
+        install_plug_in(plug_in_directory, "1")
+        assert get_json_output(*arguments)["record_count"] == len(RECORDS)
+
+
+def test_restore_without_a_data_directory_needs_no_deleted_plug_in(node_config_path, plug_in_directory, tmp_path):
+    with run_nodes(tmp_path, ["a"]) as client:
+        replace_founding_ensemble(client)
+    install_plug_in(plug_in_directory, None)
+    with run_nodes(tmp_path, ["a"], "--restore"):
+        get_json_output("restore", "--from-disks", "--config", node_config_path)
+    with run_nodes(tmp_path, ["a"]) as client:
         check_ensembles(client, RECORDS, ["second"])
 
 

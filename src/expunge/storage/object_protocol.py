@@ -2,6 +2,8 @@
 
 from typing import TypeAlias
 
+import msgspec
+
 from expunge.catalog import Catalog, EnsembleDefinition
 from expunge.config import TrainingSpecification
 from expunge.formats import Message, ObjectReference
@@ -112,6 +114,10 @@ class DiskDescription(Message, frozen=True):
     device_id: int = 0
     # The part of `free_bytes` that no write may use.
     reserve_bytes: int = 0
+    # Of the founding ensemble's model. Empty if the disk was empty before the restore, and so never knew it.
+    model_version: str = ""
+    # In bytes, by key.
+    batch_sizes: dict[str, int] = msgspec.field(default_factory=dict)
 
 
 class DescribeDisk(Request[DiskDescription], frozen=True):

@@ -5,6 +5,7 @@ data that the ledger erases. After the next start, the stores sweep the older ob
 """
 
 import asyncio
+import contextlib
 import dataclasses
 import logging
 import time
@@ -27,8 +28,9 @@ from expunge.control.quorum import compute_majority_size
 from expunge.control.replicas import compute_quorum_size
 from expunge.control.start_rule import count_tolerated_absences
 from expunge.data.object_kinds import ObjectKind, get_object_kind
+from expunge.data.shard_manifest import ShardManifest
 from expunge.errors import DiskFullError, InvalidInputError, InvariantError, RolledBackError, UnavailableError
-from expunge.formats import ClusterIdentity
+from expunge.formats import BATCH_GROUP, ClusterIdentity
 from expunge.protocol import GetLedgerHead
 from expunge.recovery.evidence import (
     ArchiveContents,
@@ -174,6 +176,8 @@ class Restoration:
         evidence = dataclasses.replace(self._evidence, nodes=nodes, metadata=old_state)
         self._check_metadata_owner(evidence.metadata)
         plan = _create_plan(evidence)
+        if self._backup is None and old_state.list_root_keys():
+            await self._inherit_model_version(store)
         for ensemble in plan.shards.catalog.ensembles:
             load_ensemble_model(ensemble, self._identity)  # A missing plug-in must fail before anything has changed.
 
@@ -201,7 +205,7 @@ class Restoration:
         if not self._cluster.s3:
             # `disks.descriptions` predates the deletion of `redundant_keys`.
             descriptions = {**disks.descriptions, **await describe_disks(self._pool, list(disks.descriptions))}
-            check_free_space(descriptions, *self._estimate_write_sizes(plan.shards))
+            check_free_space(descriptions, *self._estimate_write_sizes(plan.shards, evidence.metadata))
         source_digest = disks.compute_source_digest(plan.first_number)
         attempt = RestoreAttempt(self._identity.specification, plan.first_number, source_digest, marker_key)
         await disks.save_attempt(attempt)
@@ -222,11 +226,25 @@ class Restoration:
         except UnavailableError as error:
             logger.warning("the restore is committed, but a store has not recorded that: %s", error)
 
-    def _estimate_write_sizes(self, shards: ShardPlan) -> tuple[dict[int, int], int]:
+    async def _inherit_model_version(self, store: MetadataStore) -> None:
+        """With a bucket and an external etcd, the metadata can outlive every disk that knew the version."""
+        if any(disk.model_version for disk in self._disks.descriptions.values()):
+            return
+        (data,) = await store.read([IDENTITY_KEY])
+        with contextlib.suppress(msgspec.DecodeError, UnicodeDecodeError):
+            identity = msgspec.json.decode(data or b"", type=ClusterIdentity)
+            if identity.specification == self._identity.specification:
+                self._identity = replace(self._identity, model_version=identity.model_version)
+
+    def _estimate_write_sizes(self, shards: ShardPlan, old_state: OldState) -> tuple[dict[int, int], int]:
         """Return the `replica_sizes` and the `batch_bytes` of `check_free_space`."""
-        sizes = {index: self._estimate_replica_size(index) for index in shards.conditions}
+        pending_sizes = self._estimate_pending_sizes(shards, old_state)
+        sizes = {index: self._estimate_replica_size(index, pending_sizes[index]) for index in shards.conditions}
         source_sizes = [
-            sum(self._estimate_replica_size(index, includes_checkpoints=False) for index in ensemble.shard_indexes)
+            sum(
+                self._estimate_replica_size(index, pending_sizes[index], includes_checkpoints=False)
+                for index in ensemble.shard_indexes
+            )
             for ensemble in shards.list_fill_ensembles()
         ]
         if any(source_sizes):
@@ -236,17 +254,46 @@ class Restoration:
                 sizes[index] += max(sizes[index], max(source_sizes) // len(target_indexes))
         return sizes, sum(source_sizes)
 
-    def _estimate_replica_size(self, shard_index: int, includes_checkpoints: bool = True) -> int:
+    def _estimate_pending_sizes(self, shards: ShardPlan, old_state: OldState) -> dict[int, int]:
+        """Return, by shard index, an even share of the bytes of each batch that the shard has not compacted."""
+        batch_sizes = {
+            key: size for disk in self._disks.descriptions.values() for key, size in disk.batch_sizes.items()
+        }
+        batch_numbers = {batch.object.reference.key: batch.number for batch in old_state.batches}
+        batches = [
+            (batch_numbers.get(key), get_attempt_id(key), batch_sizes.get(key, 0))
+            for key in self._disks.list_keys(BATCH_GROUP)
+        ]
+        ensembles, pending_sizes = shards.catalog.ensembles, {}
+        for ensemble in ensembles:
+            for index in ensemble.shard_indexes:
+                shard = old_state.shards.find_shard(index)
+                # Of a batch that the state does not know, only a later manifest suggests that it is compacted.
+                manifest_id = max(map(get_attempt_id, self._disks.manifests.get(index, ())), default=0)
+                total_bytes = sum(
+                    size
+                    for number, attempt_id, size in batches
+                    if (number > shard.record.compacted_batch_number if shard and number else attempt_id > manifest_id)
+                )
+                # A batch holds its records once for each ensemble.
+                pending_sizes[index] = total_bytes // (len(ensembles) * len(ensemble.shard_indexes))
+        return pending_sizes
+
+    def _estimate_replica_size(self, shard_index: int, pending_bytes: int, includes_checkpoints: bool = True) -> int:
         """Return the bytes of the records and the durable checkpoints of the shard's largest source."""
-        manifests = [self._backup.manifests.get(shard_index)] if self._backup else []
-        if not self._options.discards_newer_records and (stored := self._disks.manifests.get(shard_index)):
-            manifests.append(stored[max(stored, key=get_attempt_id)])
-        sizes = (
-            sum(item.size for item in manifest.list_irreplaceable_objects())
-            + sum(entry.size for entry in manifest.checkpoints if entry.is_durable and includes_checkpoints)
-            for manifest in filter(None, manifests)
-        )
-        return max(sizes, default=0)
+
+        def compute_size(manifest: ShardManifest | None) -> int:
+            if manifest is None:
+                return 0
+            sizes = [entry.size for entry in manifest.checkpoints if entry.is_durable and includes_checkpoints]
+            return sum(sizes) + sum(item.size for item in manifest.list_irreplaceable_objects())
+
+        backup_bytes = compute_size(self._backup.manifests.get(shard_index)) if self._backup else 0
+        if self._options.discards_newer_records:
+            return backup_bytes
+        stored = self._disks.manifests.get(shard_index)
+        manifest = stored[max(stored, key=get_attempt_id)] if stored else None
+        return max(backup_bytes, compute_size(manifest) + pending_bytes)
 
     def _check_interrupted_attempts(self) -> None:
         needs_backup = any(attempt.backup_marker_key for attempt in self._disks.list_uncommitted_attempts())

@@ -13,7 +13,7 @@ from expunge.cluster.ports import is_listening
 from expunge.cluster.quorum_keeper import fetch_current_quorum
 from expunge.cluster.supervisor import Supervisor
 from expunge.cluster.validation import check_machine
-from expunge.config import ProcessSettings, Service, TrainingSpecification
+from expunge.config import ProcessSettings, Service
 from expunge.control.quorum import compute_majority_size
 from expunge.control.start_rule import count_tolerated_absences
 from expunge.data.keys import compute_key_fingerprint
@@ -22,6 +22,7 @@ from expunge.formats import ClusterIdentity
 from expunge.models.registry import load_model
 from expunge.recovery.plan import LOST_LEDGER_ADVICE
 from expunge.storage.commit_log import LeadershipLostError, read_position
+from expunge.storage.object_protocol import DiskDescription
 from expunge.transport.rpc import RpcPool
 
 
@@ -33,13 +34,16 @@ def restore_deployment(
         # A copied directory must be refused here: its new prefix would be empty, and so would the restored cluster.
         deployment.create_bucket_binder().bind_prefix(is_restoring=False)
     deployment = dataclasses.replace(deployment, is_restoring=True)
+    disk_version = ""
     if backup:
         deployment = deployment.inherit_specification(backup.ledger.identity.specification)
     elif deployment.node_name:
-        deployment = deployment.inherit_specification(asyncio.run(_fetch_disk_specification(deployment)))
+        disk = asyncio.run(_fetch_surviving_disk(deployment))
+        deployment = deployment.inherit_specification(disk.specification if disk else None)
+        disk_version = disk.model_version if disk else ""
     specification = deployment.config.get_specification()
     key_fingerprint = compute_key_fingerprint(bytes.fromhex(deployment.secrets.tombstone_key))
-    identity = ClusterIdentity(specification, _find_model_version(deployment, backup), key_fingerprint)
+    identity = ClusterIdentity(specification, disk_version or _find_model_version(deployment, backup), key_fingerprint)
     if backup:
         _check_backup_identity(backup.ledger.identity, identity)
     if deployment.node_name:
@@ -58,16 +62,19 @@ def _find_model_version(deployment: Deployment, backup: Backup | None) -> str:
     return stored_version or load_model(deployment.config.get_specification()).version
 
 
-async def _fetch_disk_specification(deployment: Deployment) -> TrainingSpecification | None:
-    """Return the specification of the surviving disks. This machine's data directory may be another one, or empty."""
+async def _fetch_surviving_disk(deployment: Deployment) -> DiskDescription | None:
+    """Return the disk that best knows the cluster. This machine's data directory may be another one, or empty."""
     settings = deployment.list_processes()[0]
     await _check_cluster_is_stopped(settings)
     async with _open_pool(settings) as pool:
         disks = (await describe_disks(pool, settings.config.cluster.nodes)).values()
     # A node with an empty disk has the defaults of a new cluster. With s3, a surviving disk may hold no object either.
     new_specification = deployment.inherit_specification(None).config.get_specification()
-    disk = max(disks, key=lambda disk: (bool(disk.groups), disk.specification != new_specification), default=None)
-    return disk.specification if disk else None
+    return max(
+        disks,
+        key=lambda disk: (bool(disk.groups), disk.specification != new_specification, bool(disk.model_version)),
+        default=None,
+    )
 
 
 def _check_backup_identity(backup: ClusterIdentity, cluster: ClusterIdentity) -> None:

@@ -6,6 +6,7 @@ from typing import Any
 
 from expunge.config import ProcessSettings
 from expunge.errors import NotFoundError
+from expunge.formats import BATCH_GROUP
 from expunge.protocol import Request
 from expunge.services.readiness import Readiness
 from expunge.services.store.catalog_copy import read_deleted_ensembles, read_disk_catalog
@@ -19,7 +20,7 @@ from expunge.storage.object_protocol import (
     ReadUnverifiedObject,
     SaveRestoreAttempt,
 )
-from expunge.storage.restore_files import read_restore_attempt, write_restore_attempt
+from expunge.storage.restore_files import describe_pending_restore, read_restore_attempt, write_restore_attempt
 from expunge.transport.rpc import Handler
 
 
@@ -42,6 +43,8 @@ def create_restore_handlers(
             directory.get_free_bytes(),
             Path(directory.disk.path).stat().st_dev,
             directory.get_min_reserve_bytes(),
+            "" if describe_pending_restore(node_directory.parent) else settings.model_version,
+            dict(directory.sizes.get(BATCH_GROUP, {})),
         )
 
     async def list_objects(request: ListObjects) -> list[str]:
