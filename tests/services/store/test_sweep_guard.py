@@ -1,16 +1,24 @@
 """Which unreferenced records a store keeps."""
 
+import itertools
+
 from expunge.formats import ObjectReference
 from expunge.protocol import ShardReferences, SkippedAttempts, UnreadData
+from expunge.storage.io_classes import IoClass
+from expunge.storage.object_protocol import create_write_request
+from expunge.storage.objects import compute_digest
 from tests.support.waiting import wait_until_async
 
 ALL_NODES = {0, 1, 2}
 
 
 async def put_objects(cluster, keys):
-    for key in keys:
-        await cluster.open_objects().put(key, b"records")
-    await wait_until_async(lambda: all(cluster.list_holders(key) == ALL_NODES for key in keys))
+    """`ObjectStore.put` guarantees only two copies, and no repair adds the third of an unreferenced object."""
+    data = memoryview(b"records")
+    for key, node in itertools.product(keys, cluster.nodes):
+        request = create_write_request([(ObjectReference(key, len(data), compute_digest(data)), data)], IoClass.INGEST)
+        await cluster.pool.call(node.host, node.get_port("store"), request, timeout_seconds=30)
+    assert all(cluster.list_holders(key) == ALL_NODES for key in keys)
 
 
 async def test_records_from_before_the_start_stay_while_a_manifest_of_any_group_is_unreadable(cluster):
