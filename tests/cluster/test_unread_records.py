@@ -5,8 +5,9 @@ import shutil
 import pytest
 
 from tests.cluster.test_restore_after_losses import restore_from_disks
+from tests.cluster.test_restored_catalogs import create_canaries
 from tests.support.commands import get_json_output
-from tests.support.disks import create_canary
+from tests.support.disks import create_canary, find_canary
 from tests.support.ensembles import build_ensemble, check_ensembles
 from tests.support.restores import NO_ARCHIVE_CONFIG, RECORDS
 from tests.support.system import create_config
@@ -86,3 +87,35 @@ def test_new_ensemble_does_not_reuse_the_id_of_unread_records(start_cluster, tmp
     with cluster.create_client() as client:
         expected_names = {"default", "lost", *(["new"] if is_disk_late else result["report"]["undeleted_ensembles"])}
         check_ensembles(client, [*RECORDS, new_record], list(expected_names))
+
+
+@pytest.mark.parametrize("has_specification", [True, False])
+def test_restore_without_the_metadata_keeps_the_unread_records_of_another_ensemble(
+    start_cluster, tmp_path, has_specification
+):
+    cluster = start_cluster(create_config(extra=NO_ARCHIVE_CONFIG), node_count=1)
+    node_directory, new_records = cluster.data_directory / "node-0", create_canaries("new", 40)
+    with cluster.create_client() as client:
+        client.ingest([create_canary("unread")])
+        replace_ensemble(client, "default", "lost")
+        client.wait_until_settled(WAIT_SECONDS)
+    cluster.stop()
+    node_directory.rename(tmp_path / "old-disk")
+    shutil.rmtree(cluster.data_directory / "metadata")
+    cluster.start()
+    with cluster.create_client() as client:
+        client.ingest(new_records)
+        replace_ensemble(client, "default", "new")
+        client.erase(["other"], wait="purged")
+    cluster.stop()
+    shutil.copytree(tmp_path / "old-disk" / "objects", node_directory / "objects", dirs_exist_ok=True)
+    if has_specification:
+        shutil.copy(tmp_path / "old-disk" / "ensembles.json", node_directory)
+    cluster.start()
+    wait_until(lambda: "unread_data" in list_problem_codes(cluster))
+    cluster.stop()
+    shutil.rmtree(cluster.data_directory / "metadata")
+    result = restore_from_disks(cluster, "--allow-lost-ledger")
+    assert find_canary(node_directory, "unread")
+    assert result["record_count"] == len(new_records) + has_specification
+    assert bool(result["unread_keys"]) != has_specification

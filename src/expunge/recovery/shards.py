@@ -14,9 +14,10 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from expunge.catalog import FOUNDING_ENSEMBLE_ID, Catalog, EnsembleDefinition, get_ensemble_id, resolve_catalog
+from expunge.data.object_kinds import get_object_kind
 from expunge.errors import InvalidInputError
-from expunge.formats import EPOCH_SHIFT, ShardCopy
-from expunge.recovery.evidence import Evidence
+from expunge.formats import EPOCH_SHIFT, ShardCopy, parse_object_key, parse_shard_group
+from expunge.recovery.evidence import Evidence, Inventory
 from expunge.recovery.history import History, get_attempt_id
 
 # Of the largest ensemble's records. Complete ensembles differ slightly, as a backup copies shards at different times.
@@ -83,7 +84,7 @@ def plan_shards(evidence: Evidence, history: History) -> ShardPlan:
     catalogs = [old_state.shards.catalog, resolve_catalog(None, evidence.config), *inventory.catalogs]
     catalogs += [evidence.backup.catalog] if evidence.backup else []
     newest = max(catalogs, key=Catalog.get_precedence)
-    assessor = _ShardAssessor(evidence)
+    assessor = _ShardAssessor(evidence, newest)
     catalog = newest
     if consent.is_restore:
         if not any(map(assessor.is_complete, newest.ensembles)):
@@ -104,7 +105,7 @@ def plan_shards(evidence: Evidence, history: History) -> ShardPlan:
         is_metadata_current=assessor.is_metadata_current,
         has_old_references=assessor.has_old_references,
         is_backup_covered=assessor.is_backup_covered,
-        has_unread_objects=_has_unread_objects(evidence),
+        has_unread_objects=assessor.has_unread_objects,
         has_lost_results=not all(key in inventory.readable_keys for key in (*old_state.list_root_keys(), *old_keys)),
         failed_audit_indexes={shard.record.index for shard in old_state.shards if shard.awaits_audit_repair},
     )
@@ -142,15 +143,24 @@ def _has_unread_objects(evidence: Evidence) -> bool:
     return is_in_range or not unread.damaged_keys.isdisjoint(inventory.readable_keys)
 
 
+def _has_records_outside_catalog(inventory: Inventory, catalog: Catalog) -> bool:
+    keys = (key for key in (*inventory.readable_keys, *inventory.damaged_keys) if get_object_kind(key).holds_records)
+    shard_indexes = map(parse_shard_group, {parse_object_key(key)[0] for key in keys})
+    return any(index is not None and not catalog.find_ensemble(get_ensemble_id(index)) for index in shard_indexes)
+
+
 class _ShardAssessor:
-    def __init__(self, evidence: Evidence) -> None:
+    def __init__(self, evidence: Evidence, newest: Catalog) -> None:
         self._evidence = evidence
         old_state, backup = evidence.metadata, evidence.backup
         self._missing_batches = [
             batch for batch in old_state.batches if batch.object.reference.key not in evidence.inventory.readable_keys
         ]
-        self._has_unread_objects = _has_unread_objects(evidence)
         self.is_metadata_current = _is_metadata_current(evidence)
+        # Only the last commit tells the unswept records of a deleted ensemble from the unread ones of a lost history.
+        self.has_unread_objects = _has_unread_objects(evidence) or (
+            not self.is_metadata_current and _has_records_outside_catalog(evidence.inventory, newest)
+        )
         # Even an old state that may not be the last one names what the disks should hold, unless they are newer.
         self.has_old_references = self.is_metadata_current or (
             bool(old_state.list_root_keys())
@@ -221,7 +231,7 @@ class _ShardAssessor:
         return (
             not ensemble.is_ready
             or evidence.metadata.shards.pending_copy_counts[ensemble.id] > 0
-            or self._has_unread_objects
+            or self.has_unread_objects
             or evidence.consent.discards_newer_records
             or not (self.is_backup_covered or backup_ids == [ensemble.id])
         )
@@ -252,7 +262,7 @@ def _add_deleted_sources(newest: Catalog, catalogs: list[Catalog], evidence: Evi
 
 
 def _check_ensemble_ids(catalog: Catalog, catalogs: list[Catalog], evidence: Evidence) -> None:
-    """After a rollback that no archive showed, releases through 0.4.0 gave a new ensemble the id of a lost one."""
+    """After a rollback that no archive showed, releases through 0.5.0 gave a new ensemble the id of a lost one."""
     stored_ids = set(map(get_ensemble_id, evidence.inventory.manifests))
     known = [item for source in catalogs for item in source.ensembles]
     known += (item for item in evidence.inventory.deleted_ensembles if item.id in stored_ids)
