@@ -1,9 +1,9 @@
 # A node that misses a recovery keeps the batches of open ingests as unread data
 
-If a cluster loses power under ingest, and starts with `--skip-archive-check` while a node is off, that node can report `unread_data`.
-Nothing is lost, but purges wait for `restore --from-disks`.
+If a cluster lost power under ingest, and started with `--skip-archive-check` while a node was off, that node could report `unread_data`.
+Nothing was lost, but purges waited for `restore --from-disks`.
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -16,15 +16,15 @@ Five nodes were killed under ingest, and their archive was deleted. Four started
 
 ## Cause
 
-`recovery/plan.py` lists each open ingest as skipped for the disks that did not answer, even if the recovery has committed its whole batch.
+`recovery/plan.py` listed each open ingest as skipped for the disks that did not answer, even if the recovery had committed its whole batch.
 
 ## Fix
 
-None yet. An ingest whose whole batch was committed needs no such range.
+An ingest whose whole batch was committed gets no such range. Every other object of that ingest is a copy of the batch or of a part of it.
 
 ## Cost
 
-None.
+None. A late node still keeps a batch that no other disk had whole, because its ingest may have been acknowledged.
 
 ## Tests
 

@@ -19,12 +19,16 @@ has not read. A repair copied the batch to a new disk. After its compaction, the
 
 ## Fix
 
-A store remembers the batches that a view has referenced, and does not count them as unread.
+A whole batch [leaves no skipped range](bug-sweep-late-node-keeps-recovered-batch.md). For a batch that was built from a partial copy, the
+range lists the committed key, and no store counts that as unread.
+
+At first, a store remembered the batches that a view had referenced. That failed if it restarted between the repair and the sweep.
 
 ## Cost
 
-The memory is not durable. A store that restarts between the repair and the sweep still keeps the batch, and reports `unread_data`.
+One more field in the control state and in a sweep view. A range that release 0.5.0 stored lists no key, so such a copy needs a restore.
 
 ## Tests
 
 - `tests/simulation/recovery/test_recovery.py::test_promises_hold_across_recoveries[2001600]`
+- `tests/recovery/test_open_ingests.py::test_batch_from_a_partial_copy_is_not_unread_and_the_other_copies_of_its_ingest_are`

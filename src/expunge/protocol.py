@@ -301,6 +301,8 @@ class SkippedAttempts(Message, frozen=True):
     last_attempt_id: int
     # The disks that a recovery has read since.
     read_disk_ids: frozenset[str] = frozenset()
+    # The batches that a recovery has built from partial copies and committed. Repair copies them to any disk.
+    committed_keys: frozenset[str] = frozenset()
 
 
 class UnreadData(Message, frozen=True):

@@ -7,7 +7,7 @@ Ids are skipped by an automatic recovery, by a leader to which a store reports a
 leader of a cluster that has no ledger archive or has yet to commit a batch.
 
 An ingest that was open in a rolled-back state may have been acknowledged later. An automatic recovery commits its batch
-(`services/store/batch_recovery.py`), and lists its id as skipped for the disks that it has not read.
+(`services/store/batch_recovery.py`). Unless that is the whole batch, the id is skipped for the disks not read.
 """
 
 from msgspec.structs import replace
@@ -24,10 +24,15 @@ _MAX_CLOCK_ID = 7 << (EPOCH_SHIFT - 3)
 
 
 def add_skipped_attempts(
-    unread: UnreadData | None, first_attempt_id: int, last_attempt_id: int, read_disk_ids: frozenset[str] = frozenset()
+    unread: UnreadData | None,
+    first_attempt_id: int,
+    last_attempt_id: int,
+    read_disk_ids: frozenset[str] = frozenset(),
+    committed_keys: frozenset[str] = frozenset(),
 ) -> UnreadData:
     unread = unread or UnreadData(0, frozenset(), frozenset())
-    return replace(unread, skipped=(*unread.skipped, SkippedAttempts(first_attempt_id, last_attempt_id, read_disk_ids)))
+    skipped = SkippedAttempts(first_attempt_id, last_attempt_id, read_disk_ids, committed_keys)
+    return replace(unread, skipped=(*unread.skipped, skipped))
 
 
 def compute_clock_attempt_id(last_attempt_id: int, unix_time: float) -> int:

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from expunge.control.recovery_report import RecoveryRecord
 from expunge.control.skipped_attempts import add_skipped_attempts
 from expunge.errors import ArchiveForkedError, LedgerRolledBackError, RolledBackError
-from expunge.formats import EPOCH_SHIFT, find_cutoff_day
+from expunge.formats import BATCH_GROUP, EPOCH_SHIFT, create_object_key, find_cutoff_day
 from expunge.protocol import UnreadData
 from expunge.recovery.erasures import ErasurePlan, plan_erasures
 from expunge.recovery.evidence import Evidence, Inventory
@@ -133,10 +133,14 @@ def _find_later_objects(evidence: Evidence, shards: ShardPlan) -> RolledBackErro
 def _select_unread_data(evidence: Evidence, history: History, shards: ShardPlan) -> UnreadData | None:
     previous, inventory, consent = evidence.metadata.unread_data, evidence.inventory, evidence.consent
     if not consent.is_restore:
-        # A start reads only the batches of open ingests, and a disk that it has not asked may have more.
+        # A start reads only the batches of open ingests. A disk that it has not asked may complete a partial one.
         header = evidence.metadata.header
+        batch_keys = {item.batch.object.reference.key for items in inventory.open_batches.values() for item in items}
         for attempt_id in header.open_ingest_ids:
-            previous = add_skipped_attempts(previous, attempt_id, attempt_id, frozenset(inventory.open_batches))
+            keys = frozenset(key for key in batch_keys if get_attempt_id(key) == attempt_id)
+            if create_object_key(BATCH_GROUP, attempt_id, "batch") not in keys:
+                disk_ids = frozenset(inventory.open_batches)
+                previous = add_skipped_attempts(previous, attempt_id, attempt_id, disk_ids, keys)
         return add_skipped_attempts(previous, header.reserved_attempt_id + 1, history.epoch_start)
     if consent.discards_newer_records or consent.discards_unread_data:
         return None

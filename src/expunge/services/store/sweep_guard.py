@@ -28,8 +28,6 @@ class SweepGuard:
         self._initial_keys = set(filter(_holds_records, initial_keys))
         # The groups whose manifests this process has read at least once.
         self._verified_groups: set[str] = set()
-        # The batches of open ingests that a recovery has committed. A repair copies them to disks that it has not read.
-        self._recovered_keys: set[str] = set()
 
     def list_unverified_groups(self) -> list[str]:
         """Return the groups whose manifests must be read before the records that predate this process are deleted."""
@@ -37,8 +35,6 @@ class SweepGuard:
         return [group for group, item in groups if item.unread_manifests and group not in self._verified_groups]
 
     def record_read_manifests(self) -> None:
-        if (view := self._references.view).unread_data is not None:
-            self._recovered_keys.update([batch.key for batch in view.batches if self.is_unread(batch.key)])
         if self.list_unverified_groups():
             groups = self._references.groups.items()
             self._verified_groups.update(
@@ -57,8 +53,10 @@ class SweepGuard:
             return False
         if not _holds_records(key) and get_object_kind(key) is not ObjectKind.MANIFEST:
             return False
-        if key in self._recovered_keys:
+        if key in view.unread_data.damaged_keys:
+            return True
+        if any(key in item.committed_keys for item in view.unread_data.skipped):
             return False
         _, attempt_id = parse_object_key(key)
         ranges = view.unread_data.list_attempt_ranges(self._disk_id)
-        return key in view.unread_data.damaged_keys or any(attempt_id in attempt_ids for attempt_ids in ranges)
+        return any(attempt_id in attempt_ids for attempt_ids in ranges)
