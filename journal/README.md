@@ -165,14 +165,12 @@ iteration, individual erasure and ingest job.
 - [`erase --file` refuses a request with an unusual name as a total](bug-lists-unusual-name-is-refused.md)
 - [Behind nginx, a queued erasure of many string ids times out](bug-nginx-id-search-outlasts-read-timeout.md)
 - [A member that was added after the snapshot damages the recovered cluster](bug-quorum-member-from-abandoned-history.md)
-- [After a start on empty disks, a receipt omits the records on an absent disk](bug-receipts-absent-disks-after-empty-start.md)
 - [A restore from the bucket alone changes an upgraded cluster's model](bug-restore-from-bucket-changes-model.md)
 - [A restore fails if a lost majority is replaced at new addresses](bug-restore-majority-at-new-addresses.md)
 - [Without an archive, a second restore of one backup can lower the versions](bug-restore-twice-lowers-the-epoch.md)
 - [An old record that was corrected before retention was enabled never expires](bug-retention-earlier-undated-correction.md)
 - [Predictions stop if grantors restart while no leader can commit](bug-serving-restarted-grantors.md)
 - [Without a leader, a restarted predictor may not start serving](bug-serving-start-without-leader.md)
-- [A node that misses a recovery keeps the batches of open ingests as unread data](bug-sweep-late-node-keeps-recovered-batch.md)
 - [`ingest_token` can find out who is erased and which records are stored](bug-tokens-correction-check-reveals-users.md)
 
 ## Fixed bugs
@@ -196,6 +194,7 @@ iteration, individual erasure and ingest job.
 - [The segments in a backup can identify a purged user](bug-backup-delta-segments-identify-purged-user.md)
 - [A backup soon after a restore lacks acknowledged records](bug-backup-during-copy-jobs.md)
 - [A backup identifies purged users without the secrets](bug-backup-identifies-purged-users.md)
+- [A backup succeeds without the unread records](bug-backup-omits-unread-records.md)
 - [A restore needs the plug-in of a deleted ensemble](bug-backup-restore-needs-deleted-plug-in.md)
 - [A copy of a 0.1.0 directory on other ports swept the stopped original's bucket](bug-bucket-copy-of-a-stopped-released-cluster.md)
 - [A copy of a 0.1.0 directory on the same ports takes the original's bucket prefix](bug-bucket-released-copy-on-same-ports.md)
@@ -214,6 +213,7 @@ iteration, individual erasure and ingest job.
 - [A restore did not record the disks that it wrote to](bug-disks-restore-records-no-disk.md)
 - [A node that had started with two entries in `nodes` refused a third](bug-disks-two-listed-nodes-cannot-grow.md)
 - [Erasures were `purged` while an unmounted disk held the text](bug-disks-unmounted-disk-counted-as-destroyed.md)
+- [A new ensemble reuses the id of unread records](bug-ensemble-reuses-id-of-unread-data.md)
 - [`audit --ensemble` passes a build that has no model](bug-ensembles-audit-passes-empty-build.md)
 - [`ensemble create` accepts a changed file for an existing name](bug-ensembles-create-accepts-changed-file.md)
 - [`ensemble create` builds another model without a word](bug-ensembles-create-builds-another-model.md)
@@ -349,13 +349,16 @@ iteration, individual erasure and ingest job.
 - [One of two nodes cannot change its address](bug-quorum-two-nodes-cannot-move.md)
 - [A wrong address in a move stays in that node's quorum record](bug-quorum-wrong-address-in-move.md)
 - [One stall slowed bulk writes for minutes on a disk whose syncs vary](bug-rate-decay-after-stall.md)
+- [After a start on empty disks, a receipt omitted the records on an absent disk](bug-receipts-absent-disks-after-empty-start.md)
 - [A receipt omitted the records on disks that had been absent since a restore](bug-receipts-absent-disks.md)
 - [A receipt calls a full shard empty, and the index calls a remaining user purged](bug-receipts-empty-shard-and-purged-user.md)
 - [A receipt promises counts that are lost, and the report omits them silently](bug-receipts-lost-counts.md)
 - [Concurrent erasures count one record several times](bug-receipts-records-counted-twice.md)
 - [A receipt says "No records matched" after the promotion of an ensemble whose training had failed](bug-receipts-reset-ensemble-counts-zero.md)
 - [A receipt signs 0 matched records for a user whose records were unread](bug-receipts-unread-records.md)
+- [A restore changes the cluster's plug-in version](bug-restore-changes-plug-in-version.md)
 - [A restore changes `purged_at` of every erasure](bug-restore-changes-purged-at.md)
+- [A restore without the metadata deleted the unread records of another ensemble](bug-restore-deletes-unread-ensemble.md)
 - [A restored ensemble keeps superseded records](bug-restore-ensembles-with-different-corrections.md)
 - [A restore uses the checkpoints of a shard that failed its audit](bug-restore-forgets-failed-audit.md)
 - [An interrupted restore into a new directory starts as an empty cluster](bug-restore-interrupted-new-directory.md)
@@ -366,15 +369,19 @@ iteration, individual erasure and ingest job.
 - [An old disk keeps a purged user's checkpoint after a restore](bug-restore-old-disk-keeps-checkpoint.md)
 - [A restore promotes a deleted ensemble](bug-restore-promotes-deleted-ensemble.md)
 - [Without an archive, a restore can change the times of a purged erasure](bug-restore-purge-without-an-archive.md)
+- [A restore brings erased users back after a start on empty disks without the archive](bug-restore-records-of-a-lost-ledger.md)
 - [A restore's report omits lost records](bug-restore-report-omits-lost-records.md)
+- [A restore reports no loss although whole shards are gone](bug-restore-report-omits-lost-shards.md)
 - [A build that resumes after a rollback keeps a deleted ensemble promoted](bug-restore-resumed-build-supersedes-backup.md)
 - [A restore merges two ensembles that have one id](bug-restore-reused-ensemble-id.md)
 - [A restore without a ledger or an archive does not warn of lost erasures](bug-restore-silent-about-unknown-erasures.md)
+- [A restore's space check omits uncompacted batches](bug-restore-space-check-omits-batches.md)
 - [A restore of two ensembles passes its space check and runs out of space](bug-restore-space-check-omits-ensemble-copy.md)
 - [The repetition of an interrupted restore is refused although there is room](bug-restore-stale-free-space.md)
 - [Without an archive, a second restore of one backup repeats versions](bug-restore-twice-repeats-versions.md)
 - [Two restores at once lose records](bug-restore-two-at-once.md)
 - [The merge of unread data deleted it if its ensemble had been replaced](bug-restore-unread-data-of-replaced-ensemble.md)
+- [A restore on several machines needs the plug-in of a deleted ensemble](bug-restore-with-config-needs-deleted-plug-in.md)
 - [A clock that jumps ahead expires records early](bug-retention-clock-jump.md)
 - [Enabling retention deletes records with an unset date](bug-retention-earlier-unset-date.md)
 - [An export directly after `confirm-retention` has expired records](bug-retention-export-after-confirmation.md)
@@ -422,6 +429,7 @@ iteration, individual erasure and ingest job.
 - [An empty cluster deleted every record in the bucket if clients ingested during its first listing](bug-sweep-ingest-during-first-listing.md)
 - [An automatic recovery deleted the batch of an ingest that was in progress at the snapshot](bug-sweep-ingest-in-progress-at-snapshot.md)
 - [A cluster that had lost its state and its archive could delete the records of a node that started late](bug-sweep-late-disk-after-lost-archive.md)
+- [A node that misses a recovery keeps the batches of open ingests as unread data](bug-sweep-late-node-keeps-recovered-batch.md)
 - [A recovery deleted the later records of a node that was not rolled back](bug-sweep-later-records-of-one-node.md)
 - [A node that started after a recovery from empty disks deleted all its records](bug-sweep-node-that-starts-after-a-recovery.md)
 - [The repaired copy of a recovered batch stops purges](bug-sweep-repaired-batch-counts-as-unread.md)
@@ -432,6 +440,7 @@ iteration, individual erasure and ingest job.
 - [A test expects every shard in the first prediction after all models are lost](bug-tests-first-prediction-lacks-a-voter.md)
 - [A restore test fails when its erasure finishes early](bug-tests-restore-race.md)
 - [The rolling restart's test counts errors from before the cluster existed](bug-tests-staggered-founding.md)
+- [A test of the sweep guard waited for a copy that no store makes](bug-tests-third-copy-after-restart.md)
 - [A wave after corrections deadlocks the trainers](bug-trainers-deadlock-after-corrections.md)
 - [Erasing many records of one user freezes every trainer](bug-trainers-quadratic-record-lookup.md)
 - [A bucket that refuses only reads leaves the cluster healthy](bug-unreadable-bucket-is-healthy.md)

@@ -22,8 +22,7 @@ After a restore that leaves records unread, each disk that it has not read is pr
 store completes a sweep without any, or when the operator declares it destroyed. The leader commits what each store has shown, so a change of
 leader neither discards counts nor forgets a store that has reported unread data.
 
-A cluster that starts on empty disks without a restore still counts only the records that it has. Its report says that all others are lost, and
-a later restore corrects the receipts.
+[A later fix](bug-receipts-absent-disks-after-empty-start.md) covers a start on empty disks.
 
 ## Cost
 

@@ -92,13 +92,14 @@ def test_start_on_empty_disks_is_unhealthy_and_a_restore_corrects_the_receipts_o
         shutil.rmtree(cluster.data_directory / name)
     cluster.start()
     with cluster.create_client() as client:
-        erasure = client.erase(["u0"], wait="retrained")
+        early_erasure = client.erase(["unknown"], wait="retrained")
         # The disk may only be unmounted.
         assert "unswept_directory" in list_problem_codes(client)
         wait_until(lambda: client.get_status().purge_blocking_nodes == ["node-0"])
         declare_disks_destroyed(client)
-        erasure.wait_until("purged", WAIT_SECONDS)
-    assert erasure.matched_records == 0
+        early_erasure.wait_until("purged", WAIT_SECONDS)
+        erasure = client.erase(["u0"]).wait_until("purged", WAIT_SECONDS)
+    assert (early_erasure.matched_records, erasure.matched_records) == (None, 0)
     result = run_expunge("status", "--wait-healthy", "--wait-seconds", 0, "--data-directory", cluster.data_directory)
     assert result.returncode == 1 and "since an unknown time are lost" in result.stderr
     cluster.stop()

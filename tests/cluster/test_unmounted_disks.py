@@ -65,3 +65,13 @@ def test_purge_waits_for_the_mount_point_on_which_the_only_node_has_run(cluster,
     if is_restored:
         run_restore(cluster, tmp_path / "backup")
     check_purge_waits_for_disk(cluster, tmp_path / "mount-point", "bob")
+
+
+def test_erasure_has_no_count_after_a_start_without_the_disk_until_that_is_declared_destroyed(cluster, tmp_path):
+    move_disk(cluster.data_directory, tmp_path / "disk")
+    cluster.start()
+    ingest_canary(cluster, "bob")
+    with cluster.create_client() as client:
+        assert client.erase(["ann"], wait="retrained").matched_records is None
+        declare_disks_destroyed(client)
+        assert client.erase(["bob"], wait="retrained").matched_records == 1

@@ -1,5 +1,7 @@
 """No job can count an erasure's records among those that a rollback or a restore has left unread."""
 
+import dataclasses
+
 import pytest
 from msgspec import msgpack
 
@@ -62,10 +64,38 @@ def test_new_leader_knows_of_unread_records_before_their_store_reports():
     assert has_partial_counts(driver)
 
 
-@pytest.mark.xfail(reason="journal/bug-receipts-absent-disks-after-empty-start.md", raises=AssertionError, strict=True)
 def test_restore_keeps_the_finding_of_an_absent_disk_with_unread_records():
     driver = ControlDriver()
     driver.run_iteration(PollSweep(NODES[0], NODES[0].name, last_attempt_id=2**39, has_unread_data=True))
     evidence, _ = plan_restore(collect_evidence(driver))
     execute_plan(driver, evidence)
     assert has_partial_counts(driver)
+
+
+def replace_read_disks(evidence, nodes):
+    inventory = dataclasses.replace(evidence.inventory, disk_ids=frozenset(node.name for node in nodes))
+    return dataclasses.replace(evidence, inventory=inventory)
+
+
+def create_recovered_driver(answering_nodes):
+    driver = ControlDriver()
+    send_reports(driver, has_predictor=False)
+    execute_plan(driver, replace_read_disks(collect_evidence(driver, has_unread_archive=True), answering_nodes))
+    return driver
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+@pytest.mark.parametrize("absent_count", [0, 1])
+def test_erasure_has_no_count_while_a_disk_that_a_recovery_did_not_inspect_is_absent(absent_count, is_restored):
+    driver = create_recovered_driver(NODES[absent_count:])
+    if is_restored:
+        execute_plan(driver, plan_restore(replace_read_disks(collect_evidence(driver), NODES[1:]))[0])
+    assert has_partial_counts(driver) == bool(absent_count)
+
+
+def test_second_recovery_discards_the_finding_of_an_absent_disk():
+    driver = create_recovered_driver(NODES)
+    execute_plan(driver, replace_read_disks(collect_evidence(driver, has_unread_archive=True), NODES[1:]))
+    assert has_partial_counts(driver)
+    driver.run_iteration(PollSweep(NODES[0], NODES[0].name, driver.machine.leader_term, 1, last_attempt_id=1))
+    assert not has_partial_counts(driver)

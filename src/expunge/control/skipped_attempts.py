@@ -35,6 +35,11 @@ def add_skipped_attempts(
     return replace(unread, skipped=(*unread.skipped, skipped))
 
 
+def is_skipped_by_recovery(skipped: SkippedAttempts) -> bool:
+    """Return whether `skipped` has the ids of the history that an automatic recovery lost, up to its new epoch."""
+    return skipped.last_attempt_id % (1 << EPOCH_SHIFT) == 0
+
+
 def compute_clock_attempt_id(last_attempt_id: int, unix_time: float) -> int:
     """Return an id in the epoch of `last_attempt_id` that an earlier history is unlikely to have reached.
 

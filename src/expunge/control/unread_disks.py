@@ -1,16 +1,34 @@
 """Which disks may hold unread records. No job reads those, so an erasure has no counts while any disk may.
 
-A disk that a restore has not read is presumed to hold some, until its store shows otherwise. What a store has shown is
-committed, so that neither its absence nor a change of leader alters the answer. A restore discards those findings.
+A disk that a restore or an automatic recovery has not read is presumed to hold some, until its store shows otherwise.
+What a store has shown is committed, so that neither its absence nor a change of leader alters the answer.
 """
 
 from collections.abc import Mapping
 
 from expunge.control.membership import Membership
+from expunge.control.skipped_attempts import is_skipped_by_recovery
 from expunge.control.write_batch import WriteBatch, load_values
 from expunge.protocol import PollSweep, UnreadData
 
-_FINDING_PREFIX = "unread-disk/"
+FINDING_PREFIX = "unread-disk/"
+
+
+def load_findings(stored: Mapping[str, bytes]) -> dict[str, bool]:
+    """Return, by disk id, whether the disk has shown unread records."""
+    return dict(load_values(stored, FINDING_PREFIX, tuple[str, bool]))
+
+
+def save_finding(write_batch: WriteBatch, disk_id: str, has_unread_data: bool) -> None:
+    write_batch.save(FINDING_PREFIX + disk_id, (disk_id, has_unread_data))
+
+
+def may_hold_unread_data(disk_id: str, findings: Mapping[str, bool], unread: UnreadData | None) -> bool:
+    if disk_id in findings or unread is None:
+        return findings.get(disk_id, False)
+    read_disk_sets = [item.read_disk_ids for item in unread.skipped if is_skipped_by_recovery(item)]
+    read_disk_sets += [unread.read_disk_ids] if unread.epoch_start else []
+    return any(disk_id not in disk_ids for disk_ids in read_disk_sets)
 
 
 class UnreadDiskTracker:
@@ -20,16 +38,16 @@ class UnreadDiskTracker:
         """`unread` is None with a bucket, which holds all records, and which every restore reads."""
         self._write_batch = write_batch
         self._membership = membership
-        # None unless a restore has left records unread. A leader changes only `unread.skipped`.
-        self._read_disk_ids = unread.read_disk_ids if unread and unread.epoch_start else None
-        self._findings = dict(load_values(stored, _FINDING_PREFIX, tuple[str, bool]))
+        # The ranges that a leader adds to it cause no presumption.
+        self._unread = unread
+        self._findings = load_findings(stored)
 
     def record_poll(self, request: PollSweep, swept_round: int) -> None:
         """A false `has_unread_data` proves nothing before a complete sweep, unless the disk has never had an object."""
         is_conclusive = request.has_unread_data or swept_round > 0 or request.last_attempt_id == 0
         if is_conclusive and request.has_unread_data != self._may_hold_unread_data(request.disk_id):
             self._findings[request.disk_id] = request.has_unread_data
-            self._write_batch.save(_FINDING_PREFIX + request.disk_id, (request.disk_id, request.has_unread_data))
+            save_finding(self._write_batch, request.disk_id, request.has_unread_data)
 
     def may_have_unread_data(self) -> bool:
         """Until a restored member's first poll, only a previous directory names the disk that the restore has read."""
@@ -39,4 +57,4 @@ class UnreadDiskTracker:
         return any(map(self._may_hold_unread_data, disk_ids))
 
     def _may_hold_unread_data(self, disk_id: str) -> bool:
-        return self._findings.get(disk_id, self._read_disk_ids is not None and disk_id not in self._read_disk_ids)
+        return may_hold_unread_data(disk_id, self._findings, self._unread)

@@ -29,6 +29,7 @@ from expunge.control.state import (
     get_result_key,
     get_shard_key,
 )
+from expunge.control.unread_disks import FINDING_PREFIX, load_findings, may_hold_unread_data, save_finding
 from expunge.control.versions import VersionTracker
 from expunge.control.write_batch import Changes, WriteBatch
 from expunge.formats import ShardCopy
@@ -48,7 +49,7 @@ def create_recovery_commit(evidence: Evidence, plan: RecoveryPlan) -> Changes:
         disk_ids = evidence.inventory.written_disk_ids
         save_restored_members(write_batch, evidence.config.cluster.nodes, stored, disk_ids)
     else:
-        kept_keys = [key for key in stored if not key.startswith((ERASURE_PREFIX, RESULT_PREFIX))]
+        kept_keys = [key for key in stored if not key.startswith((ERASURE_PREFIX, RESULT_PREFIX, FINDING_PREFIX))]
         # The report covers the lost changes, so a later rollback to this commit has not lost them again.
         change_number = max([old_state.header.change_number, *(item.change_number or 0 for item in evidence.archives)])
         header = replace(old_state.header, change_number=change_number, open_ingest_ids=())
@@ -69,6 +70,8 @@ def create_recovery_commit(evidence: Evidence, plan: RecoveryPlan) -> Changes:
     write_batch.save(HEADER_KEY, header)
     write_batch.save(CATALOG_KEY, shards.stored_catalog)
     write_batch.save(UNREAD_DATA_KEY, plan.unread_data)
+    for disk_id, has_unread_data in sorted(_select_findings(evidence, plan).items()):
+        save_finding(write_batch, disk_id, has_unread_data)
     write_batch.save(RECOVERY_KEY, plan.record)
     for shard in shards:
         write_batch.save(get_shard_key(shard.record.index), shard.record)
@@ -94,6 +97,23 @@ def _add_archived_disks(evidence: Evidence) -> Mapping[str, bytes]:
     write_batch = WriteBatch()
     Membership(write_batch, stored, evidence.config.cluster, 0).add_listed_disks(archive.disks)
     return {key: value for key, value in {**stored, **write_batch.take_changes().state}.items() if value is not None}
+
+
+def _select_findings(evidence: Evidence, plan: RecoveryPlan) -> dict[str, bool]:
+    """Return the findings of `control/unread_disks.py` that hold after the recovery."""
+    old_state, inventory = evidence.metadata, evidence.inventory
+    findings = load_findings(old_state.stored)
+    if evidence.config.cluster.s3:
+        return {} if evidence.consent.is_restore else findings
+    if evidence.consent.is_restore:
+        if plan.unread_data is None or plan.unread_data.epoch_start == plan.history.epoch_start:
+            return {}
+        # The restore has left the same objects unread on the disks that it has not read.
+        return {disk_id: value for disk_id, value in findings.items() if disk_id not in inventory.disk_ids}
+    if inventory.last_attempt_id > old_state.header.reserved_attempt_id:
+        return {}
+    # The disks that have answered hold no object of the lost history.
+    return {disk_id: may_hold_unread_data(disk_id, findings, old_state.unread_data) for disk_id in inventory.disk_ids}
 
 
 def _commit_open_batches(write_batch: WriteBatch, header: HeaderRecord, evidence: Evidence) -> None:

@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass
 
+from expunge.control.skipped_attempts import is_skipped_by_recovery
 from expunge.errors import InvalidInputError
 from expunge.formats import EPOCH_SHIFT, LedgerEntry, LedgerHead, parse_object_key
 from expunge.recovery.evidence import Evidence, LedgerContents
@@ -62,8 +63,8 @@ def _has_objects_without_ledger(evidence: Evidence) -> bool:
     ranges = [
         range(item.first_attempt_id, item.last_attempt_id + 1)
         for item in (state.unread_data.skipped if state.unread_data else ())
-        # An automatic recovery skips to the start of an epoch, and has applied or reported the erasures before it.
-        if item.last_attempt_id % (1 << EPOCH_SHIFT)
+        # An automatic recovery has applied or reported the erasures of the history that it lost.
+        if not is_skipped_by_recovery(item)
     ]
     next_epoch_start = ((state.commit_number >> EPOCH_SHIFT) + 1) << EPOCH_SHIFT
     return any(

@@ -17,6 +17,8 @@ class ObjectInventory(Message, frozen=True):
     present_keys: list[str]
     # The highest attempt id of any object, or 0.
     last_attempt_id: int
+    # Empty for a bucket.
+    disk_id: str
 
 
 class InspectObjects(Request[ObjectInventory], frozen=True):
@@ -47,5 +49,6 @@ def find_last_attempt_id(keys: Iterable[str]) -> int:
     return last_attempt_id
 
 
-def create_inventory(request: InspectObjects, stored_keys: Set[str]) -> ObjectInventory:
-    return ObjectInventory([key for key in request.keys if key in stored_keys], find_last_attempt_id(stored_keys))
+def create_inventory(request: InspectObjects, stored_keys: Set[str], disk_id: str = "") -> ObjectInventory:
+    present_keys = [key for key in request.keys if key in stored_keys]
+    return ObjectInventory(present_keys, find_last_attempt_id(stored_keys), disk_id)

@@ -102,6 +102,7 @@ class Recovery:
         inventory = Inventory(
             last_attempt_id=evidence.inventory.last_attempt_id,
             readable_keys=evidence.inventory.readable_keys,
+            disk_ids=evidence.inventory.disk_ids,
             open_batches=dict.fromkeys(evidence.inventory.disk_ids, self._list_open_batches(evidence.metadata)),
         )
         evidence = dataclasses.replace(evidence, inventory=inventory)

@@ -28,5 +28,6 @@ async def collect_inventory(settings: ProcessSettings, pool: RpcPool, old_state:
         last_attempt_id=max((inventory.last_attempt_id for inventory in inventories), default=0),
         readable_keys={key for inventory in inventories for key in inventory.present_keys},
         absent_names=[node.name for node in nodes if node not in replies and node.name in member_names],
+        disk_ids=frozenset(reply.disk_id for reply in replies.values()),
         open_batches={reply.disk_id: reply.records for reply in recovered.values()},
     )

@@ -43,6 +43,7 @@ class ObjectService:
     def __init__(
         self,
         node_name: str,
+        disk_id: str,
         directory: ObjectDirectory,
         objects: ObjectStore,
         record_lost_key: Callable[[str], None],
@@ -50,6 +51,7 @@ class ObjectService:
     ) -> None:
         self.is_swept = Readiness(f"the store of {node_name} has not finished its first sweep")
         self._node_name = node_name
+        self._disk_id = disk_id
         self._directory = directory
         self._objects = objects
         self._record_lost_key = record_lost_key
@@ -70,7 +72,8 @@ class ObjectService:
 
     async def _inspect_objects(self, request: InspectObjects) -> ObjectInventory:
         await self._directory.is_indexed.wait()
-        return create_inventory(request, {key for sizes in self._directory.sizes.values() for key in sizes})
+        stored_keys = {key for sizes in self._directory.sizes.values() for key in sizes}
+        return create_inventory(request, stored_keys, self._disk_id)
 
     async def _admit_write(self, request: WriteObjects) -> str:
         if (queued_bytes := self._queued_bytes[request.io_class]) >= self._max_queued_bytes:

@@ -79,7 +79,7 @@ class Store:
         self._sweeper = Sweeper(self._directory, self._references, self._objects, self._disk_id)
         self._repairer = Repairer(node, self._directory, self._references, self._objects, pool, options)
         self._service = ObjectService(
-            node.name, self._directory, self._objects, self._repairer.record_lost_key, options
+            node.name, self._disk_id, self._directory, self._objects, self._repairer.record_lost_key, options
         )
         self._drainer = Drainer(self._directory, self._references, pool, holds_replicas=cluster.s3 is None)
         self._repair_task: asyncio.Task[None] | None = None
