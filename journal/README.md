@@ -165,6 +165,8 @@ iteration, individual erasure and ingest job.
 - [`erase --file` refuses a request with an unusual name as a total](bug-lists-unusual-name-is-refused.md)
 - [Behind nginx, a queued erasure of many string ids times out](bug-nginx-id-search-outlasts-read-timeout.md)
 - [A member that was added after the snapshot damages the recovered cluster](bug-quorum-member-from-abandoned-history.md)
+- [A recovery drops the counts of an erasure whose acknowledgment was being archived](bug-recovery-drops-results-of-pending-state.md)
+- [The report omits a deadline miss if the archive fails during an acknowledgment](bug-report-omits-miss-of-pending-state.md)
 - [A restore from the bucket alone changes an upgraded cluster's model](bug-restore-from-bucket-changes-model.md)
 - [A restore fails if a lost majority is replaced at new addresses](bug-restore-majority-at-new-addresses.md)
 - [Without an archive, a second restore of one backup can lower the versions](bug-restore-twice-lowers-the-epoch.md)
