@@ -1,8 +1,8 @@
-# `ingest_token` can find out who is erased and which records are stored
+# The lookups of `ingest_token` were neither documented nor logged
 
-Under retention, `ingest_token` can ask `POST /v1/correction-checks` whether a user is erased, and whether a record id is stored. The table of tokens omits this, and the request is not logged.
+Under retention, `ingest_token` can ask `POST /v1/correction-checks` whether a user is erased, and whether a record id is stored. The table of tokens omitted this, and the request was not logged.
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -19,14 +19,15 @@ The route runs the lookup of an undated correction, and treats a suppressed reco
 
 ## Fix
 
-None was attempted.
+The gateway logs each check with its caller and its number of records, and the table of tokens states what the replies show.
+
+The token still learns these facts. Listing an erased record as missing would hide nothing: an undated correction of it gets `suppressed` from `POST /v1/records`, where
+that of an unknown record gets 400, and neither stores anything. It would also make `import` refuse every file with a correction of an erased user.
 
 ## Cost
 
-None.
+One log line for each check.
 
 ## Tests
-
-Expected to fail:
 
 - tests/system/test_client_scopes_and_limits.py::test_correction_check_hides_erased_users_or_the_token_table_states_it

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import json
 import threading
 from datetime import UTC, datetime
 
@@ -68,7 +69,6 @@ def test_import_with_wait_and_ingest_token_succeeds_or_stores_nothing(start_clus
         assert result.returncode == 0 or client.preview_erasure(["u1"]).total_matched_records == 0, result.stderr
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-tokens-correction-check-reveals-users.md")
 def test_correction_check_hides_erased_users_or_the_token_table_states_it(start_cluster):
     cluster = start_cluster(create_config(extra="[retention]\nmax_age_days = 365\n"), node_count=1)
     description = cluster.read_description()
@@ -80,6 +80,9 @@ def test_correction_check_hides_erased_users_or_the_token_table_states_it(start_
     lines = (REPOSITORY_DIRECTORY / "docs" / "deployment.md").read_text().splitlines()
     token_row = next(line for line in lines if line.startswith("| `ingest_token`"))
     assert check.missing_indexes == [0, 1] or "erased" in token_row
+    (log_path,) = cluster.data_directory.glob("*/logs/gateway.log")
+    (entry,) = (json.loads(line) for line in log_path.read_text().splitlines() if "checked whether records" in line)
+    assert (entry["token_scope"], entry["record_count"]) == ("ingest", 2)
 
 
 def test_user_export_reports_records_under_a_damaged_spelling(start_cluster, tmp_path):
