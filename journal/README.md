@@ -163,7 +163,6 @@ iteration, individual erasure and ingest job.
 - [Steady erasures starve the audit of an unpromoted ensemble](bug-jobs-steady-erasures-starve-unpromoted-audit.md)
 - [`erase --file` misreads a line that has exactly the form of another kind](bug-lists-line-has-the-form-of-another-kind.md)
 - [`erase --file` refuses a request with an unusual name as a total](bug-lists-unusual-name-is-refused.md)
-- [Behind nginx, a queued erasure of many string ids times out](bug-nginx-id-search-outlasts-read-timeout.md)
 - [A member that was added after the snapshot damages the recovered cluster](bug-quorum-member-from-abandoned-history.md)
 - [A recovery drops the counts of an erasure whose acknowledgment was being archived](bug-recovery-drops-results-of-pending-state.md)
 - [The report omits a deadline miss if the archive fails during an acknowledgment](bug-report-omits-miss-of-pending-state.md)
@@ -173,7 +172,6 @@ iteration, individual erasure and ingest job.
 - [An old record that was corrected before retention was enabled never expires](bug-retention-earlier-undated-correction.md)
 - [Predictions stop if grantors restart while no leader can commit](bug-serving-restarted-grantors.md)
 - [Without a leader, a restarted predictor may not start serving](bug-serving-start-without-leader.md)
-- [`ingest_token` can find out who is erased and which records are stored](bug-tokens-correction-check-reveals-users.md)
 
 ## Fixed bugs
 
@@ -316,6 +314,7 @@ iteration, individual erasure and ingest job.
 - [An idle leader that is cut off from the ledger keeps leading](bug-leader-without-ledger.md)
 - [`erase --file` refused a title that starts with a year](bug-lists-ambiguous-ordinary-list-is-refused.md)
 - [An argument with two ids erased neither](bug-lists-argument-with-two-ids.md)
+- [`erase --file` failed on a bzip2 list, and misnamed gzip on standard input](bug-lists-bzip2-list-fails.md)
 - [`erase --file` took a header for an id](bug-lists-header-is-erased-as-an-id.md)
 - [`erase --file` skipped an id that is joined to another word](bug-lists-joined-id-is-skipped.md)
 - [`erase --file` misreads joined tables of user names, punctuated ids and some footers](bug-lists-joined-names-and-footers-are-misread.md)
@@ -336,6 +335,7 @@ iteration, individual erasure and ingest job.
 - [A restarted process uses another version of the founding plug-in](bug-models-restarted-process-other-version.md)
 - [Behind nginx, an import or a preview hangs for an hour on a frozen gateway](bug-nginx-frozen-gateway-holds-long-requests.md)
 - [Behind nginx, erasures hang on a frozen node, and one client's 503s fail the others](bug-nginx-frozen-node-and-503.md)
+- [Behind nginx, a queued erasure of many string ids timed out](bug-nginx-id-search-outlasts-read-timeout.md)
 - [Behind nginx, `erase` times out while its erasure is queued](bug-nginx-long-poll-times-out.md)
 - [nginx keeps trying a silent node](bug-nginx-silent-node-not-avoided.md)
 - [Behind nginx, the status page blames the gateway when there is no leader](bug-nginx-status-page-hides-no-leader.md)
@@ -443,6 +443,7 @@ iteration, individual erasure and ingest job.
 - [A restore test fails when its erasure finishes early](bug-tests-restore-race.md)
 - [The rolling restart's test counts errors from before the cluster existed](bug-tests-staggered-founding.md)
 - [A test of the sweep guard waited for a copy that no store makes](bug-tests-third-copy-after-restart.md)
+- [The lookups of `ingest_token` were neither documented nor logged](bug-tokens-correction-check-reveals-users.md)
 - [A wave after corrections deadlocks the trainers](bug-trainers-deadlock-after-corrections.md)
 - [Erasing many records of one user freezes every trainer](bug-trainers-quadratic-record-lookup.md)
 - [A bucket that refuses only reads leaves the cluster healthy](bug-unreadable-bucket-is-healthy.md)

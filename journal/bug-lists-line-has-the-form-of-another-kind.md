@@ -1,6 +1,6 @@
 # `erase --file` misreads a line that has exactly the form of another kind
 
-A footer whose label can be a name or a note, such as `Samtals,500` below first names, erases user 500 if 500 is about as long as the ids and is neither a count nor a sum. A row with swapped cells is misread if both columns have one form and similar lengths, or its note is a user. Above the header, an id is skipped if it reads as a date or a code (`Also erase 2026`, `Nr28`), or has no records and is not alone in its cell or has another form than the listed ids.
+A footer whose label can be a name or a note, such as `Samtals,500` below first names, erases user 500 if 500 is neither a count nor a sum, unless it follows the label and is far shorter than the ids. A row with swapped cells is misread if both columns have one form and similar lengths, or its note is a user. Above the header, an id is skipped if it reads as a date or a code (`Also erase 2026`, `Nr28`), or has no records and is not alone in its cell or has another form than the listed ids.
 
 Status: open.
 
@@ -26,14 +26,14 @@ Each file has two valid readings, with the same stored users:
 
 ## Fix
 
-Fixed: the length of a number decides where its form does not. A last row is refused if it has a label of its own and its number has three digits fewer
-than every id. So is a row at which a column of long numbers and one of short numbers exchange their lengths.
+Fixed: the length of a number decides where its form does not. A last row is refused if a label of one word, or of an unusual form, precedes its number, and that has three digits fewer
+than every id. The first attempt took any new text for a label, and refused `12,Tom Old`. So is a row at which a column of long numbers and one of short numbers exchange their lengths.
 
 Open: the files above. Refusing them would refuse every list of first names or ticket numbers, and every title with a year or of one word.
 
 ## Cost
 
-About one of 1,000 lists with names ends with so short an id by chance. That request must be given as an argument.
+About one of 1,000 lists with first names before the ids ends with so short an id by chance. That request must be given as an argument.
 
 ## Tests
 

@@ -1,11 +1,14 @@
 """`erase` erases exactly the listed users, or none. The command runs in this process, against a set of stored users."""
 
+import bz2
 import contextlib
 import csv
+import gzip
 import io
 import os
 import uuid
 from datetime import UTC, datetime
+from pathlib import Path
 from random import Random
 from types import SimpleNamespace
 
@@ -596,6 +599,28 @@ def test_request_with_an_unusual_name_and_a_long_id_is_erased(erase_list, name, 
 
 def test_second_request_may_have_a_longer_id_and_no_note(erase_list):
     assert erase_list("user_id,note\n3356887,by phone\n36913811,\n") == {"3356887", "36913811"}
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "user_id,name\n48211907,Ann Lee\n31177205,Bo Ng\n12,Tom Old\n",
+        "name,user_id\nAnn Lee,48211907\nBo Ng,31177205\nTom Old,12\n",
+        "user_id,name\n48211907,Ann\n31177205,Bo\n12,Tom\n",
+        "note,date,user_id\ngdpr,2026-03-01,48211907\ngdpr,2026-03-01,31177205\nBy letter,2026-03-02,12\n",
+    ],
+)
+def test_last_request_may_have_a_far_shorter_id(erase_list, text):
+    assert erase_list(text) == {"48211907", "31177205", "12"}
+
+
+def test_bzip2_list_is_erased_and_gzip_on_standard_input_is_named(client, tmp_path, monkeypatch):
+    (path := tmp_path / "list.csv.bz2").write_bytes(bz2.compress(b"user_id\n2811\n"))
+    assert erase.run_erase(file=[path], yes=True) == 0
+    assert client.erased_ids == {"2811"}
+    monkeypatch.setattr("sys.stdin", io.TextIOWrapper(io.BytesIO(gzip.compress(b"2907\n"))))
+    with pytest.raises(InvalidInputError, match="this is gzip"):
+        erase.run_erase(file=[Path("-")], yes=True)
 
 
 def generate_options(random, names, has_header):

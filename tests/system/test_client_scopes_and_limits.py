@@ -6,8 +6,6 @@ import json
 import threading
 from datetime import UTC, datetime
 
-import pytest
-
 from expunge import AsyncClient, Client
 from expunge.api import RecordKey
 from expunge.client.gateways import MAX_CONCURRENT_CALLS

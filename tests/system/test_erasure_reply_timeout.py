@@ -4,8 +4,6 @@ import re
 import threading
 from concurrent.futures import ThreadPoolExecutor, wait
 
-import pytest
-
 from expunge.client.async_client import LONG_POLL_SECONDS
 from tests.support.garage import format_s3_config
 from tests.support.machines import DEPLOY_DIRECTORY
@@ -13,7 +11,6 @@ from tests.support.system import create_config, create_records, send_request
 from tests.support.waiting import WAIT_SECONDS
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-nginx-id-search-outlasts-read-timeout.md")
 def test_queued_erasure_with_a_slow_id_search_is_answered_before_the_proxy_times_out(start_cluster, mock_s3):
     config = create_config(extra=format_s3_config(mock_s3.config))
     cluster = start_cluster(config.replace("[ensemble]\n", '[ensemble]\nuser_id_type = "string"\n'), node_count=1)

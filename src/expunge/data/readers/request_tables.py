@@ -262,8 +262,12 @@ def _is_labeled_count(
         if cell in column or not any(map(str.isalpha, cell)):
             continue
         has_short_tally = is_last and is_far_shorter and not _has_structured_cell(rows[row_index], id_index)
-        if has_short_tally or (is_final_count and not STRUCTURED_TEXT.search(cell)):
+        # A label of one word before its number has the form of a first name.
+        is_label = index < id_index and " " not in cell.strip()
+        if (has_short_tally and is_label) or (is_final_count and not STRUCTURED_TEXT.search(cell)):
             return True
+        if is_far_shorter and not (is_count or is_exact or is_outlier or has_short_tally):
+            continue
         if (is_final_count or is_outlier or index < id_index) and compute_form(cell) not in map(compute_form, column):
             return True
     return False

@@ -10,6 +10,7 @@ import io
 import re
 import sys
 from collections.abc import Iterator, Sequence
+from functools import partial
 from itertools import islice
 from pathlib import Path
 from typing import NamedTuple
@@ -34,6 +35,7 @@ from expunge.errors import InvalidInputError
 _TABLE_SUFFIXES = (".csv", ".tsv", ".tab")
 _JSON_SUFFIXES = (".json", ".jsonl", ".ndjson")
 _MAX_TITLE_ROWS = 50
+_READ_BYTES = 1024**2
 _LINE_BREAK = re.compile(r"\r\n|\r|\n")
 # Refused on the first line only, because these are also plausible user names.
 _FIRST_LINE_HEADING = re.compile(
@@ -75,10 +77,13 @@ def _read_text(path: Path, encoding: str) -> str:
             text = sys.stdin.buffer.read().decode(encoding)
         else:
             with open_text_file(path, encoding) as stream:
-                text = stream.read().decode()
+                # A bzip2 stream cannot tell its size, which a plain `read` needs.
+                text = b"".join(iter(partial(stream.read, _READ_BYTES), b"")).decode()
     except UnicodeError as error:
         if isinstance(error, UnicodeDecodeError) and error.object.startswith(b"PK"):
             raise InvalidInputError("this is a workbook or an archive; save the sheet as CSV UTF-8") from None
+        if isinstance(error, UnicodeDecodeError) and error.object.startswith(b"\x1f\x8b"):
+            raise InvalidInputError("this is gzip; decompress it, or give a file whose name ends in .gz") from None
         raise InvalidInputError(ENCODING_ADVICE) from None
     except LookupError:
         raise InvalidInputError(f"unknown --encoding: {encoding}") from None

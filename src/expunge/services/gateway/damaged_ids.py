@@ -5,6 +5,7 @@ An erasure does not cover them by itself: `2201.0` is almost always user `2201`,
 
 import asyncio
 import logging
+import math
 from collections.abc import Sequence
 
 from expunge.api import MAX_ERASURE_IDS
@@ -74,12 +75,13 @@ class DamagedIdCheck:
         has_spellings = id_type == "string" or len(user_ids) > MAX_SHORT_LIST_IDS or _list_spellings(user_ids, id_type)
         return user_ids if has_spellings else []
 
-    async def check_erasure(self, erasure_id: str, targets: ErasureTargets) -> None:
+    async def check_erasure(self, erasure_id: str, targets: ErasureTargets, max_seconds: float = math.inf) -> None:
         """Raise DamagedIdError if the search finds records that the durable erasure of `targets` leaves."""
         if not (user_ids := self.list_searched_ids(targets)):
             return
         queue = self._long_list_queue if len(user_ids) > MAX_SHORT_LIST_IDS else self._short_list_queue
         timeout_seconds = SEARCH_TIMEOUT_SECONDS + LONGEST_LIST_TIMEOUT_SECONDS * len(user_ids) / MAX_ERASURE_IDS
+        timeout_seconds = min(timeout_seconds, max_seconds)
         try:
             record_count = await asyncio.wait_for(queue.submit_item(user_ids, len(user_ids)), timeout_seconds)
         except (ExpungeError, TimeoutError) as error:

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import math
 import re
 import time
 from functools import partial
@@ -54,6 +55,10 @@ from expunge.services.openapi import Contract
 logger = logging.getLogger(__name__)
 
 SPECIFICATION_TIMEOUT_SECONDS = 1
+# With `respond-async`, the search for damaged ids ends this long after the request: deploy/nginx.conf waits 15 s.
+ASYNC_REPLY_SECONDS = 14
+# It still gets this long after a longer wait.
+MIN_ID_SEARCH_SECONDS = 3
 # RFC 7240: preferences are separated by commas, and a value may be quoted.
 _PREFERRED_ASYNC = re.compile(r"(?:^|,)\s*respond-async\s*(?:[,;]|$)")
 _PREFERRED_WAIT = re.compile(r'(?:^|[,;])\s*wait\s*=\s*"?([0-9]{1,6})')
@@ -172,7 +177,9 @@ class CoreRoutes:
         info = create_erasure_info(status)
         reply: object = info
         if api.DEFER_ID_SEARCH_HEADER not in request.headers:
-            await self.damaged_ids.check_erasure(status.id, targets)
+            reply_time = math.inf if timeout_seconds is None else received_time + ASYNC_REPLY_SECONDS
+            max_seconds = max(reply_time - time.monotonic(), MIN_ID_SEARCH_SECONDS)
+            await self.damaged_ids.check_erasure(status.id, targets, max_seconds)
         elif self.damaged_ids.list_searched_ids(targets):
             reply = asdict(info) | asdict(api.DeferredIdSearch(needs_id_search=True))
         response = create_json_response(reply, 202 if info.state == "queued" else 200)
