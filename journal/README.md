@@ -344,6 +344,7 @@ iteration, individual erasure and ingest job.
 - [A node that is refused for its plug-in blocks every purge](bug-nodes-refused-node-blocks-purges.md)
 - [A repeated `remove-node` gets 404 after a failover](bug-nodes-repeated-removal-fails.md)
 - [A node with a wrong version of the unpromoted founding plug-in fails backups](bug-nodes-wrong-plug-in-fails-backups.md)
+- [`POST /v1/predict?ensemble=next` scored with the promoted ensemble](bug-predict-ignores-ensemble-query.md)
 - [With one link cut, `quorum add` stopped a predictor that was serving](bug-quorum-change-stops-cut-predictor.md)
 - [With your own etcd, one node's configuration replaced the quorum on every node](bug-quorum-configuration-moves-members.md)
 - [A cluster that moves as a whole starts a second archive](bug-quorum-moved-cluster-splits-archive.md)

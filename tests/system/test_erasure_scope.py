@@ -45,6 +45,13 @@ def test_unknown_query_parameter_is_refused(cluster, client, path):
     assert client.preview_erasure(["ann"]).matched_records == [1]
 
 
+def test_ensemble_in_the_query_of_a_prediction_is_refused(cluster, client):
+    description = cluster.read_description()
+    url = description.predictor_urls[0]
+    reply = send_request(url, "POST", "/v1/predict?ensemble=next", description.token, {"texts": ["hello"]})
+    assert reply.status == 400 and "`ensemble` in the body" in reply.body["error"]
+
+
 def test_other_number_formats_of_an_id_are_reported_and_block_its_receipt(cluster, client):
     spellings = {"2201.00", "2201.000", "2201.000000000000000000", "2201,00", "2,201", "2.201", "2,201.00"}
     ingest_users(client, "2201.001", *spellings)

@@ -5,7 +5,7 @@ from collections.abc import Callable
 from typing import Protocol
 
 from expunge.catalog import PROMOTED_MODEL_NAME, Catalog
-from expunge.errors import NotFoundError, UnavailableError
+from expunge.errors import InvalidInputError, NotFoundError, UnavailableError
 from expunge.services.authorization import ScopeChecker
 from expunge.services.content_encoding import is_gzip_encoded, iterate_gzip_chunks
 from expunge.services.predictor import open_inference
@@ -85,6 +85,9 @@ class Routes:
             return create_get_handler(method, self._report_metrics)
         self._authorizer.check_scope(headers.get(b"authorization"), "predict")
         if path == b"/v1/predict":
+            # The gateway's routes take it in the query. Other parameters, such as a proxy's, change no score.
+            if b"?" in target and b"&ensemble=" in target.replace(b"?", b"&"):
+                raise InvalidInputError("give `ensemble` in the body, not as a query parameter")
             handler = create_predict_handler(self._batcher, self._feature_count, read_min_version(method, headers))
             return add_decompression(handler, headers)
         if path == b"/v2":
