@@ -167,7 +167,6 @@ iteration, individual erasure and ingest job.
 - [A member that was added after the snapshot damages the recovered cluster](bug-quorum-member-from-abandoned-history.md)
 - [A recovery drops the counts of an erasure whose acknowledgment was being archived](bug-recovery-drops-results-of-pending-state.md)
 - [The report omits a deadline miss if the archive fails during an acknowledgment](bug-report-omits-miss-of-pending-state.md)
-- [A restore from the bucket alone changes an upgraded cluster's model](bug-restore-from-bucket-changes-model.md)
 - [A restore fails if a lost majority is replaced at new addresses](bug-restore-majority-at-new-addresses.md)
 - [Without an archive, a second restore of one backup can lower the versions](bug-restore-twice-lowers-the-epoch.md)
 - [An old record that was corrected before retention was enabled never expires](bug-retention-earlier-undated-correction.md)
@@ -365,6 +364,7 @@ iteration, individual erasure and ingest job.
 - [A restore without the metadata deleted the unread records of another ensemble](bug-restore-deletes-unread-ensemble.md)
 - [A restored ensemble keeps superseded records](bug-restore-ensembles-with-different-corrections.md)
 - [A restore uses the checkpoints of a shard that failed its audit](bug-restore-forgets-failed-audit.md)
+- [A restore from the bucket alone changed an upgraded cluster's model](bug-restore-from-bucket-changes-model.md)
 - [An interrupted restore into a new directory starts as an empty cluster](bug-restore-interrupted-new-directory.md)
 - [One interruption of a restore fills the disk](bug-restore-interruption-fills-disk.md)
 - [An erasure loses `requested_at` with the metadata store](bug-restore-loses-requested-at.md)

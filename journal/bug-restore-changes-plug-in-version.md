@@ -23,7 +23,7 @@ The existing check of every ensemble's plug-in then refuses another version, bef
 
 ## Cost
 
-One more field in a store's answer to a restore. If only a bucket survives, nothing has the version, and the installed one is used.
+One more field in a store's answer to a restore. If only a bucket survives, the version comes from [its copy of the identity](bug-restore-from-bucket-changes-model.md), or else is the installed one.
 
 ## Tests
 

@@ -2,15 +2,14 @@
 
 from contextlib import ExitStack
 
-import pytest
-
+from expunge.storage.bucket_owners import IDENTITY_FILE_NAME
 from tests.support.commands import run_expunge
 from tests.support.garage import format_s3_config
 from tests.support.system import create_records
+from tests.support.waiting import wait_until
 from tests.system.test_cluster_identity import NodeSet
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-restore-from-bucket-changes-model.md")
 def test_restore_onto_empty_disks_keeps_an_omitted_model_version_or_refuses(tmp_path, mock_s3):
     with ExitStack() as resources:
         nodes = NodeSet(tmp_path, resources)
@@ -21,13 +20,17 @@ def test_restore_onto_empty_disks_keeps_an_omitted_model_version_or_refuses(tmp_
         nodes.start_nodes("c", "c")
         with nodes.create_client() as client:
             client.ingest(create_records(20))
+        (identity_key,) = wait_until(lambda: [key for key in list(mock_s3.objects) if key.endswith(IDENTITY_FILE_NAME)])
         nodes.wipe_nodes("c")
         nodes.cluster_keys = nodes.cluster_keys.removesuffix("version = 1\n")
         nodes.start_nodes("c", "c", "--restore")
-        result = run_expunge("restore", "--config", tmp_path / "c.toml", "--from-disks", "--allow-lost-ledger")
-        if result.returncode and "version" in result.stderr:
-            return
-        result.check_returncode()
+        arguments = ["restore", "--config", tmp_path / "c.toml", "--from-disks", "--allow-lost-ledger"]
+        identity_data = mock_s3.objects.pop(identity_key)  # Releases through 0.5.0 wrote none.
+        result = run_expunge(*arguments)
+        assert result.returncode == 1 and "[model]" in result.stderr
+        mock_s3.objects[identity_key] = identity_data
+        result = run_expunge(*arguments)
+        assert result.returncode == 0, result.stderr
         nodes.stop_nodes("c")
         nodes.start_nodes("c", "c")
         with nodes.create_client() as client:

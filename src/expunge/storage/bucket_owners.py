@@ -24,6 +24,9 @@ from expunge.storage.owner import ClusterLocation, Owner
 from expunge.storage.s3_client import RETRY_TIMEOUT_SECONDS, create_store, translate_errors
 from expunge.storage.s3_listing import list_directory
 
+# Under a cluster's prefix. Every start writes it, so it does not show that the prefix holds data.
+IDENTITY_FILE_NAME = "identity.json"
+
 
 class OwnerRecords:
     """Every method blocks, and raises UnavailableError if the bucket does not answer."""
@@ -86,7 +89,7 @@ class OwnerRecords:
             obstore.delete(self._store, [prefix_name])
 
     def has_objects(self, prefix_name: str) -> bool:
-        return bool(list_directory(self._root_store, prefix_name, max_count=1))
+        return any(name != IDENTITY_FILE_NAME for name in list_directory(self._root_store, prefix_name, max_count=2))
 
 
 class BucketProbes:

@@ -21,7 +21,10 @@ from expunge.errors import ConflictError, InvalidInputError, UnavailableError
 from expunge.formats import ClusterIdentity
 from expunge.models.registry import load_model
 from expunge.recovery.plan import LOST_LEDGER_ADVICE
+from expunge.services.store.identity_copy import read_bucket_identity
 from expunge.storage.commit_log import LeadershipLostError, read_position
+from expunge.storage.object_backends import open_bucket
+from expunge.storage.object_inventory import find_last_attempt_id
 from expunge.storage.object_protocol import DiskDescription
 from expunge.transport.rpc import RpcPool
 
@@ -34,16 +37,19 @@ def restore_deployment(
         # A copied directory must be refused here: its new prefix would be empty, and so would the restored cluster.
         deployment.create_bucket_binder().bind_prefix(is_restoring=False)
     deployment = dataclasses.replace(deployment, is_restoring=True)
-    disk_version = ""
+    stored_version = ""
     if backup:
         deployment = deployment.inherit_specification(backup.ledger.identity.specification)
     elif deployment.node_name:
         disk = asyncio.run(_fetch_surviving_disk(deployment))
-        deployment = deployment.inherit_specification(disk.specification if disk else None)
-        disk_version = disk.model_version if disk else ""
+        # The bucket comes first, because a start on empty disks stores the defaults of a new cluster even if it fails.
+        source = asyncio.run(_fetch_bucket_identity(deployment, disk)) or disk
+        deployment = deployment.inherit_specification(source.specification if source else None)
+        stored_version = source.model_version if source else ""
     specification = deployment.config.get_specification()
     key_fingerprint = compute_key_fingerprint(bytes.fromhex(deployment.secrets.tombstone_key))
-    identity = ClusterIdentity(specification, disk_version or _find_model_version(deployment, backup), key_fingerprint)
+    model_version = stored_version or _find_model_version(deployment, backup)
+    identity = ClusterIdentity(specification, model_version, key_fingerprint)
     if backup:
         _check_backup_identity(backup.ledger.identity, identity)
     if deployment.node_name:
@@ -75,6 +81,23 @@ async def _fetch_surviving_disk(deployment: Deployment) -> DiskDescription | Non
         key=lambda disk: (bool(disk.groups), disk.specification != new_specification, bool(disk.model_version)),
         default=None,
     )
+
+
+async def _fetch_bucket_identity(deployment: Deployment, disk: DiskDescription | None) -> ClusterIdentity | None:
+    """Raise InvalidInputError if the bucket has objects, and nothing says with which model they were trained."""
+    if (bucket := open_bucket(deployment.list_processes()[0])) is None:
+        return None
+    if (identity := await read_bucket_identity(bucket)) or (disk and disk.model_version):
+        return identity
+    is_omitted = "model.version" in deployment.omitted_keys
+    is_ambiguous = is_omitted and deployment.inherit_specification(None).config.model.name == "subword"
+    if is_ambiguous and find_last_attempt_id(await bucket.list_keys()):
+        raise InvalidInputError(
+            "neither a disk nor the bucket names the cluster's model, and the default differs between releases. Pass"
+            ' --backup, or set it under [model] on every node: name = "logistic" for the default of a cluster that'
+            " 0.1.0 founded, version = 1 for 0.2.0, and version = 2 for a later release"
+        )
+    return None
 
 
 def _check_backup_identity(backup: ClusterIdentity, cluster: ClusterIdentity) -> None:

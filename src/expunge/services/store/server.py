@@ -13,6 +13,7 @@ from expunge.config import ProcessSettings
 from expunge.control.deltas import apply_view_delta
 from expunge.errors import ForbiddenError, UnavailableError
 from expunge.protocol import PollSweep, Request, SweepView
+from expunge.services.identity import create_identity
 from expunge.services.leader_client import LeaderClient
 from expunge.services.store.bucket_directory import BucketDirectory
 from expunge.services.store.bucket_verifier import BucketVerifier
@@ -20,6 +21,7 @@ from expunge.services.store.catalog_copy import CatalogWriter
 from expunge.services.store.concurrency import repeat_forever, run_until_stopped
 from expunge.services.store.directory import ObjectDirectory
 from expunge.services.store.drainer import Drainer
+from expunge.services.store.identity_copy import write_bucket_identity
 from expunge.services.store.node_directory import (
     DirectoryReplacedError,
     DirectoryWatcher,
@@ -103,6 +105,8 @@ class Store:
             handlers[ReportCorruptCopy] = functools.partial(self._record_suspect_key, directory)
         handlers[RecoverBatches] = functools.partial(self._recover_batches, bucket)
         self._catalog_writer = CatalogWriter(settings.node_directory, bucket)
+        # None once this process has written the cluster's identity to it.
+        self._unidentified_bucket = bucket
         self.request_types = list(handlers)
         handlers = {request_type: self._refuse_while_draining(handler) for request_type, handler in handlers.items()}
         self._server = RpcServer(settings.secrets.list_accepted_values("internal_token"), cluster.tls, handlers)
@@ -223,6 +227,9 @@ class Store:
         except UnavailableError as error:
             logger.error("cannot list the bucket: %s", error)
             return self._swept_position
+        bucket = self._unidentified_bucket
+        if bucket and await write_bucket_identity(bucket, create_identity(self._settings)):
+            self._unidentified_bucket = None
         return min(position, directory.late_uploads.confirm_sweep(await sweeper.sweep()))
 
     async def _send_heartbeat(self) -> SweepView | None:
