@@ -153,8 +153,12 @@ iteration, individual erasure and ingest job.
 
 ## Open bugs
 
+- [After a change of its endpoint, the status advises deleting the current archive](bug-archive-alias-advises-deletion.md)
 - [A cloned disk at the same path writes its original's archive](bug-archive-cloned-disk.md)
+- [Behind a symbolic link, empty disks miss the archive of a failed disk](bug-archive-link-after-disk-error.md)
+- [A replaced container applies the trial erasures of a rehearsal](bug-archive-new-container-applies-rehearsal.md)
 - [A replaced cluster that starts with its last state misses the erasures of its replacement](bug-archive-snapshot-misses-replacement.md)
+- [An archive that 0.3.0 wrote last stops an automatic recovery](bug-archive-without-host-name-is-forked.md)
 - [The checkpoints in a backup can identify a purged user](bug-backup-checkpoints-identify-purged-user.md)
 - [The search for damaged spellings of an erased id is partial](bug-ids-damaged-spelling-search-is-partial.md)
 - [A data file that was copied out of a Delta table imports with its deleted rows](bug-import-copied-delta-file.md)
@@ -164,6 +168,7 @@ iteration, individual erasure and ingest job.
 - [Steady erasures starve the audit of an unpromoted ensemble](bug-jobs-steady-erasures-starve-unpromoted-audit.md)
 - [`erase --file` misreads a line that has exactly the form of another kind](bug-lists-line-has-the-form-of-another-kind.md)
 - [`erase --file` refuses a request with an unusual name as a total](bug-lists-unusual-name-is-refused.md)
+- [A purge does not wait for an unmounted objects directory](bug-purge-unmounted-objects-directory.md)
 - [A member that was added after the snapshot damages the recovered cluster](bug-quorum-member-from-abandoned-history.md)
 - [A recovery drops the counts of an erasure whose acknowledgment was being archived](bug-recovery-drops-results-of-pending-state.md)
 - [The report omits a deadline miss if the archive fails during an acknowledgment](bug-report-omits-miss-of-pending-state.md)

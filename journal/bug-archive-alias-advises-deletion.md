@@ -1,0 +1,34 @@
+# After a change of its endpoint, the status advises deleting the current archive
+
+If the bucket of the archive has several endpoints and the previous one stops answering, `archive_pointer_missing` calls the current archive
+the previous one, and advises deleting it. Keep it, and start once with `--skip-archive-check`.
+
+Status: open.
+
+## Found by
+
+The independent test of copies and their storage.
+
+## How it showed
+
+After the endpoint was renamed and its old address retired, the health stayed `degraded` across restarts. With one endpoint on each of three machines, the
+problem appeared whenever the machine of the leader was down.
+
+## Cause
+
+`record_archive` takes every other endpoint for a predecessor that needs a pointer. `pointer_errors` names it without the endpoint, as the same
+`s3://BUCKET/PREFIX` that the cluster still writes.
+
+## Fix
+
+None was attempted.
+
+## Cost
+
+None.
+
+## Tests
+
+Expected to fail:
+
+- tests/system/test_storage_identity_gaps.py::test_retired_alias_of_the_endpoint_does_not_advise_deleting_the_archive

@@ -1,0 +1,144 @@
+"""Starts at which a cluster mistakes an archive or a disk for another one."""
+
+import json
+import shutil
+
+import pytest
+from msgspec.structs import replace
+
+from expunge.cluster.temporary import TemporaryCluster
+from expunge.errors import ExpungeError
+from tests.support.commands import get_json_output
+from tests.support.disks import find_canary, replace_directory
+from tests.support.garage import format_s3_config
+from tests.support.system import create_config
+from tests.support.waiting import wait_until
+from tests.system.test_cluster_identity import count_suppressed_records
+from tests.system.test_copy_isolation import get_startup_problems
+from tests.system.test_ledger_archive_checks import purge_user_without_records
+from tests.system.test_ledger_archive_recovery import (
+    create_archive_config,
+    ingest_records,
+    list_problem_codes,
+    take_snapshot,
+)
+
+
+def write_owner_host_name(owner_path, host_name):
+    """Make the last start of an archive's cluster that of another machine, and return the previous name."""
+    owner = json.loads(owner_path.read_text())
+    owner_path.write_text(json.dumps(owner | {"host_name": host_name}))
+    return owner["host_name"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-archive-new-container-applies-rehearsal.md")
+def test_new_host_name_applies_no_erasure_of_a_rehearsal_at_the_same_path(start_cluster, tmp_path):
+    cluster = start_cluster(create_archive_config(tmp_path / "archive"), node_count=1)
+    directory, production_volume = cluster.data_directory, tmp_path / "production"
+    purge_user_without_records(cluster, "u0")
+    get_json_output("backup", "--output", tmp_path / "backup", "--data-directory", directory)
+    cluster.stop()
+    (production_owner_path,) = tmp_path.glob("archive/*/owners/[!.]*")
+    host_name = write_owner_host_name(production_owner_path, "production-1")
+
+    directory.rename(production_volume)
+    directory.mkdir()
+    shutil.copy(production_volume / "secrets.json", directory)
+    get_json_output(
+        *("restore", "--backup", tmp_path / "backup", "--allow-lost-ledger", "--nodes", "1"),
+        *("--data-directory", directory, "--config", production_volume / "config.toml"),
+        *("--base-port", str(cluster.base_port)),
+    )
+    cluster.start()
+    purge_user_without_records(cluster, "u1")
+    cluster.stop()
+    (rehearsal_owner_path,) = set(tmp_path.glob("archive/*/owners/[!.]*")) - {production_owner_path}
+    write_owner_host_name(rehearsal_owner_path, "rehearsal")
+    shutil.rmtree(directory)
+
+    production_volume.rename(directory)
+    write_owner_host_name(production_owner_path, host_name)
+    cluster.start()
+    wait_until(lambda: list(tmp_path.glob(f"archive/*/{production_owner_path.name}/forks/[!.]*")))
+    cluster.stop()
+    write_owner_host_name(production_owner_path, "production-1")
+    cluster.start()
+    assert count_suppressed_records(cluster, "u1") == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-archive-without-host-name-is-forked.md")
+def test_snapshot_recovers_from_an_archive_whose_owner_has_no_host_name(start_cluster, tmp_path):
+    cluster = start_cluster(create_archive_config(tmp_path / "archive"), node_count=1)
+    purge_user_without_records(cluster, "u0")
+    take_snapshot(cluster, tmp_path / "snapshot")
+    purge_user_without_records(cluster, "u1")
+    cluster.stop()
+    (owner_path,) = tmp_path.glob("archive/*/owners/[!.]*")
+    # Release 0.3.0 wrote only this field.
+    owner_path.write_text(json.dumps({"locations": json.loads(owner_path.read_text())["locations"]}))
+    replace_directory(cluster.data_directory, tmp_path / "snapshot")
+    cluster.start()
+    assert get_startup_problems(cluster) == set()
+    assert count_suppressed_records(cluster, "u1") == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-archive-link-after-disk-error.md")
+def test_empty_directory_behind_a_link_keeps_the_erasures_of_an_unreadable_target(tmp_path):
+    link_path, old_target, new_target = tmp_path / "data", tmp_path / "old-disk", tmp_path / "new-disk"
+    old_target.mkdir()
+    link_path.symlink_to(old_target)
+    with TemporaryCluster(link_path, create_archive_config(tmp_path / "archive"), node_count=1) as cluster:
+        purge_user_without_records(cluster, "u1")
+        cluster.stop()
+        new_target.mkdir()
+        shutil.copy(old_target / "secrets.json", new_target)
+        shutil.rmtree(old_target)
+        old_target.symlink_to(old_target)  # ELOOP stands for the EIO of a failed disk.
+        link_path.unlink()
+        link_path.symlink_to(new_target)
+        try:
+            cluster.start()
+        except ExpungeError as error:
+            assert "--skip-archive-check" in str(error)
+        else:
+            assert count_suppressed_records(cluster, "u1") == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-purge-unmounted-objects-directory.md")
+def test_purge_waits_for_an_unmounted_objects_directory(start_cluster, tmp_path):
+    cluster = start_cluster(create_archive_config(tmp_path / "archive"))
+    ingest_records(cluster)
+    cluster.stop()
+    mount_point = cluster.data_directory / "node-1" / "objects"
+    mount_point.rename(tmp_path / "unmounted")
+    mount_point.mkdir()
+    cluster.start()
+    with cluster.create_client() as client:
+        erasure_id = client.erase(["u0"]).id
+        wait_until(
+            lambda: (
+                client.get_erasure(erasure_id).state == "purged" or "unswept_directory" in list_problem_codes(cluster)
+            )
+        )
+        assert client.get_erasure(erasure_id).state != "purged" or not find_canary(tmp_path / "unmounted", "u0")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-archive-alias-advises-deletion.md")
+def test_retired_alias_of_the_endpoint_does_not_advise_deleting_the_archive(start_cluster, mock_s3):
+    def create_bucket_config(endpoint):
+        table = format_s3_config(replace(mock_s3.config, endpoint=endpoint)).partition("[cluster.s3]")[2]
+        return create_config(extra=f"[serving]\nlease_seconds = 1\n[cluster.ledger_archive]{table}")
+
+    cluster = start_cluster(
+        create_bucket_config(mock_s3.config.endpoint.replace("127.0.0.1", "localhost")), node_count=1
+    )
+    purge_user_without_records(cluster, "u0")
+    cluster.stop()
+    mock_s3.intercept_request = lambda request: (
+        (403, "AccessDenied") if "localhost" in request.headers["Host"] else None
+    )
+    cluster.config_text = create_bucket_config(mock_s3.config.endpoint)
+    cluster.start()
+    purge_user_without_records(cluster, "u1")
+    with cluster.create_client() as client:
+        assert not [problem for problem in client.get_status().problems if "Otherwise delete it" in problem.message]
