@@ -27,7 +27,7 @@ def is_migrated(data_directory: Path) -> bool:
     directories = [data_directory / f"node-0/objects/shard-{index}" for index in range(SHARD_COUNT)]
     with suppress(FileNotFoundError):
         return all(
-            all(path.stat().st_size < 512 * 1024 for path in directory.glob("*-model"))
+            0 < max((path.stat().st_size for path in directory.glob("*-model")), default=0) < 512 * 1024
             and len(list(directory.glob("*-checkpoint*"))) <= 2
             for directory in directories
         )

@@ -82,7 +82,7 @@ class Cluster:
         self.metadata = MetadataServer(world, self.checker)
         self.ledger = LedgerState(self, self.names["ledger"])
         self.archive = ArchiveServer(self)
-        if random.random() < (0.3 if is_grantor_seed else 0.02):
+        if random.random() < (0.3 if is_grantor_seed else 0.05):
             self._register_old_predictor()
         for names in self.names.values():
             for name in names:

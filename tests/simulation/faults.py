@@ -2,6 +2,7 @@
 
 import math
 
+from expunge.control.quorum import MIN_MEMBER_COUNT
 from expunge.storage.commit_log import COMMIT_NUMBER_KEY
 from tests.simulation.kernel import LinkFault
 from tests.simulation.ledger import LedgerDisk
@@ -10,6 +11,8 @@ from tests.simulation.store import Disk
 
 # A takeover, a lease and a few iterations.
 CONTROL_RECOVERY_SECONDS = 6
+# A grantor that has started waits for a leader, and for the end of its predecessor's grants.
+GRANTOR_RECOVERY_SECONDS = 3
 # A timed-out write and its repetition.
 ARCHIVE_RECOVERY_SECONDS = 2
 CONTROL_NAMES = ("controller", "metadata", "ledger", "grantor")
@@ -25,6 +28,8 @@ class FaultInjector:
         self._random = cluster.world.random
         self._has_wiped_disk = self._has_lost_ledger_disk = False
         self._metadata_backups = []
+        # By name, when each grantor has recovered from its last fault.
+        self._grantor_recovery_times = {}
         faults = [
             self._crash_process,
             self._pause_process,
@@ -105,6 +110,17 @@ class FaultInjector:
         end_time = self._world.time + seconds + CONTROL_RECOVERY_SECONDS
         checker.control_recovery_time = max(checker.control_recovery_time, end_time)
 
+    def _record_control_fault(self, name, seconds):
+        """A fault of a grantor suspends P6 only while the members lack a majority without a fault (A6)."""
+        if not name.startswith("grantor"):
+            return self._suspend_deadline(seconds)
+        times, now = self._grantor_recovery_times, self._world.time
+        times[name] = max(times.get(name, 0), now + seconds + GRANTOR_RECOVERY_SECONDS)
+        # Any three of five grantors may become the members.
+        member_count = min(len(self._cluster.names["grantor"]), MIN_MEMBER_COUNT)
+        end_times = sorted((time for time in times.values() if time > now), reverse=True)[member_count // 2 :]
+        return end_times and self._suspend_deadline(end_times[0] - now - GRANTOR_RECOVERY_SECONDS)
+
     def crash_leader(self):
         for leader in self._cluster.list_leaders():
             self._crash_process(0.5, leader)
@@ -114,7 +130,7 @@ class FaultInjector:
         if process.name in CONTROL_NAMES:
             return self._pause_process(seconds, process)
         if process.name.startswith(CONTROL_NAMES):
-            self._suspend_deadline(seconds)
+            self._record_control_fault(process.name, seconds)
         process.is_alive = False
         return self._world.schedule_event(seconds, self._process, self._restart_process, process.name)
 
@@ -125,7 +141,7 @@ class FaultInjector:
     def _pause_process(self, seconds, process=None):
         process = process or self._choose_process()
         if process.name.startswith(CONTROL_NAMES):
-            self._suspend_deadline(seconds)
+            self._record_control_fault(process.name, seconds)
         if process is self._cluster.metadata and process.resume_time <= self._world.time:
             process.stall_start_time = self._world.time
         process.resume_time = max(process.resume_time, self._world.time + seconds)
@@ -159,7 +175,6 @@ class FaultInjector:
         if len(spares) == 2 and not cluster.quorum.change and not cluster.quorum_changes:
             zone = [*self._random.sample(members, 2), self._random.choice(cluster.names["predictor"])]
             cluster.quorum_changes = [*(("add", name) for name in spares), *(("remove", name) for name in zone[:2])]
-            self._suspend_deadline(seconds + 4 * max(cluster.lease_settings))
             if self._random.random() < 0.3:
                 return
         else:
@@ -172,7 +187,6 @@ class FaultInjector:
         """The leader commits versions that at most one predictor can load."""
         names = self._cluster.names["predictor"]
         self._cluster.new_model_readers = self._random.sample(names, self._random.randint(0, 1))
-        self._suspend_deadline(seconds)
         self._world.schedule_event(seconds, self._process, self._reveal_models)
 
     def _reveal_models(self):
@@ -213,7 +227,6 @@ class FaultInjector:
             links = [(name, grantor) for name in cluster.names["predictor"] for grantor in (members[0], *spares)]
             self._set_links(links, PARTITION, seconds + 6)
             self._world.schedule_event(2, self._process, self._add_spares, spares)
-            self._suspend_deadline(seconds + 6)
 
     def _add_spares(self, spares):
         cluster = self._cluster
@@ -320,8 +333,10 @@ class FaultInjector:
         self._world.schedule_event(delay_seconds, self._process, self._set_links, links, PARTITION, seconds)
 
     def _set_links(self, links, fault, seconds):
-        if any(source.startswith(CONTROL_NAMES) and target.startswith(CONTROL_NAMES) for source, target in links):
-            self._suspend_deadline(seconds + fault.max_delay_seconds)
+        for link in links:
+            if all(name.startswith(CONTROL_NAMES) for name in link):
+                name = next((name for name in link if name.startswith("grantor")), link[0])
+                self._record_control_fault(name, seconds + fault.max_delay_seconds)
         if any("archive" in link for link in links):
             self._expect_archive_lag(seconds + fault.max_delay_seconds)
         self._world.link_faults.update(dict.fromkeys(links, fault))

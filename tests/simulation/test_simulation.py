@@ -14,6 +14,7 @@ from tests.simulation.checker import ViolationError
 from tests.simulation.cluster import FIRST_GRANTOR_SEED
 from tests.simulation.ensembles import FIRST_ENSEMBLE_SEED
 from tests.simulation.planted_bugs import PLANTED_BUGS
+from tests.simulation.run import measure_seed
 from tests.simulation.scenario import run_seed
 
 SEED_COUNT = 2000
@@ -32,6 +33,7 @@ EXPECTED_PATHS = {
     "lease limited by a countdown",
     "lost ledger disk",
     "purged",
+    "quorum change",
     "required answer",
     "required answer beside an unreadable model",
     "required answer in a long stall",
@@ -45,6 +47,7 @@ EXPECTED_PATHS = {
     "takeover",
     "tick without heartbeats",
     "unloadable version",
+    "upgrade",
     "vanished worker",
     "version read from the metadata store",
     "worker job",
@@ -86,6 +89,14 @@ def test_planted_bug_is_detected_and_its_seed_replays(name):
     assert detection.value.property_name in PLANTED_BUGS[name].expected_properties.split()
     assert f"--first-seed {seed}" in detection.value.__notes__[0]
     assert (replay.value.args, replay.value.__notes__) == (detection.value.args, detection.value.__notes__)
+
+
+@pytest.mark.parametrize(
+    ("name", "property_name"), [("erasure_answered_before_commit", "P1"), ("restore_stops_at_watermark", "I9")]
+)
+def test_planted_bug_is_also_detected_by_its_own_check(name, property_name):
+    """The first seed that detects one of these may report a consequence of it."""
+    assert any(measure_seed(name, seed)[0] == property_name for seed in range(MAX_DETECTION_SEEDS))
 
 
 def test_run_leaves_no_suspended_task_to_the_garbage_collector():

@@ -21,6 +21,9 @@ class Profile(NamedTuple):
     repetition_probability: float = 0.3
     # That the restore uses the oldest backup, and not a random one or none.
     first_backup_probability: float = 0.2
+    # The layout of a replacement. With the defaults, it usually has an empty shard.
+    min_shard_count: int = 3
+    layout_seed: int = 15
 
 
 _REPLACEMENT = Profile(ensembles_probability=1, replacement_probability=1, first_backup_probability=1)
@@ -31,6 +34,7 @@ PROFILES = {
     "retention": Profile(("rollback",), archive_probability=1, retention_probability=1, ensembles_probability=0),
     "lost ledger": Profile(("lost ledger", "old ledger"), archive_probability=0, repetition_probability=1),
     "old metadata": Profile(("no damage", "old metadata"), ensembles_probability=0),
+    "dense replacement": Profile(ensembles_probability=1, replacement_probability=1, min_shard_count=2, layout_seed=7),
 }
 
 

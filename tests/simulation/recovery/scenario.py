@@ -120,7 +120,8 @@ class RecoveryScenario:
         """The new ensemble usually has an empty shard, and the backup lacks it."""
         await self._create_backup(gateway)
         old_id, name = gateway.checker.ensembles.promoted_id, f"generation-{self._cluster.generation}"
-        specification = TrainingSpecification(EnsembleConfig(shard_count=self._random.randint(3, 6), seed=15))
+        shard_count = self._random.randint(self._profile.min_shard_count, 6)
+        specification = TrainingSpecification(EnsembleConfig(shard_count=shard_count, seed=self._profile.layout_seed))
         requests = protocol.CreateEnsemble(name, specification, "1"), protocol.PromoteEnsemble(name)
         for request in (*requests, protocol.DeleteEnsemble(old_id)):
             for _ in range(20):
