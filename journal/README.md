@@ -157,6 +157,7 @@ iteration, individual erasure and ingest job.
 - [A cloned disk at the same path writes its original's archive](bug-archive-cloned-disk.md)
 - [Behind a symbolic link, empty disks miss the archive of a failed disk](bug-archive-link-after-disk-error.md)
 - [A replaced container applies the trial erasures of a rehearsal](bug-archive-new-container-applies-rehearsal.md)
+- [After a move to another endpoint, an older backup misses the erasures of a replacement](bug-archive-old-endpoint-hides-replacement.md)
 - [A replaced cluster that starts with its last state misses the erasures of its replacement](bug-archive-snapshot-misses-replacement.md)
 - [An archive that 0.3.0 wrote last stops an automatic recovery](bug-archive-without-host-name-is-forked.md)
 - [The checkpoints in a backup can identify a purged user](bug-backup-checkpoints-identify-purged-user.md)
