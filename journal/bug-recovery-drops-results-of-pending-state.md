@@ -1,9 +1,9 @@
 # A recovery drops the counts of an erasure whose acknowledgment was being archived
 
-If the archive has stored an acknowledgment but not confirmed it, and the shard retrains meanwhile, a restore or a rollback to that state
-loses the shard's counts. The erasure then reports 0 records, and its receipt can say "No records matched". The user stays erased.
+If the archive had stored an acknowledgment but not confirmed it, and the shard retrained meanwhile, a restore or a rollback to that state
+lost the shard's counts. The receipt could then say "No records matched". The user stayed erased.
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -23,14 +23,12 @@ old state and no object is gone, so `has_partial_counts` stays false.
 
 ## Fix
 
-None was attempted. Until an erasure is `retrained`, the results of all sources could be merged.
+Until an erasure is `retrained`, a recovery merges the results of all sources by shard.
 
 ## Cost
 
 None.
 
 ## Tests
-
-Expected to fail:
 
 - tests/system/test_pending_states.py::test_restore_keeps_the_results_that_followed_the_archived_acknowledgment

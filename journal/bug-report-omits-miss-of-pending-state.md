@@ -1,9 +1,9 @@
 # The report omits a deadline miss if the archive fails during an acknowledgment
 
-If an outage of the ledger archive starts between the two writes of an acknowledgment, `acknowledged_at` precedes the outage, although the
-erasure stays `queued` until it ends. `report` then lists no deadline miss. The erasure is enforced from the stated time on.
+If an outage of the ledger archive started between the two writes of an acknowledgment, `acknowledged_at` preceded the outage, although the
+erasure stayed `queued` until it ended. `report` then listed no deadline miss.
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -21,14 +21,16 @@ the time of step 3. This is a cost of [the durable states](bug-rollback-changes-
 
 ## Fix
 
-None was attempted.
+An erasure that is reported after its deadline stores that time too, and the report measures a miss up to it. A time that a rollback has
+restored from the archive is no miss.
+
+Rejected: replacing `acknowledged_at`. After a rollback, the leader cannot know that no receipt has stated the first time.
 
 ## Cost
 
-None.
+One more field of the status, and one more commit and archive write for such a late acknowledgment. A first attempt skipped that write, and
+the simulation reported a status that only the metadata had. `acknowledged_at` remains the time of enforcement.
 
 ## Tests
-
-Expected to fail:
 
 - tests/system/test_pending_states.py::test_report_lists_an_erasure_that_was_queued_after_its_deadline

@@ -32,8 +32,8 @@ standbys would have delayed a new leader's acknowledgments by 30 s. Now only the
 - The archive holds up to three records of each erasure. A back-fill or a repair copies only the last, so it covers an unpurged erasure's
   times only from its next state on.
 - During an outage of the archive, an acknowledged erasure does not become `retrained`, although its shards vote again.
-- `acknowledged_at` is the time of the first step. If the archive fails just then, the reply is later than that time, and only the health
-  shows a missed deadline.
+- `acknowledged_at` is the time of the first step. If the archive fails just then, the reply is later than that time
+  ([which the report once missed](bug-report-omits-miss-of-pending-state.md)).
 
 ## Tests
 

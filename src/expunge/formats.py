@@ -184,6 +184,8 @@ class ErasureStatus(Message, frozen=True):
     ensembles: tuple[tuple[int, str], ...] = ()
     # The epoch of the last recovery that took `purged` back, because the records had returned with old disks.
     reopened_epoch: int = 0
+    # When the copy of the acknowledgment ended, if the deadline passed between `acknowledged_at` and then.
+    late_acknowledged_at: float | None = None
 
     def get_precedence(self) -> tuple[int, int]:
         """Of two statuses of one erasure, that of the later epoch is current, and then that of the later state."""

@@ -3,8 +3,6 @@
 import threading
 import time
 
-import pytest
-
 from tests.support.disks import create_canary, find_canary
 from tests.support.system import create_config, create_records
 from tests.support.waiting import WAIT_SECONDS, wait_until
@@ -43,9 +41,7 @@ def fail_from_next_record_write(mock_s3):
     return has_failed
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="journal/bug-recovery-drops-results-of-pending-state.md")
 def test_restore_keeps_the_results_that_followed_the_archived_acknowledgment(start_cluster, mock_s3):
-    """Not strict: the retrain may finish before the acknowledgment."""
     cluster = start_cluster(create_bucket_archive_config(mock_s3, min_slice_seconds=0.4), node_count=1)
     with cluster.create_client() as client:
         client.ingest([*create_records(24), create_canary("author", 0)])
@@ -63,7 +59,6 @@ def test_restore_keeps_the_results_that_followed_the_archived_acknowledgment(sta
         assert client.get_erasure(erasure_id, wait="purged").info.matched_records in (1, None)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-report-omits-miss-of-pending-state.md")
 def test_report_lists_an_erasure_that_was_queued_after_its_deadline(start_cluster, mock_s3):
     cluster = start_cluster(create_bucket_archive_config(mock_s3), node_count=1)
     with cluster.create_client() as client:
@@ -77,4 +72,4 @@ def test_report_lists_an_erasure_that_was_queued_after_its_deadline(start_cluste
         misses = client.get_erasure_report().deadline_misses
         mock_s3.intercept_request = lambda request: None
         client.get_erasure(erasure_id, wait="acknowledged")
-        assert len(client.get_erasure_report().deadline_misses) >= len(misses)
+        assert len(client.get_erasure_report().deadline_misses) >= len(misses) > 0

@@ -89,6 +89,8 @@ class ErasureTracker:
         # The erasures with pending times whose record has no confirmed copy, and the confirmed copies before step 3.
         self.uncopied: dict[str, Erasure] = {}
         self._copied_statuses: deque[ErasureStatus] = deque()
+        # The erasures whose acknowledgment was reported before a rollback, and is being reported again.
+        self._reacknowledged_ids: set[str] = set()
         # By sequence, the retrained erasures whose shards reference none of their records.
         self.clean: dict[int, dict[str, Erasure]] = {}
         # The received times of the erasures that have not reached each state.
@@ -396,6 +398,8 @@ class ErasureTracker:
             if erasure is None or erasure.record.status.first_clean_version != archived.first_clean_version:
                 continue
             if archived.acknowledged_at is not None:
+                if erasure.record.status.acknowledged_at is None and not erasure.record.pending_times:
+                    self._reacknowledged_ids.add(archived.id)
                 self._add_pending_time(erasure, "acknowledged_at", archived.acknowledged_at)
             if archived.retrained_at is not None and not erasure.untrained_count:
                 self._add_pending_time(erasure, "retrained_at", archived.retrained_at)
@@ -421,11 +425,24 @@ class ErasureTracker:
             if copied != _create_pending_status(erasure):  # It has changed during the write.
                 self.uncopied[copied.id] = erasure
                 continue
+            deadline_at = copied.received_at + (copied.deadline_seconds or self._deadline_seconds)
+            reported_at = copied.late_acknowledged_at or copied.acknowledged_at or 0
+            is_first_report = (
+                erasure.record.status.acknowledged_at is None and copied.id not in self._reacknowledged_ids
+            )
+            if is_first_report and reported_at <= deadline_at < unix_time:
+                self._add_pending_time(erasure, "late_acknowledged_at", unix_time)
+                continue
+            self._reacknowledged_ids.discard(copied.id)
             self.uncopied.pop(copied.id, None)
             changes, erasure.record.pending_times = _compute_pending_changes(erasure), None
             if "acknowledged_at" in changes:  # The feed gets one status for each state.
-                self._update_status(erasure, acknowledged_at=changes.pop("acknowledged_at"))
-                if unix_time - copied.received_at > (copied.deadline_seconds or self._deadline_seconds):
+                self._update_status(
+                    erasure,
+                    acknowledged_at=changes.pop("acknowledged_at"),
+                    late_acknowledged_at=changes.pop("late_acknowledged_at", None),
+                )
+                if is_first_report and reported_at > deadline_at:
                     self.last_deadline_miss_at = unix_time
                     self._write_batch.save(LAST_DEADLINE_MISS_KEY, unix_time)
                 if not erasure.is_individual:

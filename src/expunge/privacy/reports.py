@@ -22,7 +22,7 @@ def create_report(
     statuses = sorted(statuses, key=lambda status: status.received_at)
     misses, no_matches, request_times = [], [], []
     for status in statuses:
-        waited_seconds = (status.acknowledged_at or unix_time) - status.received_at
+        waited_seconds = (status.late_acknowledged_at or status.acknowledged_at or unix_time) - status.received_at
         deadline_seconds = status.deadline_seconds or cluster.deadline_seconds
         received_at = datetime.fromtimestamp(status.received_at, UTC)
         acknowledged_at = convert_time(status.acknowledged_at)

@@ -99,8 +99,12 @@ def _select_latest_erasures(copies: list[LedgerContents]) -> dict[str, ErasureDe
         status = details.status
         return *status.get_precedence(), status.purged_at or 0, len(details.results)
 
-    erasures = {}
+    erasures: dict[str, ErasureDetails] = {}
     for details in sorted((details for copy in copies for details in copy.erasures), key=get_progress):
+        # The archive gets `acknowledged` before the metadata, which may meanwhile have got more results.
+        if details.status.retrained_at is None and (earlier := erasures.get(details.status.id)):
+            results = {result.shard_index: result for result in (*earlier.results, *details.results)}
+            details = replace(details, results=list(results.values()))
         # The counts of removed records stay, because those records may be in no source of the recovery.
         is_revoked = _get_epoch(details.status) < revocation_epochs.get(details.status.id, 0)
         erasures[details.status.id] = replace(details, status=_reset_status(details.status)) if is_revoked else details
