@@ -172,8 +172,6 @@ iteration, individual erasure and ingest job.
 - [`erase --file` refuses a request with an unusual name as a total](bug-lists-unusual-name-is-refused.md)
 - [A purge does not wait for an unmounted objects directory](bug-purge-unmounted-objects-directory.md)
 - [A member that was added after the snapshot damages the recovered cluster](bug-quorum-member-from-abandoned-history.md)
-- [A recovery drops the counts of an erasure whose acknowledgment was being archived](bug-recovery-drops-results-of-pending-state.md)
-- [The report omits a deadline miss if the archive fails during an acknowledgment](bug-report-omits-miss-of-pending-state.md)
 - [A restore fails if a lost majority is replaced at new addresses](bug-restore-majority-at-new-addresses.md)
 - [Without an archive, a second restore of one backup can lower the versions](bug-restore-twice-lowers-the-epoch.md)
 - [An old record that was corrected before retention was enabled never expires](bug-retention-earlier-undated-correction.md)
@@ -366,6 +364,8 @@ iteration, individual erasure and ingest job.
 - [Concurrent erasures count one record several times](bug-receipts-records-counted-twice.md)
 - [A receipt says "No records matched" after the promotion of an ensemble whose training had failed](bug-receipts-reset-ensemble-counts-zero.md)
 - [A receipt signs 0 matched records for a user whose records were unread](bug-receipts-unread-records.md)
+- [A recovery drops the counts of an erasure whose acknowledgment was being archived](bug-recovery-drops-results-of-pending-state.md)
+- [The report omits a deadline miss if the archive fails during an acknowledgment](bug-report-omits-miss-of-pending-state.md)
 - [A restore changes the cluster's plug-in version](bug-restore-changes-plug-in-version.md)
 - [A restore changes `purged_at` of every erasure](bug-restore-changes-purged-at.md)
 - [A restore without the metadata deleted the unread records of another ensemble](bug-restore-deletes-unread-ensemble.md)

@@ -282,14 +282,12 @@ def test_lost_node_needs_a_flag_and_lost_etcd_majority_is_replaced(start_cluster
     shutil.rmtree(cluster.data_directory / "node-0")
     shutil.rmtree(cluster.data_directory / "node-1" / "etcd")
     assert "--allow-two-ledgers" in run_restore(cluster, tmp_path / "backup", expected_status=1)["error"]
-    version = run_restore(cluster, tmp_path / "backup", "--allow-two-ledgers")["version"]
+    run_restore(cluster, tmp_path / "backup", "--allow-two-ledgers")
     cluster.start()
     with cluster.create_client() as client:
         declare_disks_destroyed(client)
         check_cluster(client, RECORDS, ["u0"])
-        # Only the metadata has the status of an unfinished erasure. That of a purged one is in the archive.
-        expected_version = erasure.first_clean_version if state == "purged" else version
-        assert client.get_erasure(erasure.id).first_clean_version == expected_version
+        assert client.get_erasure(erasure.id).first_clean_version == erasure.first_clean_version
 
 
 def test_lost_ledger_is_refused_unless_the_one_in_the_backup_is_accepted(start_cluster, tmp_path):

@@ -199,10 +199,12 @@ def test_erasure_after_a_gap_in_the_ledger_survives_and_the_lost_one_can_be_repe
     assert (result["lost_erasure_ids"], result["renumbered_erasure_count"]) == ([lost.id], 1)
     cluster.start()
     with cluster.create_client() as client:
+        first_served_version = client.predict(["word1"]).version
         check_cluster(client, RECORDS, ["u1"])
-        assert client.get_erasure(later.id).first_clean_version == result["version"]
+        # Without an archive, the first leader skips from the restore's version to one that depends on the date.
+        assert result["version"] <= client.get_erasure(later.id).first_clean_version <= first_served_version
         repeated = client.erase(["u0"], wait="purged")
-        assert repeated.first_clean_version > result["version"]
+        assert repeated.first_clean_version > first_served_version
     # The entry after the gap stays in the ledger, and hinders no later backup or restore.
     run_backup(cluster, tmp_path / "later-backup")
     cluster.stop()
