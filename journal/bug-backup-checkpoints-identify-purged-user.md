@@ -21,7 +21,9 @@ keeps each checkpoint's `is_full` and `is_durable` (`CheckpointWriter.copy_check
 
 ## Fix
 
-None was attempted.
+None was built. Omitting fast checkpoints from backups would hide the difference, but a restored shard would then retrain from nothing, which the
+manual excludes. Clearing the flags is not enough, because a full checkpoint has another size than a delta. A sound fix decodes each chain and
+encodes it again, with full checkpoints at positions that depend only on the records.
 
 ## Cost
 
