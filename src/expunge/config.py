@@ -162,11 +162,18 @@ class QuorumChange(Struct, frozen=True):
 class Quorum(Struct, frozen=True):
     """The nodes that run the controllers, ledger, grantors and managed etcd. `control/quorum.py` changes the record."""
 
-    # Orders the records of one cluster. 0 is the proposal of a node with an empty disk, which its peers may overrule.
+    # Orders the records of one history. 0 is the proposal of a node with an empty disk, which its peers may overrule.
     generation: int
     # The nodes that count towards a majority.
     members: tuple[NodeConfig, ...]
     change: QuorumChange | None = None
+    # Orders the histories that a rollback creates, whose generations are unrelated. Only a commit to the metadata store
+    # raises it: to the Unix time in milliseconds at each start of a managed etcd member, or else to the epoch.
+    history_number: int = 0
+
+    def get_rank(self) -> tuple[int, int]:
+        """Return the key by which a newer record is greater."""
+        return self.history_number, self.generation
 
     def is_founded(self) -> bool:
         return self.generation >= FIRST_QUORUM_GENERATION

@@ -1,17 +1,23 @@
 """How a node with an empty disk finds out whether it founds a quorum or joins one, and which records it adopts."""
 
+import asyncio
+import errno
 import json
 
+import msgspec
 import pytest
+from msgspec.structs import replace
 
 from expunge.cluster.credentials import generate_secrets, write_secrets
 from expunge.cluster.deployment import Deployment, resolve_node_deployment, store_deployment, write_quorum_file
-from expunge.cluster.quorum_keeper import QuorumKeeper
+from expunge.cluster.quorum_keeper import START_COUNTERS_FILE_NAME, QuorumKeeper
 from expunge.config import PORTS_PER_NODE, BucketPrefix, ClusterConfig, Config, NodeConfig, Quorum, load_config
-from expunge.errors import ForbiddenError, InvalidInputError
+from expunge.errors import DiskFullError, ForbiddenError, InvalidInputError
 from expunge.storage.archive_ownership import is_archive_owner
 from expunge.storage.bucket_owners import is_prefix_owner
 from expunge.storage.owner import create_hosts_location
+from expunge.storage.quorum_view import QUORUM_KEY
+from tests.storage.test_commit_log import FaultyStore
 from tests.support.disks import read_files
 
 
@@ -110,3 +116,44 @@ async def test_wrong_address_in_a_move_can_be_corrected(tmp_path, has_plain_rest
     quorum = start_keeper(tmp_path, "a", "abcd", is_moved=True).quorum
     assert quorum.members[2].host == "127.0.1.3" and quorum.generation > wrong_quorum.generation
     assert start_keeper(tmp_path, "a", "abcd").quorum == quorum
+
+
+async def test_start_keeps_a_change_that_was_committed_and_not_published(tmp_path):
+    keeper, store = start_keeper(tmp_path, "a"), FaultyStore()
+    changed_quorum = Quorum(3, keeper.quorum.members[:2])
+    store.values[QUORUM_KEY] = msgspec.json.encode(changed_quorum)
+    await keeper.commit_start(store)
+    assert keeper.quorum.history_number > 0 and replace(keeper.quorum, history_number=0) == changed_quorum
+    assert store.values[QUORUM_KEY] == msgspec.json.encode(keeper.quorum)
+
+
+async def test_record_that_arrives_before_the_commit_of_a_start_is_not_adopted(tmp_path):
+    keeper, store = start_keeper(tmp_path, "a"), FaultyStore()
+    members, store.faults = keeper.quorum.members, ["lost request"] * 2
+    await asyncio.gather(keeper.commit_start(store), keeper.receive_quorum(Quorum(4, members[:2], history_number=7)))
+    assert (keeper.quorum.generation, keeper.quorum.members) == (1, members)
+
+
+@pytest.mark.parametrize(
+    ("generation", "member_count", "is_abandoned"), [(1, 3, True), (4, 2, True), (4, 3, False), (7, 2, False)]
+)
+async def test_only_an_abandoned_record_resets_the_etcd_member(tmp_path, generation, member_count, is_abandoned):
+    keeper = start_keeper(tmp_path, "a")
+    await keeper.adopt_quorum(replace(keeper.quorum, generation=4))
+    (counters_path := tmp_path / "data" / "a" / "etcd" / START_COUNTERS_FILE_NAME).parent.mkdir(parents=True)
+    counters_path.touch()
+    await keeper.receive_quorum(quorum := Quorum(generation, keeper.quorum.members[:member_count], history_number=7))
+    assert keeper.quorum == quorum
+    assert (keeper.abandoned_record_count, counters_path.exists()) == (is_abandoned, not is_abandoned)
+
+
+async def test_full_disk_refuses_a_change_and_accepts_a_history_number(tmp_path, monkeypatch):
+    def write_to_full_disk(*arguments):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    keeper = start_keeper(tmp_path, "a")
+    monkeypatch.setattr("expunge.cluster.quorum_keeper.write_quorum_file", write_to_full_disk)
+    await keeper.receive_quorum(quorum := replace(keeper.quorum, history_number=7))
+    with pytest.raises(DiskFullError):
+        await keeper.receive_quorum(replace(quorum, generation=2))
+    assert keeper.quorum == quorum

@@ -23,7 +23,7 @@ from tests.support.etcd_cluster import EtcdCluster, write_with_retries
 
 @pytest.fixture
 def cluster(tmp_path):
-    with EtcdCluster(tmp_path) as cluster:
+    with EtcdCluster(tmp_path, commits_starts=False) as cluster:
         yield cluster
 
 

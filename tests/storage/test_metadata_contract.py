@@ -19,7 +19,7 @@ def open_store(request, tmp_path_factory):
     if request.param == "sqlite":
         yield lambda index: SqliteMetadataStore(directory / "metadata" / "metadata.sqlite3")
     else:
-        with EtcdCluster(directory) as cluster:
+        with EtcdCluster(directory, commits_starts=False) as cluster:
             yield cluster.open_store
 
 

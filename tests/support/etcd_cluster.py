@@ -6,6 +6,7 @@ import threading
 from contextlib import ExitStack
 from dataclasses import replace
 from pathlib import Path
+from unittest.mock import AsyncMock
 
 import psutil
 from aetcd import rpc
@@ -31,7 +32,9 @@ async def write_with_retries(store: MetadataStore, writes: dict[str, bytes | Non
 
 
 class EtcdCluster:
-    def __init__(self, data_directory: Path, member_count: int = 3) -> None:
+    def __init__(self, data_directory: Path, member_count: int = 3, commits_starts: bool = True) -> None:
+        """Without `commits_starts`, the supervisors write nothing, so the test is the store's only writer."""
+        self._commits_starts = commits_starts
         self._reservations = ExitStack()
         base_port = reserve_ports(member_count, self._reservations)
         deployment = resolve_local_deployment(
@@ -67,6 +70,8 @@ class EtcdCluster:
         for index in indexes or range(len(self.settings)):
             deployment = replace(self.deployment, node_name=f"node-{index}", trusts_disk=trusts_disk)
             supervisor, stop = Supervisor(deployment), threading.Event()
+            if not self._commits_starts:
+                supervisor._keeper.commit_start = AsyncMock()
             thread = threading.Thread(target=asyncio.run, args=(supervise_node(supervisor, stop),), daemon=True)
             self._threads[index] = (thread, stop, supervisor)
             thread.start()

@@ -31,6 +31,7 @@ from expunge.errors import InvalidInputError, UnavailableError
 from expunge.storage.etcd_connection import EtcdConnection, get_managed_url, issue_managed_credentials
 from expunge.storage.etcd_divergence import has_member_diverged
 from expunge.storage.etcd_members import list_known_etcd_members
+from expunge.storage.etcd_metadata import EtcdMetadataStore
 from expunge.transport.quorum import gather_quorum
 
 logger = logging.getLogger(__name__)
@@ -99,6 +100,7 @@ class ManagedEtcd(SupervisedProcess):
         log_offset = self.log_path.stat().st_size if self.log_path.exists() else 0
         process = await self._spawn(command, create_etcd_environment())
         comparison = asyncio.create_task(self._kill_member_on_divergence())
+        start_commit = asyncio.create_task(self._commit_start())
         try:
             while process.returncode is None:
                 with suppress(TimeoutError):
@@ -107,12 +109,24 @@ class ManagedEtcd(SupervisedProcess):
                     self._on_pid_change()
                 await self.counters.advance_counter()
         finally:
+            start_commit.cancel()
             is_running = comparison.cancel()
         has_diverged = not is_running and comparison.result()
         is_refused = process.returncode >= 0 and _REFUSAL_PATTERN.search(self.read_log_tail(log_offset, 16384))
         if (has_diverged or is_refused) and self._has_majority(self._list_voting_peers()):
             await self.counters.write_counter(0)
         return process.returncode
+
+    async def _commit_start(self) -> None:
+        """The nodes of `expunge up` share one record, which a rollback cannot split."""
+        if self.settings.is_local_cluster or self.settings.node not in self._keeper.quorum.members:
+            return
+        members = EtcdConnection(lambda: list(map(get_managed_url, self._keeper.quorum.members)), self._credentials)
+        try:
+            prefix = self.settings.config.cluster.etcd_prefix
+            await self._keeper.commit_start(EtcdMetadataStore(members, prefix, is_managed=True))
+        finally:
+            await members.close()
 
     async def _kill_member_on_divergence(self) -> bool:
         """Return True once the member has been killed, because a majority has other data."""
@@ -140,8 +154,12 @@ class ManagedEtcd(SupervisedProcess):
     async def _wait_until_disk_is_current(self) -> list[str]:
         """Return the command that starts the member."""
         start_time = warning_time = time.monotonic()
+        # Every member that this node knows may have a record of the same abandoned history.
+        other_nodes = () if self.settings.is_local_cluster else self.settings.config.cluster.nodes
         while True:
             try:
+                await self._keeper.exchange_quorum(set(other_nodes) - set(self._keeper.quorum.list_nodes()))
+                other_nodes = ()
                 await self._check_disk(accepts_majority=time.monotonic() - start_time > ALL_PEERS_TIMEOUT_SECONDS)
                 version = await asyncio.to_thread(read_etcd_version)
                 return self._create_command(version, await self._list_initial_members())
@@ -159,10 +177,10 @@ class ManagedEtcd(SupervisedProcess):
 
     async def _check_disk(self, accepts_majority: bool) -> None:
         """Return if the member may start, after a rejoin if necessary. UnavailableError says what it waits for."""
-        node, counter = self.settings.node, self.counters.read_counter()
         records, peer_counters = await asyncio.gather(
             self._keeper.exchange_quorum(self.counters.list_peers()), self.counters.exchange_counter(0)
         )
+        node, counter = self.settings.node, self.counters.read_counter()
         known_counter = max(peer_counters.values(), default=0)
         self._must_rejoin = counter < known_counter or node not in self._keeper.quorum.members
         if self._must_rejoin:

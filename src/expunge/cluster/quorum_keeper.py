@@ -1,19 +1,28 @@
 """A supervisor's copy of the quorum record, which it exchanges with the other supervisors.
 
 The metadata store orders the changes, but it cannot tell a node where to find it, or answer before enough members have
-started. So every node keeps the record on its disk, and the highest generation wins.
+started. So every node keeps the record on its disk, and the highest `Quorum.get_rank` wins.
+
+After a rollback, a node that was absent may have a later generation of the abandoned history. The members have raised
+`Quorum.history_number` by then, so that node adopts their record, and discards what it has derived from its own.
 """
 
 import asyncio
 import logging
 import random
+import time
 from collections.abc import Iterable
+from contextlib import suppress
+
+import msgspec
+from msgspec.structs import replace
 
 from expunge.cluster.deployment import Deployment, write_quorum_file
 from expunge.config import FIRST_QUORUM_GENERATION, NodeConfig, Quorum
-from expunge.errors import ExpungeError, ForbiddenError
-from expunge.storage.durability import create_disk_error
-from expunge.storage.quorum_view import DeclareDiskCurrent, ExchangeQuorum
+from expunge.errors import ExpungeError, ForbiddenError, UnavailableError
+from expunge.storage.durability import create_disk_error, sync_path
+from expunge.storage.metadata import MetadataStore
+from expunge.storage.quorum_view import QUORUM_KEY, DeclareDiskCurrent, ExchangeQuorum
 from expunge.transport.rpc import RpcPool
 
 logger = logging.getLogger(__name__)
@@ -22,6 +31,10 @@ PEER_TIMEOUT_SECONDS = 1.0
 EXCHANGE_INTERVAL_SECONDS = 1.0
 FOUNDING_INTERVAL_SECONDS = 0.2
 WARNING_ROUND_COUNT = 75
+RETRY_DELAY_SECONDS = 0.1
+# For at most this long after the start of its etcd member, a node asks the metadata store before it trusts a peer.
+START_COMMIT_TIMEOUT_SECONDS = 5.0
+START_COUNTERS_FILE_NAME = "start-counters.json"
 
 
 class QuorumKeeper:
@@ -29,10 +42,13 @@ class QuorumKeeper:
         self.quorum = deployment.read_quorum()
         # Set after `quorum` has changed.
         self.has_changed = asyncio.Event()
+        # How often `quorum` has proved to be from an abandoned history. A process cannot follow such a change.
+        self.abandoned_record_count = 0
         self.is_disk_declared_current = False
         self.pool = RpcPool(deployment.secrets.internal_token, deployment.config.cluster.tls)
         self._deployment = deployment
         self._file_lock = asyncio.Lock()
+        self._start_commit_deadline = 0.0
 
     async def adopt_quorum(self, quorum: Quorum) -> None:
         """Store `quorum` if it is newer. It is durable before any process acts on it."""
@@ -41,19 +57,68 @@ class QuorumKeeper:
             # A copy of this data directory has the same secrets, and has stored this cluster's addresses.
             raise ForbiddenError(f"the members {quorum.members} are not nodes of this cluster of `expunge up`")
         async with self._file_lock:
-            if quorum.generation > self.quorum.generation:
-                await self._write_file(quorum, self.is_disk_declared_current)
-                if quorum.members != self.quorum.members:
-                    logger.info("the quorum's members are %s", ", ".join(node.name for node in quorum.members))
-                self.quorum = quorum
-                self.has_changed.set()
+            if quorum.get_rank() <= self.quorum.get_rank():
+                return
+            is_changed = self._has_other_content(quorum)
+            is_abandoned = is_changed and quorum.generation <= self.quorum.generation
+            try:
+                await self._write_file(quorum, self.is_disk_declared_current, resets_etcd_member=is_abandoned)
+            except UnavailableError as error:
+                if is_changed:
+                    raise
+                # A starting peer needs this node's answer, also while its disk is full.
+                logger.warning("cannot store history_number=%d: %s", quorum.history_number, error)
+            if is_abandoned:
+                logger.warning("this disk's quorum is from a history that the cluster has abandoned in a rollback")
+                self.abandoned_record_count += 1
+            if quorum.members != self.quorum.members:
+                logger.info("the quorum's members are %s", ", ".join(node.name for node in quorum.members))
+            self.quorum = quorum
+            self.has_changed.set()
+
+    async def commit_start(self, store: MetadataStore) -> None:
+        """Raise the history number to the current time, once `store` answers. The record must be current."""
+        history_number = time.time_ns() // 1_000_000
+        self._start_commit_deadline = time.monotonic() + START_COMMIT_TIMEOUT_SECONDS
+        try:
+            while True:
+                with suppress(UnavailableError):
+                    if quorum := await self._commit_history_number(store, history_number):
+                        return await self.adopt_quorum(quorum)
+                await asyncio.sleep(RETRY_DELAY_SECONDS)
+        finally:
+            self._start_commit_deadline = 0.0
+
+    async def _commit_history_number(self, store: MetadataStore, history_number: int) -> Quorum | None:
+        """Return the newest record, with at least `history_number`, or None after a concurrent commit."""
+        (data,) = await store.read([QUORUM_KEY])
+        stored_records = [msgspec.json.decode(data, type=Quorum)] if data else []
+        quorum = max([*stored_records, self.quorum], key=Quorum.get_rank)
+        if quorum.history_number >= history_number:
+            return quorum
+        quorum = replace(quorum, history_number=history_number)
+        is_committed = await store.compare_and_write({QUORUM_KEY: data}, {QUORUM_KEY: msgspec.json.encode(quorum)})
+        return quorum if is_committed else None
+
+    def _has_other_content(self, quorum: Quorum) -> bool:
+        return replace(quorum, history_number=self.quorum.history_number) != self.quorum
+
+    async def _adopt_peer_quorum(self, quorum: Quorum) -> None:
+        """The etcd member may have started a new history, which `commit_start` is about to rank above `quorum`."""
+        while (
+            time.monotonic() < self._start_commit_deadline
+            and quorum.get_rank() > self.quorum.get_rank()
+            and self._has_other_content(quorum)
+        ):
+            await asyncio.sleep(RETRY_DELAY_SECONDS)
+        await self.adopt_quorum(quorum)
 
     async def receive_quorum(self, quorum: Quorum) -> None:
         """Adopt a caller's record. The caller may be a copy of this cluster at other addresses, with its secrets."""
         known_nodes = {*self.quorum.list_nodes(), *self._deployment.config.cluster.nodes}
-        if quorum.generation > self.quorum.generation and known_nodes.isdisjoint(quorum.members):
+        if quorum.get_rank() > self.quorum.get_rank() and known_nodes.isdisjoint(quorum.members):
             raise ForbiddenError(f"none of the members {quorum.members} is in this node's quorum or configuration")
-        await self.adopt_quorum(quorum)
+        await self._adopt_peer_quorum(quorum)
 
     async def declare_disk_current(self, request: DeclareDiskCurrent) -> None:
         async with self._file_lock:
@@ -64,8 +129,8 @@ class QuorumKeeper:
     async def exchange_quorum(self, nodes: Iterable[NodeConfig]) -> dict[NodeConfig, Quorum]:
         """Return the record of each of `nodes` that answers, after adopting the newest."""
         records = await fetch_quorum_records(self.pool, self.quorum, nodes)
-        for quorum in records.values():
-            await self.adopt_quorum(quorum)
+        if records:
+            await self._adopt_peer_quorum(max(records.values(), key=Quorum.get_rank))
         return records
 
     async def follow_peers(self) -> None:
@@ -105,11 +170,20 @@ class QuorumKeeper:
             await self.adopt_quorum(Quorum(FIRST_QUORUM_GENERATION, proposal.members))
         return missing_names
 
-    async def _write_file(self, quorum: Quorum, is_trusted: bool) -> None:
+    async def _write_file(self, quorum: Quorum, is_trusted: bool, resets_etcd_member: bool = False) -> None:
         try:
+            if resets_etcd_member:
+                await asyncio.to_thread(self._delete_start_counters)
             await asyncio.to_thread(write_quorum_file, self._deployment, quorum, is_trusted)
         except OSError as error:
             raise create_disk_error(error) from error
+
+    def _delete_start_counters(self) -> None:
+        """Without them, the etcd member counts as empty, and rejoins instead of using its Raft log."""
+        directory = self._deployment.data_directory / str(self._deployment.node_name) / "etcd"
+        with suppress(FileNotFoundError):
+            (directory / START_COUNTERS_FILE_NAME).unlink()
+            sync_path(str(directory))
 
 
 async def fetch_quorum_records(pool: RpcPool, quorum: Quorum, nodes: Iterable[NodeConfig]) -> dict[NodeConfig, Quorum]:
@@ -124,4 +198,4 @@ async def fetch_current_quorum(deployment: Deployment) -> Quorum:
     async with RpcPool(deployment.secrets.internal_token, deployment.config.cluster.tls) as pool:
         nodes = {*deployment.config.cluster.nodes, *quorum.members}
         records = await fetch_quorum_records(pool, quorum, nodes)
-    return max([quorum, *records.values()], key=lambda record: record.generation)
+    return max([quorum, *records.values()], key=Quorum.get_rank)

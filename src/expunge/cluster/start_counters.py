@@ -16,7 +16,7 @@ import msgspec
 from msgspec.structs import replace
 
 from expunge.cluster.files import write_private_file
-from expunge.cluster.quorum_keeper import PEER_TIMEOUT_SECONDS, QuorumKeeper
+from expunge.cluster.quorum_keeper import PEER_TIMEOUT_SECONDS, START_COUNTERS_FILE_NAME, QuorumKeeper
 from expunge.config import NodeConfig, ProcessSettings
 from expunge.control.start_rule import MemberState
 from expunge.format_versions import START_COUNTERS_FORMAT
@@ -54,7 +54,7 @@ class StartCounters:
 
     def __init__(self, settings: ProcessSettings, etcd_directory: Path, keeper: QuorumKeeper) -> None:
         self._node = settings.node
-        self._path = etcd_directory / "start-counters.json"
+        self._path = etcd_directory / START_COUNTERS_FILE_NAME
         self._keeper = keeper
         self._file_lock = asyncio.Lock()
         # The counter that was last stored for this member's running process, or 0 before its first start.

@@ -151,12 +151,16 @@ class Supervisor:
 
     async def _follow_quorum(self, task_group: asyncio.TaskGroup, group: ProcessGroup) -> None:
         """Start the quorum's processes on a node that joins it, and stop them on one that has left it."""
+        abandoned_record_count = 0
         while True:
             await self._keeper.has_changed.wait()
             self._keeper.has_changed.clear()
             roles = {
                 (settings.node, settings.role) for settings in self._deployment.list_processes(self._keeper.quorum)
             }
+            if abandoned_record_count != self._keeper.abandoned_record_count:
+                # Leases and ledger calls rely on a generation that only increases, so every process restarts.
+                abandoned_record_count, roles = self._keeper.abandoned_record_count, set()
             obsolete = [item for item in self._processes if (item.settings.node, item.settings.role) not in roles]
             for process in obsolete:
                 self._processes[process].cancel()
@@ -179,6 +183,7 @@ class Supervisor:
         # One machine of several waits without a timeout for its peers, without which its etcd member cannot start.
         is_whole_cluster = self._deployment.node_name is None
         deadline = time.monotonic() + START_TIMEOUT_SECONDS + len(self._processes)
+        abandoned_record_count = self._keeper.abandoned_record_count
         for process in list(self._processes):
             while self._must_listen(process) and not await process.is_listening():
                 failed = [other for other in self._processes if other.failure_count >= MAX_START_FAILURES]
@@ -189,6 +194,8 @@ class Supervisor:
                         f"{failed_process.read_log_tail()}"
                     )
                 await asyncio.sleep(0.05)
+        if abandoned_record_count != self._keeper.abandoned_record_count:
+            await self._wait_until_listening()
 
     def _must_listen(self, process: SupervisedProcess) -> bool:
         # The etcd member of a node that is joining or leaving may never start.

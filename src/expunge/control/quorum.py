@@ -15,6 +15,8 @@ The Applied stage cannot be reverted, so it waits only for the members that the 
 
 from collections.abc import Collection, Iterable, Mapping, Set
 
+from msgspec.structs import replace
+
 from expunge.api import QuorumStatus
 from expunge.config import NodeConfig, Quorum, QuorumAction, QuorumChange, Service
 from expunge.errors import InvalidInputError, NotFoundError
@@ -72,7 +74,7 @@ def plan_request(
     if change := quorum.change:
         is_same_node = change.node.name == name if action == "remove" else change.node == node
         if is_same_node and action != change.action and not is_change_applied(quorum):
-            return Quorum(quorum.generation + 1, quorum.members)
+            return _create_next_record(quorum, None)
         return quorum
     member = next((member for member in quorum.members if member.name == name), None)
     if member is None:
@@ -123,9 +125,9 @@ def advance_change(quorum: Quorum) -> Quorum:
     """Return the record of the next stage of `quorum.change`."""
     assert quorum.change is not None
     if is_change_applied(quorum):
-        return Quorum(quorum.generation + 1, quorum.members)
+        return _create_next_record(quorum, None)
     members = tuple(node for node in quorum.list_nodes() if quorum.change.action == "add" or node != quorum.change.node)
-    return Quorum(quorum.generation + 1, members, quorum.change)
+    return replace(_create_next_record(quorum, quorum.change), members=members)
 
 
 def create_quorum_status(progress: QuorumProgress) -> QuorumStatus:
@@ -133,6 +135,10 @@ def create_quorum_status(progress: QuorumProgress) -> QuorumStatus:
     names = [node.name for node in progress.quorum.members]
     description = f"{change.action} {change.node.name}" if change else None
     return QuorumStatus(names, description, progress.wait_reason, progress.quorum.generation)
+
+
+def _create_next_record(quorum: Quorum, change: QuorumChange | None) -> Quorum:
+    return replace(quorum, generation=quorum.generation + 1, change=change)
 
 
 def _check_node_answers(node: NodeConfig, reachable_nodes: Collection[NodeConfig]) -> None:
@@ -150,7 +156,7 @@ def _prepare_addition(quorum: Quorum, node: NodeConfig, reachable_nodes: Collect
                 f"{node.name} has the address of {member.name}: run `expunge quorum remove {member.name}` first"
             )
     _check_node_answers(node, reachable_nodes)
-    return Quorum(quorum.generation + 1, quorum.members, QuorumChange("add", node))
+    return _create_next_record(quorum, QuorumChange("add", node))
 
 
 def _prepare_removal(quorum: Quorum, member: NodeConfig, reachable_nodes: Collection[NodeConfig]) -> Quorum:
@@ -166,4 +172,4 @@ def _prepare_removal(quorum: Quorum, member: NodeConfig, reachable_nodes: Collec
         raise InvalidInputError(
             f"without {member.name} the quorum would lose its majority: start or remove {absent_names} first"
         )
-    return Quorum(quorum.generation + 1, quorum.members, QuorumChange("remove", member))
+    return _create_next_record(quorum, QuorumChange("remove", member))

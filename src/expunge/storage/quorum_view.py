@@ -13,7 +13,7 @@ from expunge.formats import Message
 from expunge.protocol import Request
 
 QUORUM_FILE_NAME = "quorum.json"
-# The key in the metadata store. It is absent until the first change, and after a restore that replaced the store.
+# The key in the metadata store. Until its first commit, also in a replaced store, only the nodes have the record.
 QUORUM_KEY = "quorum"
 # The quorum is needed for every call to the ledger or to etcd, which must not each cost a read of the file.
 _READ_INTERVAL_SECONDS = 0.1
@@ -71,7 +71,7 @@ class QuorumView:
         return self._quorum
 
     def adopt_quorum(self, quorum: Quorum) -> None:
-        if quorum.generation > self._quorum.generation:
+        if quorum.get_rank() > self._quorum.get_rank():
             self._quorum = quorum
 
     def is_disk_declared_current(self, start_id: str) -> bool:

@@ -12,6 +12,7 @@ from collections.abc import Awaitable, Callable, Iterable
 from typing import TYPE_CHECKING
 
 import msgspec
+from msgspec.structs import replace
 
 from expunge.config import FIRST_QUORUM_GENERATION, NodeConfig, ProcessSettings, Quorum, QuorumChange, Service
 from expunge.control.machine import ControlMachine
@@ -23,6 +24,7 @@ from expunge.control.quorum import (
     plan_request,
 )
 from expunge.errors import ExpungeError, InvalidInputError, StateChangedError, UnavailableError
+from expunge.formats import EPOCH_SHIFT
 from expunge.protocol import ChangeQuorum, QuorumProgress, Reply, Request
 from expunge.services.controller.prefix_owner import maintain_prefix_owner
 from expunge.services.controller.quorum_probe import find_unreachable_names
@@ -54,7 +56,7 @@ class QuorumDriver:
             from expunge.storage.etcd_connection import connect_to_etcd  # gRPC takes about 0.3 s to import.
 
             self._etcd = connect_to_etcd(settings)
-        self._published_generation = FIRST_QUORUM_GENERATION
+        self._published_rank = (0, FIRST_QUORUM_GENERATION)
         self._wait_reason: str | None = None
         self._has_work = asyncio.Event()
 
@@ -116,10 +118,18 @@ class QuorumDriver:
 
     async def _run_step(self, machine: ControlMachine, stored_data: bytes | None, quorum: Quorum) -> str | None:
         """Commit the next stage of the current change, or return what it waits for."""
-        if quorum.generation <= FIRST_QUORUM_GENERATION:
+        epoch = machine.versions.header.version >> EPOCH_SHIFT
+        if quorum.history_number < epoch and not self._settings.is_local_cluster:
+            # After a restore, the store may have no record, and this node an outdated one.
+            replies = await self._call_supervisors(quorum.list_nodes(), quorum)
+            newest = max([quorum, *(reply.quorum for reply in replies.values())], key=Quorum.get_rank)
+            await self._commit_quorum(stored_data, replace(newest, history_number=max(epoch, newest.history_number)))
             return None
-        if quorum.generation > self._published_generation:
-            await self._publish_quorum(quorum, machine.membership.list_storage_nodes())
+        is_first_generation = quorum.generation <= FIRST_QUORUM_GENERATION
+        if quorum.get_rank() > self._published_rank:
+            await self._publish_quorum(quorum, [] if is_first_generation else machine.membership.list_storage_nodes())
+        if is_first_generation:
+            return None
         if (change := quorum.change) is None:
             return await self._reconcile_etcd()
         reports = await self._call_nodes(quorum.list_nodes(), "ledger", GetLedgerReport())
@@ -189,7 +199,7 @@ class QuorumDriver:
 
     async def _publish_quorum(self, quorum: Quorum, nodes: Iterable[NodeConfig]) -> dict[NodeConfig, SupervisorReport]:
         reports = await self._call_supervisors({*nodes, *quorum.list_nodes()}, quorum)
-        self._published_generation = max(self._published_generation, quorum.generation)
+        self._published_rank = max(self._published_rank, quorum.get_rank())
         return reports
 
     async def _call_supervisors(
