@@ -171,8 +171,6 @@ iteration, individual erasure and ingest job.
 - [`erase --file` misreads a line that has exactly the form of another kind](bug-lists-line-has-the-form-of-another-kind.md)
 - [`erase --file` refuses a request with an unusual name as a total](bug-lists-unusual-name-is-refused.md)
 - [A purge does not wait for an unmounted objects directory](bug-purge-unmounted-objects-directory.md)
-- [A member that was added after the snapshot damages the recovered cluster](bug-quorum-member-from-abandoned-history.md)
-- [A restore fails if a lost majority is replaced at new addresses](bug-restore-majority-at-new-addresses.md)
 - [Without an archive, a second restore of one backup can lower the versions](bug-restore-twice-lowers-the-epoch.md)
 - [An old record that was corrected before retention was enabled never expires](bug-retention-earlier-undated-correction.md)
 - [Predictions stop if grantors restart while no leader can commit](bug-serving-restarted-grantors.md)
@@ -351,6 +349,7 @@ iteration, individual erasure and ingest job.
 - [`POST /v1/predict?ensemble=next` scored with the promoted ensemble](bug-predict-ignores-ensemble-query.md)
 - [With one link cut, `quorum add` stopped a predictor that was serving](bug-quorum-change-stops-cut-predictor.md)
 - [With your own etcd, one node's configuration replaced the quorum on every node](bug-quorum-configuration-moves-members.md)
+- [A member that was added after the snapshot damages the recovered cluster](bug-quorum-member-from-abandoned-history.md)
 - [A cluster that moves as a whole starts a second archive](bug-quorum-moved-cluster-splits-archive.md)
 - [`quorum remove` could remove the majority of etcd or of the grantors](bug-quorum-removal-ignores-stopped-services.md)
 - [A machine that was lost during a removal blocked every later quorum change](bug-quorum-second-loss-blocks-changes.md)
@@ -375,6 +374,7 @@ iteration, individual erasure and ingest job.
 - [An interrupted restore into a new directory starts as an empty cluster](bug-restore-interrupted-new-directory.md)
 - [One interruption of a restore fills the disk](bug-restore-interruption-fills-disk.md)
 - [An erasure loses `requested_at` with the metadata store](bug-restore-loses-requested-at.md)
+- [A restore fails if a lost majority is replaced at new addresses](bug-restore-majority-at-new-addresses.md)
 - [An interrupted restore of an upgraded cluster cannot be repeated on new machines](bug-restore-not-repeatable-on-new-machines.md)
 - [An erasure directly after a restore never gets its counts](bug-restore-null-counts.md)
 - [An old disk keeps a purged user's checkpoint after a restore](bug-restore-old-disk-keeps-checkpoint.md)

@@ -1,9 +1,9 @@
 # A restore fails if a lost majority is replaced at new addresses
 
-If two of three members are lost and their replacements have other addresses, `restore` fails with "the ledger does not answer", and the cluster
-stays down. Delete each survivor's `quorum.json`, and start all nodes with `--restore`, the replacements on empty directories.
+If two of three members were lost and their replacements had other addresses, `restore` failed with "the ledger does not answer", and the cluster
+stayed down.
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -23,10 +23,17 @@ configuration's addresses, and `quorum add` needs a leader. The survivor's etcd 
 
 ## Fix
 
-None was attempted.
+The restore sends the supervisors a record of the next generation, with configured nodes in place of those that neither answer nor are configured, and without an
+unfinished change. It does so only if the old record cannot start: the surviving members of managed etcd have no data or, with an existing etcd, are no majority.
+Every configured node must answer, since any may have a later record, and a lost majority needs `--allow-lost-ledger`.
+
+Letting the supervisors do this under `--restore` was rejected: an outdated configuration would then have changed the quorum without the operator's consent.
+
+## Cost
+
+A restore waits 10 s for members that are not configured and do not answer. The new members remain if the restore is then refused for another reason.
 
 ## Tests
 
-Expected to fail:
-
-- tests/system/test_majority_at_new_addresses.py::test_restore_succeeds_after_two_of_three_members_are_replaced_at_new_addresses
+- `tests/system/test_majority_at_new_addresses.py::test_restore_succeeds_after_two_of_three_members_are_replaced_at_new_addresses`
+- `tests/cluster/test_member_replacement.py`

@@ -2,21 +2,19 @@
 
 from contextlib import ExitStack
 
-import pytest
-
 from tests.support.commands import run_expunge
 from tests.support.disks import create_canary
 from tests.support.waiting import wait_until
-from tests.system.test_cluster_identity import NodeSet
+from tests.system.test_cluster_identity import NodeSet, count_suppressed_records
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-restore-majority-at-new-addresses.md")
 def test_restore_succeeds_after_two_of_three_members_are_replaced_at_new_addresses(tmp_path):
     with ExitStack() as resources:
         nodes = NodeSet(tmp_path, resources)
         nodes.start_nodes("abc", "abc")
         with nodes.create_client() as client:
             client.ingest([create_canary("u0")])
+            client.erase(["u1"])
         nodes.wipe_nodes("ab")
         nodes.stop_nodes("c")
         (tmp_path / "c" / "c" / "etcd").rename(tmp_path / "old-etcd")
@@ -25,3 +23,8 @@ def test_restore_succeeds_after_two_of_three_members_are_replaced_at_new_address
         wait_until(lambda: all(list((tmp_path / name).glob("*/logs/store.log")) for name in "de"))
         result = run_expunge("restore", "--config", tmp_path / "c.toml", "--from-disks", "--allow-lost-ledger")
         assert result.returncode == 0, result.stderr
+        nodes.stop_nodes("cde")
+        nodes.start_nodes("cde", "cde")
+        assert count_suppressed_records(nodes, "u1") == 1
+        with nodes.create_client() as client:
+            assert client.get_status().quorum.members == ["c", "d", "e"]

@@ -6,6 +6,7 @@ import dataclasses
 
 from expunge.catalog import FOUNDING_ENSEMBLE_ID
 from expunge.cluster.backup.directory import Backup
+from expunge.cluster.backup.member_replacement import replace_lost_members
 from expunge.cluster.backup.metadata_recovery import connect_to_metadata, start_local_metadata
 from expunge.cluster.backup.restoration import LedgerLoss, Restoration, RestoreObserver, RestoreOptions, describe_disks
 from expunge.cluster.deployment import Deployment, read_model_version, read_stored_cluster, store_deployment
@@ -148,10 +149,14 @@ async def _restore_with_running_processes(
     options: RestoreOptions,
     observer: RestoreObserver,
 ) -> None:
-    settings = deployment.list_processes(await fetch_current_quorum(deployment))[0]
+    quorum = await fetch_current_quorum(deployment)
+    settings = deployment.list_processes(quorum)[0]
     await _check_cluster_is_stopped(settings)
     async with contextlib.AsyncExitStack() as stack:
         pool = await stack.enter_async_context(_open_pool(settings))
+        accepts_lost_ledger = options.accepted_loss == "all_nodes"
+        quorum = await replace_lost_members(pool, deployment.config.cluster, quorum, accepts_lost_ledger)
+        settings = deployment.list_processes(quorum)[0]
         restoration = Restoration(settings, identity, pool, backup, options)
         try:
             store = await stack.enter_async_context(connect_to_metadata(settings))
