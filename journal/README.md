@@ -155,12 +155,15 @@ iteration, individual erasure and ingest job.
 
 - [After a change of its endpoint, the status advises deleting the current archive](bug-archive-alias-advises-deletion.md)
 - [A cloned disk at the same path writes its original's archive](bug-archive-cloned-disk.md)
+- [A lagging replica of the bucket stands for an unreachable archive](bug-archive-lagging-replica-is-trusted.md)
 - [Behind a symbolic link, empty disks miss the archive of a failed disk](bug-archive-link-after-disk-error.md)
 - [A replaced container applies the trial erasures of a rehearsal](bug-archive-new-container-applies-rehearsal.md)
 - [After a move to another endpoint, an older backup misses the erasures of a replacement](bug-archive-old-endpoint-hides-replacement.md)
 - [A replaced cluster that starts with its last state misses the erasures of its replacement](bug-archive-snapshot-misses-replacement.md)
+- [The archives of past rehearsals slow every start](bug-archive-start-reads-every-fork-record.md)
 - [An archive that 0.3.0 wrote last stops an automatic recovery](bug-archive-without-host-name-is-forked.md)
 - [The checkpoints in a backup can identify a purged user](bug-backup-checkpoints-identify-purged-user.md)
+- [Behind a symbolic link, empty disks take the archive and not the bucket prefix](bug-identity-link-leaves-bucket-prefix.md)
 - [The search for damaged spellings of an erased id is partial](bug-ids-damaged-spelling-search-is-partial.md)
 - [A data file that was copied out of a Delta table imports with its deleted rows](bug-import-copied-delta-file.md)
 - [A compact date of ten digits is read as a Unix time](bug-import-ten-digit-date-is-misread.md)

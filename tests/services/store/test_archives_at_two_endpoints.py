@@ -8,6 +8,7 @@ from expunge.storage.archive_search import find_archives
 from tests.services.store.test_archive_moves import adopt_archive, create_client
 from tests.services.store.test_archive_of_copies import archive_erasure
 from tests.services.store.test_archive_ownership import RESTORED_VERSION
+from tests.storage.test_ledger_archive import create_chain
 from tests.support.mock_s3 import run_mock_s3
 
 
@@ -29,3 +30,14 @@ async def test_backup_from_before_the_move_asks_about_a_replacement_at_the_new_e
         except InvalidInputError as error:
             refusal = str(error)
         assert replacement.id in refusal
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-archive-lagging-replica-is-trusted.md")
+async def test_lagging_replica_does_not_stand_for_an_unreachable_archive(cluster, mock_s3):
+    archive, record = await adopt_archive(create_client(cluster, mock_s3.config))
+    with run_mock_s3() as replica_s3:
+        replica_s3.objects.update(mock_s3.objects)
+        await archive.append_entries(create_chain(1), 3)
+        mock_s3.intercept_request = lambda request: (403, "AccessDenied")
+        search = await find_archives(create_client(cluster, replica_s3.config, is_restoring=True).settings, [record])
+        assert search.error
