@@ -174,7 +174,9 @@ iteration, individual erasure and ingest job.
 - [`erase --file` misreads a line that has exactly the form of another kind](bug-lists-line-has-the-form-of-another-kind.md)
 - [`erase --file` refuses a request with an unusual name as a total](bug-lists-unusual-name-is-refused.md)
 - [A purge does not wait for an unmounted objects directory](bug-purge-unmounted-objects-directory.md)
+- [A recovery can drop a deadline miss from the report](bug-recovery-drops-late-acknowledgment.md)
 - [`--discard-unread` merges the unread records that it should delete](bug-restore-discard-unread-merges.md)
+- [After a restore, a receipt can say "No records matched" for an ensemble that was reset](bug-restore-forgets-reset-sequence.md)
 - [A restore can still merge the records of a lost ledger without the flag](bug-restore-lost-ledger-check-is-partial.md)
 - [Without an archive, a second restore of one backup can lower the versions](bug-restore-twice-lowers-the-epoch.md)
 - [An old record that was corrected before retention was enabled never expires](bug-retention-earlier-undated-correction.md)

@@ -1,0 +1,34 @@
+# After a restore, a receipt can say "No records matched" for an ensemble that was reset
+
+If an ensemble whose training had failed is promoted during an erasure, the cluster is restored, and the previous ensemble is deleted before
+that erasure is `retrained`, the erasure reports 0 records. The user stays erased. Delete an ensemble only once the cluster has settled.
+
+Status: open.
+
+## Found by
+
+The independent check of the fix for [the counts of an ensemble that was reset](bug-receipts-reset-ensemble-counts-zero.md).
+
+## How it showed
+
+The steps of that bug, with `restore --from-disks` between the promotion and the deletion, gave a user with five records `matched_records` 0
+and a receipt of `format_version` 2.
+
+## Cause
+
+`_create_shard_record` in `recovery/commit.py` does not keep `reset_sequence`. The deletion is then allowed, drops the restore's results for
+the deleted ensemble, and does not set `has_partial_counts`.
+
+## Fix
+
+None was attempted.
+
+## Cost
+
+None.
+
+## Tests
+
+Expected to fail:
+
+- tests/system/test_reset_after_restore.py::test_erasure_is_not_unmatched_after_a_reset_a_restore_and_a_deletion
