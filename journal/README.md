@@ -166,11 +166,14 @@ iteration, individual erasure and ingest job.
 - [Behind a symbolic link, empty disks take the archive and not the bucket prefix](bug-identity-link-leaves-bucket-prefix.md)
 - [The search for damaged spellings of an erased id is partial](bug-ids-damaged-spelling-search-is-partial.md)
 - [A data file that was copied out of a Delta table imports with its deleted rows](bug-import-copied-delta-file.md)
+- [`import` stores the user `None` if its rows are in a file of their own](bug-import-null-word-in-a-file-of-its-own.md)
 - [A compact date of ten digits is read as a Unix time](bug-import-ten-digit-date-is-misread.md)
 - [A single rounded id string in a request is accepted](bug-ingest-accepts-few-rounded-ids.md)
 - [A slow build that holds the GIL delays the promoted ensemble](bug-jobs-gil-blocks-other-ensembles.md)
 - [A plug-in's warm-up trains beside another plug-in](bug-jobs-plug-in-warm-up-trains-at-once.md)
 - [Steady erasures starve the audit of an unpromoted ensemble](bug-jobs-steady-erasures-starve-unpromoted-audit.md)
+- [`erase --file` erases the number of a footer below full names](bug-lists-footer-below-full-names-is-erased.md)
+- [`erase --file` refuses a list because one id ends like its heading](bug-lists-id-that-ends-like-the-heading.md)
 - [`erase --file` misreads a line that has exactly the form of another kind](bug-lists-line-has-the-form-of-another-kind.md)
 - [`erase --file` refuses a request with an unusual name as a total](bug-lists-unusual-name-is-refused.md)
 - [A purge does not wait for an unmounted objects directory](bug-purge-unmounted-objects-directory.md)
@@ -180,6 +183,7 @@ iteration, individual erasure and ingest job.
 - [A restore can still merge the records of a lost ledger without the flag](bug-restore-lost-ledger-check-is-partial.md)
 - [Without an archive, a second restore of one backup can lower the versions](bug-restore-twice-lowers-the-epoch.md)
 - [An old record that was corrected before retention was enabled never expires](bug-retention-earlier-undated-correction.md)
+- [The SDK's `erase` waits 11 s for a frozen gateway](bug-sdk-id-search-waits-for-frozen-gateway.md)
 - [Predictions stop if grantors restart while no leader can commit](bug-serving-restarted-grantors.md)
 - [Without a leader, a restarted predictor may not start serving](bug-serving-start-without-leader.md)
 

@@ -1,0 +1,35 @@
+# `erase --file` erases the number of a footer below full names
+
+Below full names, `erase --file` erases the number of a footer that is neither their count nor their sum, if its label is in another script
+(`件数,500`), or if the number has the ids' length of five digits or more (`Average,62092`). 0.5.0 refuses both lists. Delete the footer.
+
+Status: open.
+
+## Found by
+
+The independent test of lists, imports and the SDK.
+
+## How it showed
+
+Five requests under `name,user_id`, and either footer: `erase` exited with 0, and its results file listed 500 or 62092 as `erased`, with one
+record. 0.5.0 answered "line 7 looks like a total". docs/privacy.md promises that refusal for a label in any language where the other rows
+have a name.
+
+## Cause
+
+`_has_unusual_name`, the fix for [unusual names](bug-lists-unusual-name-is-refused.md), exempts these rows. It assumes that a label has the script
+of the headings, but a spreadsheet in Japanese or Russian often has the English headings of a database.
+
+## Fix
+
+None was attempted.
+
+## Cost
+
+None.
+
+## Tests
+
+Expected to fail:
+
+- tests/cli/test_list_regressions.py::test_footer_below_full_names_is_not_erased
