@@ -183,6 +183,7 @@ iteration, individual erasure and ingest job.
 - [A restore can still merge the records of a lost ledger without the flag](bug-restore-lost-ledger-check-is-partial.md)
 - [Without an archive, a second restore of one backup can lower the versions](bug-restore-twice-lowers-the-epoch.md)
 - [An old record that was corrected before retention was enabled never expires](bug-retention-earlier-undated-correction.md)
+- [A node with another bucket acknowledges records until its probe is answered](bug-s3-node-runs-before-its-probe.md)
 - [The SDK's `erase` waits 11 s for a frozen gateway](bug-sdk-id-search-waits-for-frozen-gateway.md)
 - [Predictions stop if grantors restart while no leader can commit](bug-serving-restarted-grantors.md)
 - [Without a leader, a restarted predictor may not start serving](bug-serving-start-without-leader.md)
