@@ -181,6 +181,8 @@ iteration, individual erasure and ingest job.
 - [`--discard-unread` merges the unread records that it should delete](bug-restore-discard-unread-merges.md)
 - [After a restore, a receipt can say "No records matched" for an ensemble that was reset](bug-restore-forgets-reset-sequence.md)
 - [A restore can still merge the records of a lost ledger without the flag](bug-restore-lost-ledger-check-is-partial.md)
+- [A restore without the metadata needs the plug-in of a deleted ensemble](bug-restore-needs-unswept-plug-in.md)
+- [A restore promotes the ensemble of a lost history](bug-restore-prefers-catalog-of-lost-history.md)
 - [Without an archive, a second restore of one backup can lower the versions](bug-restore-twice-lowers-the-epoch.md)
 - [An old record that was corrected before retention was enabled never expires](bug-retention-earlier-undated-correction.md)
 - [A node with another bucket acknowledges records until its probe is answered](bug-s3-node-runs-before-its-probe.md)

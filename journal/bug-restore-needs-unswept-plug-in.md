@@ -1,0 +1,35 @@
+# A restore without the metadata needs the plug-in of a deleted ensemble
+
+If a node was down while an ensemble was deleted, and the metadata is then lost, `restore --from-disks` fails without that ensemble's plug-in, also with
+`--discard-unread`. Install the plug-in again, in the same version.
+
+Status: open.
+
+## Found by
+
+The independent test of backup and restore.
+
+## How it showed
+
+One of three nodes was killed, an unpromoted ensemble was deleted, and its plug-in was uninstalled. After the loss of the metadata, the restore exited with
+"model.name 'removable_plug_in:ByteModel' cannot be imported", which does not name the deleted ensemble. Release 0.5.0 restores all 211 records in the same case.
+
+## Cause
+
+Since [an earlier fix](bug-restore-deletes-unread-ensemble.md), segments outside the newest catalog count as unread unless the metadata is current.
+`_add_deleted_sources` then returns their ensemble to the catalog, and `Restoration.restore_cluster` loads the model of every ensemble in it. No flag of
+`--from-disks` omits that ensemble.
+
+## Fix
+
+None was attempted.
+
+## Cost
+
+None.
+
+## Tests
+
+Expected to fail:
+
+- tests/cluster/test_restore_unswept_ensemble.py::test_restore_needs_no_plug_in_of_an_unswept_ensemble
