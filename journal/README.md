@@ -170,7 +170,6 @@ iteration, individual erasure and ingest job.
 - [A compact date of ten digits is read as a Unix time](bug-import-ten-digit-date-is-misread.md)
 - [A single rounded id string in a request is accepted](bug-ingest-accepts-few-rounded-ids.md)
 - [A slow build that holds the GIL delays the promoted ensemble](bug-jobs-gil-blocks-other-ensembles.md)
-- [A plug-in's warm-up trains beside another plug-in](bug-jobs-plug-in-warm-up-trains-at-once.md)
 - [Steady erasures starve the audit of an unpromoted ensemble](bug-jobs-steady-erasures-starve-unpromoted-audit.md)
 - [`erase --file` erases the number of a footer below full names](bug-lists-footer-below-full-names-is-erased.md)
 - [`erase --file` refuses a list because one id ends like its heading](bug-lists-id-that-ends-like-the-heading.md)
@@ -320,6 +319,7 @@ iteration, individual erasure and ingest job.
 - [A job that holds the GIL or kills its trainer repeats for ever, without an error](bug-jobs-lost-trainer-repeats-job.md)
 - [Periodic erasures stop a build, `retrained` and every purge](bug-jobs-periodic-erasures-stop-unpromoted-jobs.md)
 - [A wave trains one plug-in beside another](bug-jobs-pipelined-plug-ins-train-at-once.md)
+- [A plug-in's warm-up trains beside another plug-in](bug-jobs-plug-in-warm-up-trains-at-once.md)
 - [A slow build stops the training of the promoted ensemble](bug-jobs-slow-build-blocks-training.md)
 - [Small Arrow requests keep all new records out of the vote](bug-jobs-small-arrow-bodies-pause-training.md)
 - [A leader that accepts no new connections keeps leading](bug-leader-accepts-no-new-connections.md)

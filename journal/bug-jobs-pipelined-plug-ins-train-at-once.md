@@ -28,7 +28,7 @@ Rejected: a lock around each call of a plug-in. A finished job's export would wa
 
 ## Cost
 
-Jobs of two plug-in ensembles no longer overlap their reads and writes in one trainer. A plug-in's constructor still runs beside other jobs.
+Jobs of two plug-in ensembles no longer overlap their reads and writes in one trainer.
 
 ## Tests
 

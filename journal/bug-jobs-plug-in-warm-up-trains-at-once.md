@@ -1,9 +1,9 @@
 # A plug-in's warm-up trains beside another plug-in
 
-A trainer's first job of a plug-in ensemble trains a placeholder record while another ensemble's plug-in may be in a slice. If both seed a
-global random generator, the served weights differ from a fresh run until an audit repairs them. Use a generator of your own in each slice.
+A trainer's first job of a plug-in ensemble trained a placeholder record while another ensemble's plug-in could be in a slice. If both seeded a
+global random generator, the served weights differed from a fresh run until an audit repaired them.
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -21,14 +21,14 @@ calls the plug-in's `create_state`, `train_slice` and `export_weights`, and not 
 
 ## Fix
 
-None was attempted.
+A plug-in's warm-up is part of its first train or audit job, after the wait for other plug-ins.
+
+A first attempt ordered the whole load. A rewrite needs the model too, so a purge then waited for a long job of another ensemble.
 
 ## Cost
 
-None.
+A plug-in's import and constructor still run beside other jobs, so they must not seed a global generator.
 
 ## Tests
-
-Expected to fail:
 
 - tests/system/test_plug_in_loading.py::test_first_job_of_a_plug_in_does_not_change_the_weights_of_another

@@ -4,7 +4,6 @@ import time
 from pathlib import Path
 
 import numpy as np
-import pytest
 
 from expunge.models.base import unpack_texts
 from tests.support.ensembles import build_ensemble
@@ -29,9 +28,7 @@ class SeededModel(GlobalGeneratorModel):
             state["step_count"] += len(labels)
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="journal/bug-jobs-plug-in-warm-up-trains-at-once.md")
 def test_first_job_of_a_plug_in_does_not_change_the_weights_of_another(start_cluster, tmp_path):
-    """Not strict: the second plug-in may be loaded before the long slice starts."""
     pause_path, model_name = tmp_path / "pause", f"{__name__}:SeededModel"
     config = create_plug_in_config("GlobalGeneratorModel", pause_path, shard_count=1, slot_count=1)
     config = config.replace(f"{GlobalGeneratorModel.__module__}:GlobalGeneratorModel", model_name)

@@ -38,7 +38,7 @@ from expunge.services.object_access import BlockingObjectAccess, LocalObjectAcce
 from expunge.services.tombstone_follower import TombstoneFollower
 from expunge.services.trainer.audit_ledger import AuditLedger
 from expunge.services.trainer.segment_patches import SegmentPatcher
-from expunge.services.trainer.watchdog import JobWatchdog
+from expunge.services.trainer.watchdog import JobWatchdog, calls_plug_in, is_plug_in
 from expunge.storage.io_classes import IoClass
 from expunge.storage.ledger import Ledger
 from expunge.storage.local_objects import LocalObjects
@@ -92,6 +92,8 @@ class Trainer:
         # By ensemble id, oldest first.
         self._models = {} if founding_model is None else {FOUNDING_ENSEMBLE_ID: founding_model}
         self._model_lock = threading.Lock()
+        # The plug-in ensembles that are loaded, and have yet to train a placeholder record.
+        self._uncompiled_ids: set[int] = set()
         self._batch_indexes = BatchIndexCache()
         # Rewrites have their own thread, so that purging never waits for a long retrain.
         self._training_executor = ThreadPoolExecutor(1 + MAX_ENDING_JOBS, "training")
@@ -234,6 +236,9 @@ class Trainer:
         def run_in_thread() -> Request[None]:
             while futures.wait(conflicting_threads, _RETRY_SECONDS).not_done:
                 context.check_cancellation()
+            if calls_plug_in(ensemble, job) and ensemble.id in self._uncompiled_ids:
+                compile_kernels(ensemble.specification)
+                self._uncompiled_ids.discard(ensemble.id)
             with objects.hold_compute_lock(self._compute_lock) if job.is_pipelined else contextlib.nullcontext():
                 return run_job(context)
 
@@ -256,7 +261,10 @@ class Trainer:
                     # InvariantError ends a worker. A node's trainer would be restarted, and has other ensembles' jobs.
                     error_type = InvariantError if is_worker_name(self._settings.node.name) else InvalidInputError
                     raise error_type(f"on {self._settings.node.name}, {error}") from error
-                compile_kernels(ensemble.specification)
+                if is_plug_in(ensemble):  # Its warm-up must not run beside another plug-in.
+                    self._uncompiled_ids.add(ensemble.id)
+                else:
+                    compile_kernels(ensemble.specification)
                 if len(self._models) > MAX_ENSEMBLE_COUNT:
                     del self._models[next(iter(self._models))]
                 self._models[ensemble.id] = model

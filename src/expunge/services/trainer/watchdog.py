@@ -30,7 +30,7 @@ def is_plug_in(ensemble: EnsembleDefinition) -> bool:
     return ":" in ensemble.specification.model.name
 
 
-def _calls_plug_in(ensemble: EnsembleDefinition, job: Job) -> bool:
+def calls_plug_in(ensemble: EnsembleDefinition, job: Job) -> bool:
     return is_plug_in(ensemble) and job.kind in ("train", "audit")
 
 
@@ -61,12 +61,12 @@ class JobWatchdog:
         Plug-ins may share global state, such as a library's random generator. `check-model` shows that one instance
         is safe among threads, but says nothing about the instances of two ensembles.
         """
-        if not _calls_plug_in(ensemble, job):
+        if not calls_plug_in(ensemble, job):
             return []
         return [
             thread.future
             for thread in self._list_running_threads()
-            if thread.ensemble.id != ensemble.id and _calls_plug_in(thread.ensemble, thread.context.job)
+            if thread.ensemble.id != ensemble.id and calls_plug_in(thread.ensemble, thread.context.job)
         ]
 
     def measure_poll_delays(self) -> dict[int, float]:
