@@ -163,15 +163,18 @@ iteration, individual erasure and ingest job.
 - [The archives of past rehearsals slow every start](bug-archive-start-reads-every-fork-record.md)
 - [An archive that 0.3.0 wrote last stops an automatic recovery](bug-archive-without-host-name-is-forked.md)
 - [The checkpoints in a backup can identify a purged user](bug-backup-checkpoints-identify-purged-user.md)
+- [`init-certificates` creates a second authority if `ca.secret` is absent](bug-certificates-renewal-creates-another-authority.md)
 - [Behind a symbolic link, empty disks take the archive and not the bucket prefix](bug-identity-link-leaves-bucket-prefix.md)
 - [The search for damaged spellings of an erased id is partial](bug-ids-damaged-spelling-search-is-partial.md)
 - [A data file that was copied out of a Delta table imports with its deleted rows](bug-import-copied-delta-file.md)
+- [The memory of `import` grows with the number of files that have Unix times](bug-import-memory-grows-with-unix-time-files.md)
 - [`import` stores the user `None` if its rows are in a file of their own](bug-import-null-word-in-a-file-of-its-own.md)
 - [A compact date of ten digits is read as a Unix time](bug-import-ten-digit-date-is-misread.md)
 - [A single rounded id string in a request is accepted](bug-ingest-accepts-few-rounded-ids.md)
 - [A slow build that holds the GIL delays the promoted ensemble](bug-jobs-gil-blocks-other-ensembles.md)
 - [Steady erasures starve the audit of an unpromoted ensemble](bug-jobs-steady-erasures-starve-unpromoted-audit.md)
 - [`erase --file` erases the number of a footer below full names](bug-lists-footer-below-full-names-is-erased.md)
+- [`erase --file` takes a heading with a space above `auth0|` ids for a title](bug-lists-heading-with-a-space-above-bar-ids.md)
 - [`erase --file` refuses a list because one id ends like its heading](bug-lists-id-that-ends-like-the-heading.md)
 - [`erase --file` misreads a line that has exactly the form of another kind](bug-lists-line-has-the-form-of-another-kind.md)
 - [`erase --file` refuses a request with an unusual name as a total](bug-lists-unusual-name-is-refused.md)

@@ -40,3 +40,10 @@ def test_stored_id_that_ends_like_the_heading_is_erased(erase_list, heading, use
 def test_footer_below_full_names_is_not_erased(erase_list, label, number):
     requests = ["Gus Page,47636", "Bob Cruz,95509", "Fay Neil,83091", "Gus Neil,66463", "Kim Rossi,17762"]
     assert number not in erase_list(["name,user_id", *requests, f"{label},{number}"], [number])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-lists-heading-with-a-space-above-bar-ids.md")
+def test_heading_with_a_space_is_accepted_above_ids_with_a_vertical_bar(erase_list):
+    user_ids = ["auth0|b8c277610c9e", "auth0|dc82a73ab851"]
+    lines = ["Login Name,reason", *(f"{user_id},gdpr" for user_id in user_ids)]
+    assert erase_list(lines, user_ids, user_id_column="1", delimiter=",") == set(user_ids)
