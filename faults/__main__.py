@@ -51,6 +51,8 @@ def run_campaign(
     worker_count: int = 0,
     ensembles: bool = False,
     revisions: bool = False,
+    corrections: bool = False,
+    shipped_defaults: bool = False,
     predictor_count: int = 1,
     min_slice_seconds: float = 0.05,
     shard_count: int = 8,
@@ -87,6 +89,11 @@ def run_campaign(
         Also replace the served ensemble with one of another layout, and send shadow traffic.
     revisions
         Give most records a revision, and keep sending superseded ones.
+    corrections
+        Keep replacing stored canaries with higher revisions of another text, label and date.
+    shipped_defaults
+        Run a new cluster's model, write delay, lease and deadline, with training at full speed.
+        It overrides --predictor-count, --min-slice-seconds, --placement, --aggregation and a scenario's lease.
     predictor_count
         Predictor processes on each node.
     min_slice_seconds
@@ -99,9 +106,9 @@ def run_campaign(
         majority_vote is excluded, because one canary does not change its score.
         count_weighted runs the model subword, and the others run logistic.
     kinds
-        The kinds of faults to draw from, or the groups default, operator, damage, slow and directed.
+        The kinds of faults to draw from, or the groups default, operator, damage, slow, directed and recovery.
     scenario
-        A name from scenarios.py. It scripts the first erasure, and may raise the lease and the node count.
+        A name from scenarios.py. It scripts the first erasure, and may change the lease and the cluster's size.
     planted_bug
         A name from planted_bugs.py. The run is then expected to fail.
     output_directory
@@ -113,8 +120,13 @@ def run_campaign(
         if selected_scenario.needs_namespaces and not has_namespaces:
             sys.exit(f"{scenario} needs root, loop devices, ip and nft")
         node_count = max(node_count, selected_scenario.min_node_count)
+        worker_count = max(worker_count, selected_scenario.min_worker_count)
+        shard_count = max(shard_count, selected_scenario.min_shard_count)
+        min_slice_seconds *= selected_scenario.has_paced_training
     kinds = tuple(dict.fromkeys(kind for name in kinds for kind in KIND_GROUPS.get(name, [name])))
     has_short_deadline = operator_fault_count and "outlast_deadline" in kinds
+    if shipped_defaults:  # It would take the default deadline of 15 minutes.
+        kinds = tuple(kind for kind in kinds if kind != "outlast_deadline")
     kinds = tuple(kind for kind in kinds if node_count >= ALL_KINDS[kind].min_node_count)
     kinds = tuple(kind for kind in kinds if worker_count or kind not in WORKER_KINDS)
     kinds = tuple(kind for kind in kinds if ensembles or kind not in ENSEMBLE_KINDS)
@@ -143,6 +155,8 @@ def run_campaign(
         worker_count=worker_count,
         zone_count=zone_count,
         has_revisions=revisions,
+        has_corrections=corrections,
+        has_shipped_defaults=shipped_defaults,
         has_ensembles=ensembles or bool(selected_scenario and selected_scenario.has_ensembles),
     )
     run_directory = (output_directory or Path(tempfile.mkdtemp(prefix="expunge-faults-"))).resolve()

@@ -13,9 +13,12 @@ from pathlib import Path
 import numpy as np
 
 from expunge import AsyncClient
+from expunge.control.quorum import MIN_MEMBER_COUNT
 from expunge.errors import ExpungeError
+from expunge.services.store.options import StoreOptions
 from expunge.storage.ledger_protocol import MAX_PAGE_ITEMS
 from faults.backends import Backend
+from faults.checks.facts import CLOCK_TOLERANCE_SECONDS
 from faults.cluster import Cluster, Node, read_prefix_name
 from faults.damage_faults import ARCHIVE_KINDS, DAMAGE_FAULT_KINDS
 from faults.disk_search import DiskSearcher
@@ -28,8 +31,10 @@ from faults.operator_mistakes import MISTAKE_KINDS
 from faults.queue_limits import QUEUE_LIMIT_KINDS
 from faults.quorum_faults import QUORUM_KINDS
 from faults.records import ID_BLOCK_SIZE
+from faults.recovery_faults import RECOVERY_KINDS
 from faults.replication import list_durable_keys, wait_until_replicated
 from faults.scenarios import DEFAULT_LEASE_SECONDS, Scenario
+from faults.scripted_erasure import ScriptedErasure
 from faults.slow_faults import SLOW_KINDS
 from faults.worker_faults import WORKER_KINDS
 from faults.workload import RecoveryError, Workload
@@ -48,9 +53,10 @@ KIND_GROUPS = {
     | ARCHIVE_KINDS,
     "slow": SLOW_KINDS,
     "directed": DIRECTED_KINDS,
+    "recovery": RECOVERY_KINDS,
 }
 ALL_KINDS = {name: kind for group in KIND_GROUPS.values() for name, kind in group.items()}
-_DEALT_KINDS = OPERATOR_KINDS | ARCHIVE_KINDS | DIRECTED_KINDS
+_DEALT_KINDS = OPERATOR_KINDS | ARCHIVE_KINDS | DIRECTED_KINDS | RECOVERY_KINDS
 ORDINARY_KINDS = {name: kind for name, kind in ALL_KINDS.items() if name not in _DEALT_KINDS}
 # A directed fault has up to this many steps, each of which gets the recovery timeout.
 _DIRECTED_STEP_COUNT = 3
@@ -77,6 +83,17 @@ processes_per_node = {options.predictor_count}
 slots_per_node = {slot_count}
 min_slice_seconds = {options.min_slice_seconds}
 """
+# The default slots would occupy every core of the machine once for each node.
+_DEFAULTS_CONFIG_TEMPLATE = """
+[ensemble]
+shard_count = {options.shard_count}
+aggregation = "count_weighted"
+[model]
+name = "subword"
+version = 2
+[training]
+slots_per_node = 1
+"""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -102,6 +119,8 @@ class CampaignOptions:
     zone_count: int = 0
     has_ensembles: bool = False
     has_revisions: bool = False
+    has_corrections: bool = False
+    has_shipped_defaults: bool = False
 
 
 class Campaign:
@@ -111,7 +130,7 @@ class Campaign:
         self._random = random.Random(f"faults-{options.seed}")
         slot_count = 2 if options.min_slice_seconds > 0.1 else 1
         lease_seconds = options.scenario.lease_seconds if options.scenario else DEFAULT_LEASE_SECONDS
-        config_text = _CONFIG_TEMPLATE.format(
+        config_text = (_DEFAULTS_CONFIG_TEMPLATE if options.has_shipped_defaults else _CONFIG_TEMPLATE).format(
             model_name="subword" if options.aggregation == "count_weighted" else "logistic",
             model_version=2 if options.aggregation == "count_weighted" else 1,
             slot_count=slot_count,
@@ -129,6 +148,8 @@ class Campaign:
             options.worker_count,
             DISK_BYTES * (1 if QUEUE_LIMIT_KINDS.keys().isdisjoint(options.kinds) else 4),
             options.zone_count,
+            None if RECOVERY_KINDS.keys().isdisjoint(options.kinds) else MIN_MEMBER_COUNT,
+            options.has_shipped_defaults,
         )
         self._cluster.start_nodes(self._cluster.nodes)
         self._workload = Workload(
@@ -138,6 +159,7 @@ class Campaign:
             history,
             options.has_ensembles,
             options.has_revisions,
+            options.has_corrections,
         )
         self._workload.clients.predictor_urls += [
             self._cluster.config.cluster.get_url(worker.config, "predictor") for worker in self._cluster.workers
@@ -168,13 +190,22 @@ class Campaign:
         scenario, start_round = self._options.scenario, self._start_round(["start"])
         start_round.impaired_services.update(f"{node.name}/predictor" for node in self._cluster.nodes)
         try:
-            script = scenario and partial(scenario.run, self._cluster)
+            script = scenario and partial(self._run_scenario, scenario)
             await self._workload.run_clients(partial(self._inject_faults, start_round), script)
+            if self._options.has_shipped_defaults:  # The last search needs the final models on the disks.
+                await asyncio.sleep(StoreOptions().write_delay_seconds + _SEARCH_INTERVAL_SECONDS)
             for node in self._cluster.nodes + self._cluster.workers:
                 await self._search_disk(node, node.disk_directory)
             await self._search_bucket()
         finally:
             await self._cluster.close()
+
+    async def _run_scenario(self, scenario: Scenario, erasure: ScriptedErasure) -> None:
+        """The cluster is idle after it, so no new object overwrites a buffer before the search."""
+        await scenario.run(self._cluster, erasure)
+        await asyncio.sleep(2 * CLOCK_TOLERANCE_SECONDS)
+        for node in self._cluster.nodes:
+            await self._search_disk(node, node.objects_directory)
 
     async def _inject_faults(self, start_round: Round) -> None:
         searches = asyncio.create_task(self._search_disks_repeatedly())
@@ -212,7 +243,7 @@ class Campaign:
                         )
                         fault = self._inject_fault(round_index, position, kind, target)
                         if kind in _DEALT_KINDS | DAMAGE_FAULT_KINDS:
-                            step_count = _DIRECTED_STEP_COUNT if kind in DIRECTED_KINDS else 1
+                            step_count = _DIRECTED_STEP_COUNT if kind in DIRECTED_KINDS | RECOVERY_KINDS else 1
                             fault = self._workload.wait_for(kind, fault, step_count)
                         tasks.create_task(fault)
                 await self._wait_until_ready()

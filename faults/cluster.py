@@ -33,7 +33,7 @@ from expunge.transport.rpc import RpcPool
 from faults import namespaces
 from faults.backends import Backend, Bucket, ExistingEtcd
 from faults.checks.disks import WORKER_DISK_PREFIX
-from faults.hooks import CRASH_DIRECTORY_VARIABLE, PLANTED_BUG_VARIABLE
+from faults.hooks import CRASH_DIRECTORY_VARIABLE, DEFAULT_WRITE_DELAY_VARIABLE, PLANTED_BUG_VARIABLE
 
 logger = logging.getLogger(__name__)
 
@@ -197,6 +197,8 @@ class Cluster:
         worker_count: int = 0,
         disk_bytes: int = namespaces.DISK_BYTES,
         zone_count: int = 0,
+        quorum_size: int | None = None,
+        has_default_write_delay: bool = False,
     ) -> None:
         self.run_directory = run_directory
         self.config_path = config_path = run_directory / "expunge.toml"
@@ -207,6 +209,7 @@ class Cluster:
         self.process_group = self._resources.enter_context(ProcessGroup())
         write_secrets(run_directory / "secrets.json", self.secrets)
         config_text += '\n[cluster]\nsecrets_file = "secrets.json"\nallow_plaintext = true\n'
+        config_text += f"quorum_size = {quorum_size}\n" if quorum_size else ""
         worker_names = [f"{WORKER_DISK_PREFIX}{index}" for index in range(worker_count)]
         if has_namespaces:
             namespaces.create_network([*(f"node-{index}" for index in range(node_count)), *worker_names])
@@ -215,18 +218,21 @@ class Cluster:
         base_port = (
             _NAMESPACE_BASE_PORT if has_namespaces else reserve_ports(node_count + worker_count, self._resources)
         )
+        self._config_text, self._node_tables = config_text, {}
         for index in range(node_count):
             host = namespaces.get_node_address(index) if has_namespaces else "127.0.0.1"
             port = base_port + index * PORTS_PER_NODE
-            config_text += f'[[cluster.nodes]]\nname = "node-{index}"\nhost = "{host}"\nbase_port = {port}\n'
-            config_text += f'zone = "zone-{index % zone_count}"\n' if zone_count else ""
-        config_path.write_text(config_text)
+            table = f'[[cluster.nodes]]\nname = "node-{index}"\nhost = "{host}"\nbase_port = {port}\n'
+            table += f'zone = "zone-{index % zone_count}"\n' if zone_count else ""
+            self._node_tables[f"node-{index}"] = table
+        self.write_config([])
         self.config = load_config(config_path)
         import_paths = [_PACKAGE_DIRECTORY / "site", _PACKAGE_DIRECTORY.parent, os.environ.get("PYTHONPATH")]
         environment = os.environ | {
             "PYTHONPATH": os.pathsep.join(str(path) for path in import_paths if path),
             CRASH_DIRECTORY_VARIABLE: str(self.crash_directory),
             PLANTED_BUG_VARIABLE: planted_bug or "",
+            DEFAULT_WRITE_DELAY_VARIABLE: "1" * has_default_write_delay,
         }
         command = [sys.executable, "-m", "expunge", "node", "--config", str(config_path)]
         self.nodes = [
@@ -244,6 +250,8 @@ class Cluster:
             prefix = namespaces.get_command_prefix(name) * has_namespaces
             self.workers.append(Worker(config, run_directory, prefix, environment))
         self.unready_services: list[str] = []
+        # `start_nodes` leaves this one off.
+        self.absent_node: Node | None = None
         self.backups: list[Backup] = []
         # When most copies of the ledger were last lost. It has no record of an earlier backup.
         self.ledger_lost_at = 0.0
@@ -263,11 +271,19 @@ class Cluster:
             keys += self.existing_etcd.format_keys()
         return keys
 
+    def write_config(self, first_nodes: list[Node]) -> None:
+        """List `first_nodes` before the others, so that empty disks would make them the members."""
+        names = dict.fromkeys([*(node.name for node in first_nodes), *self._node_tables])
+        self.config_path.write_text(self._config_text + "".join(self._node_tables[name] for name in names))
+
+    def list_present_nodes(self) -> list[Node]:
+        return [node for node in self.nodes if node is not self.absent_node]
+
     def list_quorum_nodes(self) -> list[Node]:
         """Return the members by the newest record on any disk."""
         contents = (read_quorum_file(node.disk_directory / QUORUM_FILE_NAME) for node in self.nodes)
         quorum = max((item.quorum for item in contents if item), key=lambda quorum: quorum.generation, default=None)
-        members = quorum.members if quorum else self.config.cluster.list_founding_members()
+        members = quorum.members if quorum else load_config(self.config_path).cluster.list_founding_members()
         return [node for node in self.nodes if node.config in members]
 
     def list_zone_nodes(self, node: Node) -> list[Node]:
@@ -293,13 +309,14 @@ class Cluster:
             node.disk_change_count += 1
 
     async def wait_until_listening(self, service: Service) -> None:
-        for node in self.nodes:
+        for node in self.list_present_nodes():
             while not await is_listening(node.config, service):
                 await asyncio.sleep(0.1)
 
     def start_nodes(self, nodes: list[Node], *flags: str) -> None:
         for node in nodes:
-            node.start(self.process_group, *flags)
+            if node is not self.absent_node:
+                node.start(self.process_group, *flags)
 
     async def close(self) -> None:
         with self._resources:

@@ -61,7 +61,8 @@ async def damage_tombstones(target: Target) -> AsyncIterator[str]:
 async def damage_new_objects(target: Target) -> AsyncIterator[str]:
     """During a wave, damage each of the node's objects of one kind, and each new one soon after it is written."""
     node, generator = target.node, target.generator
-    object_kind = generator.choice([kind for kind in ObjectKind if kind is not ObjectKind.MARKERS])
+    has_markers = target.workload.has_corrections
+    object_kind = generator.choice([kind for kind in ObjectKind if has_markers or kind is not ObjectKind.MARKERS])
     damage_kind, damaged_keys = generator.choice(DAMAGE_KINDS), set()
 
     def damage_objects() -> None:

@@ -56,6 +56,8 @@ class Record(Event):
     # The weights that this record's text changes. For a canary, no other text changes them.
     weight_indexes: list[int]
     revision: int = 0
+    # For a correction, the index of the canary with the same record id and a lower revision.
+    superseded_index: int | None = None
 
     def get_fields(self) -> dict[str, object]:
         names = ("user_id", "record_id", "text", "label", "created_at", "revision")
@@ -195,6 +197,10 @@ class Restore(Event):
     surviving_texts: list[str] = []
     # The disks hold the records again that were purged after this time.
     disks_rolled_back_to: float | None = None
+    # The recovery lacked the metadata and a disk, so the epoch's erasures from before this time may lack their counts.
+    unread_disk_until: float = 0
+    # A disk held these, so they must return even if an earlier recovery lacked them.
+    recovered_texts: list[str] = []
     # No node ran from this time until the recovery.
     stopped_at: float = 0
 

@@ -17,6 +17,7 @@ from faults.planted_bugs import PLANTED_BUGS
 
 CRASH_DIRECTORY_VARIABLE = "FAULTS_CRASH_DIRECTORY"
 PLANTED_BUG_VARIABLE = "FAULTS_PLANTED_BUG"
+DEFAULT_WRITE_DELAY_VARIABLE = "FAULTS_DEFAULT_WRITE_DELAY"
 
 
 class CrashPoint(NamedTuple):
@@ -140,16 +141,24 @@ class _WrappingFinder(importlib.abc.MetaPathFinder):
         return spec
 
 
-def install_hooks() -> None:
-    if "expunge.services.main" not in sys.orig_argv:
-        return
-    finder = _WrappingFinder()
+def _add_service_hooks(finder: _WrappingFinder) -> None:
     for name, point in CRASH_POINTS.items():
         path = os.path.join(os.environ[CRASH_DIRECTORY_VARIABLE], name)
         finder.add_wrapper(point.target, functools.partial(_add_crash_point, path, point))
-    finder.add_wrapper("services.store.write_behind:WriteBehind.__init__", _shorten_write_delay)
+    if not os.environ.get(DEFAULT_WRITE_DELAY_VARIABLE):
+        finder.add_wrapper("services.store.write_behind:WriteBehind.__init__", _shorten_write_delay)
     path = os.path.join(os.environ[CRASH_DIRECTORY_VARIABLE], get_error_switch_name(_get_process_label()))
     finder.add_wrapper("transport.rpc:RpcServer.start_handler", functools.partial(_add_error_switch, path))
+
+
+def install_hooks() -> None:
+    """`expunge worker` forks its processes, which inherit only the planted bug: the other hooks need a node's name."""
+    is_service = "expunge.services.main" in sys.orig_argv
+    if not is_service and sys.orig_argv[1:4] != ["-m", "expunge", "worker"]:
+        return
+    finder = _WrappingFinder()
+    if is_service:
+        _add_service_hooks(finder)
     if bug_name := os.environ.get(PLANTED_BUG_VARIABLE):
         finder.add_wrapper(PLANTED_BUGS[bug_name].target, PLANTED_BUGS[bug_name].wrap_function)
     sys.meta_path.insert(0, finder)

@@ -27,7 +27,7 @@ from faults.restore import (
 )
 
 
-async def _create_snapshots(target: Target, directories: list[Path]) -> dict[Path, Path]:
+async def create_snapshots(target: Target, directories: list[Path]) -> dict[Path, Path]:
     """Copy `directories` at one instant, and return the copy of each once a later erasure is purged."""
     cluster, root_directory = target.cluster, target.cluster.run_directory / "snapshots" / "cluster"
     shutil.rmtree(root_directory, ignore_errors=True)
@@ -44,7 +44,7 @@ async def _create_snapshots(target: Target, directories: list[Path]) -> dict[Pat
     return snapshots
 
 
-async def _replace_directories(cluster: Cluster, snapshots: dict[Path, Path | None]) -> None:
+async def replace_directories(cluster: Cluster, snapshots: dict[Path, Path | None]) -> None:
     """Replace the contents of each directory with its snapshot, or for None with nothing. No node may run."""
     has_existing_etcd = cluster.existing_etcd and cluster.existing_etcd.directory in snapshots
     if has_existing_etcd:
@@ -68,7 +68,7 @@ async def _replace_directories(cluster: Cluster, snapshots: dict[Path, Path | No
 async def _draw_snapshots(target: Target, directories: list[Path]) -> tuple[str, dict[Path, Path | None]]:
     if target.generator.random() < 0.5 and not target.after_snapshot:
         return "emptied", dict.fromkeys(directories)
-    return "rolled back", await _create_snapshots(target, directories)
+    return "rolled back", await create_snapshots(target, directories)
 
 
 @asynccontextmanager
@@ -97,7 +97,7 @@ async def lose_ledger(target: Target) -> AsyncIterator[str]:
     directories = [node.node_directory / "ledger" for node in target.cluster.list_quorum_nodes()]
     detail, snapshots = await _draw_snapshots(target, directories)
     async with stop_cluster(target, None):
-        await _replace_directories(target.cluster, snapshots)
+        await replace_directories(target.cluster, snapshots)
     yield detail
 
 
@@ -106,7 +106,7 @@ async def lose_metadata(target: Target) -> AsyncIterator[str]:
     """The runbook "Metadata store rolled back": the cluster refuses to serve, and a restore loses no record."""
     detail, snapshots = await _draw_snapshots(target, target.cluster.list_metadata_directories())
     async with stop_cluster(target, Restore(has_lost_metadata=True)):
-        await _replace_directories(target.cluster, snapshots)
+        await replace_directories(target.cluster, snapshots)
         await start_cluster(target, "metadata_rolled_back")
         detail += ", " + await run_restore(target, "--from-disks")
     yield detail
@@ -126,7 +126,7 @@ async def lose_disks(survivor_count: int, target: Target) -> AsyncIterator[str]:
         records_lost_since=None if cluster.bucket else backup.started_at,
     )
     async with stop_cluster(target, restore):
-        await _replace_directories(cluster, dict.fromkeys(directories))
+        await replace_directories(cluster, dict.fromkeys(directories))
         restore.surviving_texts = await asyncio.to_thread(list_surviving_texts, cluster)
         detail = await run_restore(target, "--backup", backup.directory, "--allow-lost-ledger")
     yield f"{sorted(node.name for node in lost_nodes)}, {detail}"
@@ -139,7 +139,7 @@ async def roll_back_cluster(target: Target) -> AsyncIterator[str]:
     directories = [node.disk_directory for node in cluster.nodes]
     if cluster.existing_etcd:
         directories.append(cluster.existing_etcd.directory)
-    snapshots = await _create_snapshots(target, directories)
+    snapshots = await create_snapshots(target, directories)
     restore = Restore(
         has_lost_metadata=True,
         has_lost_ledger=True,
@@ -148,7 +148,7 @@ async def roll_back_cluster(target: Target) -> AsyncIterator[str]:
     )
     detail = "recovered by itself"
     async with stop_cluster(target, restore):
-        await _replace_directories(cluster, snapshots)
+        await replace_directories(cluster, snapshots)
         if cluster.bucket:
             await start_cluster(target, "metadata_rolled_back")
             detail = await run_restore(target, "--from-disks")
@@ -163,9 +163,7 @@ async def roll_back_most_disks(target: Target) -> AsyncIterator[str]:
         raise FaultMissedError
     is_metadata_kept = target.generator.random() < 0.5
     directories = [node.disk_directory for node in cluster.nodes if is_metadata_kept or node is not target.node]
-    snapshots = await _create_snapshots(
-        target, directories + [cluster.existing_etcd.directory] * (not is_metadata_kept)
-    )
+    snapshots = await create_snapshots(target, directories + [cluster.existing_etcd.directory] * (not is_metadata_kept))
     restore = Restore(
         has_lost_metadata=not is_metadata_kept,
         has_lost_ledger=True,
@@ -173,7 +171,7 @@ async def roll_back_most_disks(target: Target) -> AsyncIterator[str]:
         disks_rolled_back_to=snapshot_time,
     )
     async with stop_cluster(target, restore):
-        await _replace_directories(cluster, snapshots)
+        await replace_directories(cluster, snapshots)
         restore.surviving_texts = await asyncio.to_thread(list_surviving_texts, cluster)
         await start_cluster(target, None if is_metadata_kept else "metadata_rolled_back")
         await asyncio.sleep(3)  # A leader's stores would sweep the old objects in this time.

@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+import threading
 from collections.abc import Callable
 from typing import Any, NamedTuple
 
@@ -20,6 +21,8 @@ class PlantedBug(NamedTuple):
     wrap_function: Callable[[Function], Function]
     # The name of the scenario that exposes the bug. Without one, the first ingest and erasure of every run do.
     scenario: str | None = None
+    # The tests leave it out, because its report takes RECOVERY_TIMEOUT_SECONDS or depends on the machine's load.
+    is_manual: bool = False
 
 
 def _return_true(function: Function) -> Function:
@@ -72,6 +75,21 @@ def _skip_write(write: Function) -> Function:
     return lambda *arguments: asyncio.sleep(0)
 
 
+def _do_nothing(function: Function) -> Function:
+    return lambda *arguments: None
+
+
+def _hold_shared_lock(function: Function) -> Function:
+    """Serialize the calls of all instances, as `functools.cached_property` does before Python 3.12."""
+    lock = threading.RLock()
+
+    def call_with_lock(*arguments: Any) -> Any:
+        with lock:
+            return function(*arguments)
+
+    return call_with_lock
+
+
 PLANTED_BUGS = {
     "lost_archive": PlantedBug("P1", "storage.ledger:Ledger.put_erasures", _skip_write, "archived_erasure"),
     "fence_keeps_voter": PlantedBug(
@@ -91,6 +109,20 @@ PLANTED_BUGS = {
     "reversed_slice": PlantedBug("P5", "training.slice_training:train_parts", _reverse_rows),
     "checkpoint_by_position": PlantedBug("P7", "training.checkpoints:CheckpointChain.append_key", _ignore_slice_digest),
     "lost_record": PlantedBug("P7", "services.gateway.ingest:Ingestor._write_batch", _drop_last_row),
+    "leader_never_resigns": PlantedBug(
+        "P7", "control.reachability:Reachability.check_majority", _return_true, "unreachable_leader", is_manual=True
+    ),
+    "read_under_shared_lock": PlantedBug(
+        "P7",
+        "training.shard_records:ShardReader._find_obsolete_positions",
+        _hold_shared_lock,
+        "corrected_wave",
+        is_manual=True,
+    ),
     "unswept_checkpoints": PlantedBug("P8", "services.store.directory:ObjectDirectory.delete", _keep_checkpoints),
+    # It needs --shipped-defaults: within the write delay, the old objects occupy the blocks that a retrain would reuse.
+    "uncleared_buffers": PlantedBug(
+        "P8", "services.store.buffer_pool:Buffer.clear", _do_nothing, "archived_erasure", is_manual=True
+    ),
     "unswept_buffers": PlantedBug("P8", "services.store.directory:ObjectDirectory._release_buffers", _skip_write),
 }

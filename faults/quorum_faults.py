@@ -47,8 +47,6 @@ async def change_quorum(target: Target) -> AsyncIterator[str]:
     is_added = target.node not in members
     if is_added and len(members) == MAX_MEMBER_COUNT:
         raise FaultMissedError
-    for node in target.cluster.nodes:
-        target.report_impairment(node)
     yield f"{'joins' if is_added else 'leaves'} {len(members)} members"
     await change_membership(target, target.node, is_added)
 
@@ -84,7 +82,7 @@ async def resume_without_member(target: Target) -> AsyncIterator[str]:
 
 
 QUORUM_KINDS = {
-    "change_quorum": FaultKind(change_quorum, 15, (0, 1), min_node_count=4),
+    "change_quorum": FaultKind(change_quorum, 15, (0, 1), min_node_count=4, reports_impairment=True),
     "resume_without_member": FaultKind(
         resume_without_member, 3, is_disk_fault=True, is_exclusive=True, min_node_count=5
     ),

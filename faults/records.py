@@ -75,6 +75,13 @@ class RecordFactory:
                 self._used_weight_indexes.update(weight_indexes)
                 return self._add_record(kind, user_id, text, weight_indexes)
 
+    def create_correction(self, original: Record) -> Record:
+        """Return a canary that supersedes `original`. Its label and its date are drawn anew."""
+        record = self.create_canary(original.user_id)
+        record.record_id, record.revision = original.record_id, original.revision + 1
+        record.superseded_index = original.index
+        return record
+
     def _draw_canary_text(self) -> str:
         if self._specification.model.name == "subword":
             # Canaries would share the 5-grams of a prefix of letters. Punctuation marks the text, and is no feature.

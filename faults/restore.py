@@ -90,7 +90,7 @@ async def stop_cluster(target: Target, restore: Restore | None) -> AsyncIterator
                 await start_cluster(target, None)
         finally:
             target.history.add_event(Outage(started_at=started_at, ended_at=time.monotonic()))
-        if is_rollback:
+        if is_rollback and not cluster.absent_node:  # Purges wait for every node.
             await asyncio.gather(workload.purge_user(), workload.wait_until_purged_again(restore.disks_rolled_back_to))
     await workload.record_listing()
 
@@ -108,7 +108,7 @@ async def run_restore(target: Target, *flags: object, expects_lost_erasures: boo
     """Follow "On several machines" up to the last start, and return a description."""
     cluster = target.cluster
     await asyncio.gather(*(node.stop() for node in cluster.nodes))
-    node = next((node for node in cluster.nodes if node.read_disk_id()), cluster.nodes[0])
+    node = next((node for node in cluster.list_present_nodes() if node.read_disk_id()), cluster.nodes[0])
     cluster.start_nodes(cluster.nodes, "--restore")
     await cluster.wait_until_listening("store")
     arguments = ["restore", *flags, "--config", cluster.config_path, "--data-directory", node.disk_directory]

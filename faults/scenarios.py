@@ -1,10 +1,11 @@
 """Scripted event orders for the first erasure of a run. Random faults produce each of them only by chance."""
 
 import asyncio
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
+from contextlib import AbstractAsyncContextManager
 from typing import NamedTuple
 
-from faults.cluster import Cluster
+from faults.cluster import Cluster, Node
 from faults.history import PredictCall
 from faults.injection import drop_packets, freeze_processes, isolate_from_peers, match_source
 from faults.layouts import SECOND_LAYOUT_PREFIX, create_ensemble_config
@@ -21,9 +22,13 @@ def _has_reply(call: PredictCall) -> bool:
     return call.status != 0
 
 
+def _freeze_trainers(nodes: Sequence[Node]) -> AbstractAsyncContextManager[object]:
+    return freeze_processes([process for node in nodes for process in node.list_processes("trainer")])
+
+
 async def predict_before_retraining(cluster: Cluster, erasure: ScriptedErasure) -> None:
     """Every predictor answers after the acknowledgment, while all trainers are frozen."""
-    async with freeze_processes([process for node in cluster.nodes for process in node.list_processes("trainer")]):
+    async with _freeze_trainers(cluster.nodes):
         await erasure.submit_request()
         await erasure.wait_for_state("acknowledged")
         for node_index in range(len(cluster.nodes)):
@@ -70,12 +75,24 @@ async def erase_with_unreachable_leader(cluster: Cluster, erasure: ScriptedErasu
         await erasure.wait_for_state("acknowledged")
 
 
+async def erase_wave_after_corrections(cluster: Cluster, erasure: ScriptedErasure) -> None:
+    """The pipelined jobs of a wave also apply corrections. Only workers run them, so every read is remote."""
+    await cluster.wait_until_ready()  # It starts the workers.
+    worker_processes = [process for worker in cluster.workers for process in worker.list_processes()]
+    async with _freeze_trainers(cluster.nodes):
+        user_count = 2 * cluster.config.ensemble.shard_count
+        await erasure.retrain_corrected_wave(user_count, lambda: freeze_processes(worker_processes))
+
+
 class Scenario(NamedTuple):
     run: Callable[[Cluster, ScriptedErasure], Awaitable[None]]
     min_node_count: int = 1
     lease_seconds: float = DEFAULT_LEASE_SECONDS
     needs_namespaces: bool = False
     has_ensembles: bool = False
+    min_worker_count: int = 0
+    min_shard_count: int = 1
+    has_paced_training: bool = True
 
 
 SCENARIOS = {
@@ -83,6 +100,9 @@ SCENARIOS = {
     "frozen_trainers": Scenario(predict_before_retraining),
     "archived_erasure": Scenario(query_archived_erasure),
     "unreachable_leader": Scenario(erase_with_unreachable_leader, min_node_count=3, needs_namespaces=True),
+    "corrected_wave": Scenario(
+        erase_wave_after_corrections, min_worker_count=1, min_shard_count=64, has_paced_training=False
+    ),
     # A fourth node holds no leader and no ledger, and its lease outlasts every step but the acknowledgment.
     "isolated_predictor": Scenario(predict_on_isolated_node, min_node_count=4, lease_seconds=30, needs_namespaces=True),
 }

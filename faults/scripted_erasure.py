@@ -1,16 +1,26 @@
 """The calls that a scenario makes about the first erasure of a run."""
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
+from contextlib import AbstractAsyncContextManager
 
 from faults.clients import RETRY_DELAY_SECONDS, RecordingClients
 from faults.history import BASELINE_INDEX, Erasure, PredictCall
+
+ContextFactory = Callable[[], AbstractAsyncContextManager[object]]
 
 
 class ScriptedErasure:
     """The canaries `record_indexes` of `erasure` are in the vote. Only the first gateway is called."""
 
-    def __init__(self, clients: RecordingClients, erasure: Erasure, record_indexes: list[int]) -> None:
+    def __init__(
+        self,
+        clients: RecordingClients,
+        erasure: Erasure,
+        record_indexes: list[int],
+        retrain_corrected_wave: Callable[[int, ContextFactory], Awaitable[None]],
+    ) -> None:
+        self.retrain_corrected_wave = retrain_corrected_wave
         self.id = ""
         self.sdk = clients.sdk
         self._clients = clients

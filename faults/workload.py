@@ -32,11 +32,12 @@ from faults.history import (
 )
 from faults.layouts import LAYOUT_PREFIXES, get_specification
 from faults.records import RecordFactory
-from faults.scripted_erasure import ScriptedErasure
+from faults.scripted_erasure import ContextFactory, ScriptedErasure
 
 # Every wait for the cluster to recover is bounded by this.
 RECOVERY_TIMEOUT_SECONDS = 180
 _MAX_UNERASED_RECORDS = 600
+_MAX_EXTRA_CORRECTIONS = 100
 _MIN_LIVE_USERS = 60
 _UPCOMING_USER_COUNT = 40
 _MAX_PENDING_ERASURES = 150
@@ -63,6 +64,7 @@ class Workload:
         history: History,
         has_ensembles: bool = False,
         has_revisions: bool = False,
+        has_corrections: bool = False,
     ) -> None:
         history.add_event(
             Setup(
@@ -70,6 +72,7 @@ class Workload:
             )
         )
         self._history = history
+        self.has_corrections = has_corrections
         self._random = random.Random(f"workload-{seed}")
         self._factory = RecordFactory(config.get_specification(), seed, history, has_revisions)
         self.records = self._factory.records
@@ -198,9 +201,12 @@ class Workload:
         for number in list(self._purge_times)[-20:]:
             self._send_receipt_request(ReceiptRequest(self._erasure_ids[number]))
 
-    async def _load_records(self, records: list[Record]) -> None:
+    async def _ingest_until_durable(self, records: list[Record]) -> None:
         while (await self.clients.ingest_records(None, records)).status != 200:
             await asyncio.sleep(RETRY_DELAY_SECONDS)
+
+    async def _load_records(self, records: list[Record]) -> None:
+        await self._ingest_until_durable(records)
         await self._wait_until_settled()
 
     async def _erase_trained_user(self, script: Script | None) -> None:
@@ -215,8 +221,22 @@ class Workload:
         await self.clients.predict_records(None, [BASELINE_INDEX, *self._list_census_indexes()])
         erasure = self._create_erasure([user_id], [])
         if script:
-            await script(ScriptedErasure(self.clients, erasure, self._list_target_indexes(erasure)))
+            indexes = self._list_target_indexes(erasure)
+            await script(ScriptedErasure(self.clients, erasure, indexes, self._retrain_corrected_wave))
         await self._follow_erasure(erasure)
+
+    async def _retrain_corrected_wave(self, user_count: int, freeze_trainers: ContextFactory) -> None:
+        """Train `user_count` new users. Within `freeze_trainers`, correct their records and erase half of them."""
+        user_ids = [self._factory.create_user_id() for _ in range(user_count)]
+        records = list(map(self._create_record, user_ids))
+        self._unerased_indexes.update(record.index for record in records)
+        await self._load_records(records)
+        self._live_user_ids += user_ids[1::2]
+        async with freeze_trainers():
+            await self._ingest_until_durable(self._create_corrections(user_ids))
+            await self._submit_until_durable(erasure := self._create_erasure(user_ids[::2], []), is_asynchronous=True)
+        self._start_task("erasures", self._follow_erasure(erasure))
+        await self._wait_for_state(erasure.number, "retrained")
 
     def _start_schedules(self) -> None:
         self._prepare_users()
@@ -231,6 +251,8 @@ class Workload:
             ("reads", 0.2, lambda: self._send_receipt_request(self._draw_receipt_request())),
             *(("reads", 0.04, partial(self._send_probe, url)) for url in self.clients.predictor_urls),
         ]
+        if self.has_corrections:
+            schedules.append(("writes", 0.5, self._send_corrections))
         for group, mean_interval_seconds, send in schedules:
             self._start_task(group, self._repeat_call(mean_interval_seconds, send))
 
@@ -330,6 +352,24 @@ class Workload:
             self._erased_indexes.append(late_record.index)
         if records:
             self._start_task("ingests", self._ingest_records(list({item.index: item for item in records}.values())))
+
+    def _send_corrections(self) -> None:
+        if len(self._pending_tasks["ingests"]) >= _MAX_PENDING_INGESTS:
+            return
+        if corrections := self._create_corrections(self._sample_items(self._live_user_ids, 8)):
+            self._start_task("ingests", self._ingest_records(corrections))
+
+    def _create_corrections(self, user_ids: list[str]) -> list[Record]:
+        """Return a correction for the first record of each of `user_ids` that has none, while the census has room."""
+        corrections = []
+        for user_id in user_ids:
+            records = self._user_records[user_id]
+            has_room = len(self._unerased_indexes) < _MAX_UNERASED_RECORDS + _MAX_EXTRA_CORRECTIONS
+            if has_room and records[-1].superseded_index is None:
+                records.append(correction := self._factory.create_correction(records[0]))
+                self._unerased_indexes.add(correction.index)
+                corrections.append(correction)
+        return corrections
 
     def _send_superseded_records(self) -> None:
         """Send lower revisions with the opposite label. The history omits them, because they must have no effect."""

@@ -3,13 +3,20 @@
 from collections import defaultdict
 from collections.abc import Iterator
 
+from faults.checks.disks import WORKER_DISK_PREFIX
 from faults.checks.facts import Facts, Violation
 from faults.history import PredictCall, Round
 
 
 def _may_stop(round_: Round, node_name: str) -> bool:
+    if f"{node_name}/predictor" in round_.impaired_services:
+        return True
+    if node_name.startswith(WORKER_DISK_PREFIX) and any(kind == "start" or "worker" in kind for kind in round_.kinds):
+        return True
+    if "change_quorum" in round_.kinds:  # Any two grantors may be half of the members at some step.
+        return sum(name.endswith("/grantor") for name in round_.impaired_services) > 1
     grantor_count = sum(f"{name}/grantor" not in round_.impaired_services for name in round_.members)
-    return f"{node_name}/predictor" in round_.impaired_services or 2 * grantor_count <= len(round_.members)
+    return 2 * grantor_count <= len(round_.members)
 
 
 def check_each_predictor(facts: Facts) -> Iterator[Violation]:
@@ -18,6 +25,8 @@ def check_each_predictor(facts: Facts) -> Iterator[Violation]:
         return
     cluster = facts.config.cluster
     node_names = {cluster.get_url(node, "predictor"): node.name for node in cluster.nodes}
+    worker_urls = {call.url for call in facts.history.select_events(PredictCall) if call.url} - node_names.keys()
+    node_names |= {url: f"{WORKER_DISK_PREFIX}{url}" for url in worker_urls}
     outages = [outage for outage in facts.outages if outage.stops_predictions]
     excuses = {url: [item for item in rounds if _may_stop(item, name)] + outages for url, name in node_names.items()}
     failures = defaultdict(list)

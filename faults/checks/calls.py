@@ -48,7 +48,7 @@ def check_listings(facts: Facts) -> Iterator[Violation]:
         facts.counts["listed records"] += len(listing.texts)
         is_listed, label = np.isin(record_texts, listing.texts), f"{listing.source} at {listing.ended_at:.3f}"
         is_ingested = facts.ingested_at[facts.get_epoch_at(listing.ingested_before)] < listing.ingested_before
-        if indexes := np.flatnonzero(is_ingested & (facts.erasure_sent_at > listing.ended_at) & ~is_listed).tolist():
+        if indexes := np.flatnonzero(is_ingested & (facts.removal_sent_at > listing.ended_at) & ~is_listed).tolist():
             yield Violation("P7", f"{label} lacks the records {indexes[:10]}")
         if indexes := np.flatnonzero(is_listed & (facts.acknowledged_at < listing.erased_before)).tolist():
             yield Violation("P1", f"{label} has the erased records {indexes[:10]}")

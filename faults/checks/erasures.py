@@ -42,8 +42,9 @@ class MatchBounds:
         for number in facts.erasures:
             erasure_counts[facts.list_target_indexes(number)] += 1
         # A record that several erasures name counts for only one of them.
+        is_counted = (erasure_counts == 1) & np.isinf(facts.correction_sent_at)
         self._is_certain_by_epoch = [
-            (ingested_at < facts.erasure_sent_at) & (erasure_counts == 1) for ingested_at in facts.ingested_at
+            (ingested_at < facts.erasure_sent_at) & is_counted for ingested_at in facts.ingested_at
         ]
         self._is_possible = facts.ingest_sent_at < facts.acknowledged_at
 
@@ -56,7 +57,10 @@ def can_lack_counts(facts: Facts, erasure_id: str, replied_at: float) -> bool:
     """Return whether a restore may have met the unpurged erasure without the metadata or the objects that count it."""
     # A repeated request is the same erasure as the first.
     number = min(facts.erasure_numbers[erasure_id])
-    for restore in facts.list_restores(facts.get_send_time(number), replied_at):
+    sent_at = facts.get_send_time(number)
+    if (epoch := facts.get_epoch_at(sent_at)) and sent_at < facts.restores[epoch - 1].unread_disk_until:
+        return True
+    for restore in facts.list_restores(sent_at, replied_at):
         states = {item.info.state for item in facts.erasure_reports[number] if item.replied_at < restore.restored_at}
         if "purged" not in states and (restore.has_lost_metadata or restore.has_lost_ledger or not states):
             return True

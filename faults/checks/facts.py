@@ -73,13 +73,21 @@ class Facts:
         self.is_background, self.is_retained = kinds == "background", kinds == "retained"
         self.is_canary = self.is_retained | (kinds == "canary")
         self.user_record_indexes: dict[str, list[int]] = defaultdict(list)
+        # By record id: a record and its correction.
+        self._revision_indexes: dict[str, list[int]] = defaultdict(list)
         for record in self.records:
             self.user_record_indexes[record.user_id].append(record.index)
+            self._revision_indexes[record.record_id].append(record.index)
         self.restores = list(history.select_events(Restore))
         self.outages = list(history.select_events(Outage))
         # By digest, the record indexes of each model that `check_versions` has trained.
         self.model_record_indexes: dict[str, np.ndarray] = {}
         self._add_ingests()
+        corrections = [record for record in self.records if record.superseded_index is not None]
+        self.correction_indexes = np.array([record.index for record in corrections], np.int64)
+        self.superseded_indexes = np.array([record.superseded_index for record in corrections], np.int64)
+        self.correction_sent_at = self._create_infinite_array()
+        self.correction_sent_at[self.superseded_indexes] = self.ingest_sent_at[self.correction_indexes]
         self._collect_erasure_reports()
         self.erasure_sent_at, self.erasure_durable_at = self._create_infinite_array(), self._create_infinite_array()
         self.erasure_received_at, self.acknowledged_at = self._create_infinite_array(), self._create_infinite_array()
@@ -89,6 +97,8 @@ class Facts:
         self.purged_at = self.purge_times_by_epoch[0]
         for number in self.erasures:
             self._add_erasure(number)
+        # A record must stay until this time.
+        self.removal_sent_at = np.minimum(self.erasure_sent_at, self.correction_sent_at)
 
     def get_epoch(self, version: int) -> int:
         """Return the number of restores before `version`."""
@@ -102,7 +112,11 @@ class Facts:
 
     def list_target_indexes(self, number: int) -> list[int]:
         erasure = self.erasures[number]
-        return erasure.record_indexes + [i for user_id in erasure.user_ids for i in self.user_record_indexes[user_id]]
+        indexes = [index for target in erasure.record_indexes for index in self.list_revision_indexes(target)]
+        return indexes + [index for user_id in erasure.user_ids for index in self.user_record_indexes[user_id]]
+
+    def list_revision_indexes(self, index: int) -> list[int]:
+        return self._revision_indexes[self.records[index].record_id]
 
     def get_send_time(self, number: int) -> float:
         # A run that is cut short cancels calls, which are then not recorded.
@@ -136,6 +150,9 @@ class Facts:
             is_kept = np.isin([record.text for record in self.records], restore.surviving_texts)
             is_kept |= earlier < (np.inf if restore.records_lost_since is None else restore.records_lost_since)
             np.minimum(later, earlier, out=later, where=is_kept)
+            is_recovered = np.isin([record.text for record in self.records], restore.recovered_texts)
+            for epoch in range(self.get_epoch(restore.version)):
+                np.minimum(later, self.ingested_at[epoch], out=later, where=is_recovered)
 
     def _collect_erasure_reports(self) -> None:
         self.erasures = {erasure.number: erasure for erasure in self.history.select_events(Erasure)}

@@ -107,7 +107,9 @@ class ReceiptChecker:
         erasure = facts.erasures[min(facts.erasure_numbers[part.id])]
         # The user and the record indexes of each id that the receipt covers.
         targets = [(user_id, facts.user_record_indexes[user_id]) for user_id in erasure.user_ids]
-        targets += [(facts.records[index].user_id, [index]) for index in erasure.record_indexes]
+        targets += [
+            (facts.records[index].user_id, facts.list_revision_indexes(index)) for index in erasure.record_indexes
+        ]
         targets = [target for target in targets if selected_user_id in (None, target[0])]
         scope = "request" if selected_user_id is None else "user" if selected_user_id in erasure.user_ids else "records"
         names = {shard.ensemble for shard in part.shards}

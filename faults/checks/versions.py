@@ -124,13 +124,19 @@ def _check_ensemble_versions(facts: Facts, name: str, exports: dict[int, Export]
             yield Violation("P5", f"version {version} has weights for record {index}, which was not yet sent")
         required_versions = required_versions_by_epoch[facts.get_epoch(version)]
         is_required = (
-            facts.is_canary & (required_versions <= version) & (facts.erasure_sent_at > scores.first_reply_time)
+            facts.is_canary & (required_versions <= version) & (facts.removal_sent_at > scores.first_reply_time)
         )
         if lost := np.flatnonzero(
             is_required & scores.is_in_voting_shard & scores.is_scored & ~scores.is_trained
         ).tolist():
             yield Violation("P7", f"version {version} lacks the records {lost[:10]}")
         np.minimum(required_versions, version, out=required_versions, where=scores.is_trained)
+        is_corrected = required_versions[facts.correction_indexes] <= version
+        facts.counts["scores of superseded canaries"] += int(
+            scores.is_scored[facts.superseded_indexes[is_corrected]].sum()
+        )
+        for index in facts.superseded_indexes[is_corrected & scores.is_trained[facts.superseded_indexes]][:1]:
+            yield Violation("P5", f"version {version} was trained on record {index}, which a correction had superseded")
         if scores.is_complete:
             yield from _recompute_version(facts, models, scores, statuses_by_version[version])
         if version in exports:
