@@ -22,11 +22,11 @@ from faults.campaign import ALL_KINDS, KIND_GROUPS, Campaign, CampaignOptions
 from faults.checks import check_history
 from faults.disk_search import DiskSearcher
 from faults.ensemble_faults import ENSEMBLE_KINDS
-from faults.history import Fault, History, read_history
+from faults.history import RECOVERY_TIMEOUT_SECONDS, Fault, History, read_history
 from faults.namespaces import enter_private_namespaces
 from faults.scenarios import SCENARIOS
 from faults.worker_faults import WORKER_KINDS
-from faults.workload import RECOVERY_TIMEOUT_SECONDS, Workload
+from faults.workload import Workload
 
 HISTORY_FILE_NAME = "history.msgpack"
 _MAX_PRINTED_VIOLATIONS = 8

@@ -67,7 +67,7 @@ class RecordingClients:
                 PREDICT_TIMEOUT_SECONDS,
             )
         call = PredictCall(**fields, min_version=min_version, record_indexes=np.array(indexes, np.uint32).tobytes())
-        call.is_shadow = ensemble is not None
+        call.is_shadow, call.ensemble = ensemble is not None, ensemble or call.ensemble
         if reply is not None:
             call.version, call.voting_shards, call.ensemble = reply.version, reply.voting_shards, reply.ensemble
             call.scores, call.labels = np.array(reply.scores, np.float64).tobytes(), bytes(reply.labels)

@@ -86,12 +86,12 @@ async def damage_new_objects(target: Target) -> AsyncIterator[str]:
         is_lifted.set()
 
 
-def _has_gap(entry_directory: Path, last_sequence: int) -> bool:
+def _has_gap(entry_directory: Path, first_sequence: int, last_sequence: int) -> bool:
     """The name of an entry file starts with its first and last sequence."""
     ranges = sorted(tuple(map(int, path.name.split("_")[:2])) for path in entry_directory.glob("[0-9]*"))
     covered_ends = list(itertools.accumulate((end for _, end in ranges), max))
     has_inner_gap = any(start > end + 1 for (start, _), end in zip(ranges[1:], covered_ends, strict=False))
-    return has_inner_gap or not ranges or covered_ends[-1] < last_sequence
+    return has_inner_gap or not ranges or ranges[0][0] > first_sequence or covered_ends[-1] < last_sequence
 
 
 @asynccontextmanager
@@ -115,16 +115,17 @@ async def damage_archive(target: Target) -> AsyncIterator[str]:
         entry_directory = max(directories, key=lambda path: path.stat().st_mtime_ns)
         erasure_directory = entry_directory.with_name(entry_directory.name.replace("_entries_", "_erasures_"))
         entry_paths, erasure_paths = list_newest_files(entry_directory), list_newest_files(erasure_directory)
+        first_sequence = min(int(path.name.split("_")[0]) for path in entry_paths)
         last_sequence = max(int(path.name.split("_")[1]) for path in entry_paths)
         damaged_contents = {}
-        for paths in (entry_paths[1:] or entry_paths, erasure_paths):
+        for paths in (entry_paths, erasure_paths):
             for path in generator.sample(paths, min(len(paths), generator.randint(1, _MAX_DAMAGED_ARCHIVE_FILES))):
                 damage_file(path, kind, generator)
                 damaged_contents[path] = _read_file(path)
         if kind != "delete":
             # Only the scrub finds these. It takes hours for a whole archive, and a new leader starts with this block.
             signal_processes(target.get_leader_node().list_processes("controller"), signal.SIGKILL)
-        while _has_gap(entry_directory, last_sequence) or any(
+        while _has_gap(entry_directory, first_sequence, last_sequence) or any(
             data is not None and _read_file(path) == data for path, data in damaged_contents.items()
         ):
             await asyncio.sleep(5 * _POLL_SECONDS)

@@ -19,6 +19,8 @@ from expunge.privacy.bodies import ReceiptRequest
 
 # The record with this index is never ingested. Every prediction starts with its text, whose score is the bias alone.
 BASELINE_INDEX = 0
+# Every wait for the cluster to recover is bounded by this.
+RECOVERY_TIMEOUT_SECONDS = 180
 # The ordinary faults that stop every node. An operator fault records an Outage.
 OUTAGE_KINDS = ("kill_cluster", "cut_cluster_power")
 # The `node` of a search of the `s3` object store.
@@ -88,7 +90,7 @@ class PredictCall(Call, kw_only=True):
     labels: bytes = b""
     version: int = 0
     voting_shards: int = 0
-    # The request named its ensemble.
+    # The request named `ensemble`. Otherwise that is the name in the reply, if there was one.
     is_shadow: bool = False
     ensemble: str = FOUNDING_ENSEMBLE_NAME
 

@@ -21,6 +21,7 @@ from expunge.privacy.bodies import ReceiptRequest
 from faults.clients import RETRY_DELAY_SECONDS, RecordingClients, export_rows
 from faults.history import (
     BASELINE_INDEX,
+    RECOVERY_TIMEOUT_SECONDS,
     Erasure,
     Export,
     History,
@@ -34,8 +35,6 @@ from faults.layouts import LAYOUT_PREFIXES, get_specification
 from faults.records import RecordFactory
 from faults.scripted_erasure import ContextFactory, ScriptedErasure
 
-# Every wait for the cluster to recover is bounded by this.
-RECOVERY_TIMEOUT_SECONDS = 180
 _MAX_UNERASED_RECORDS = 600
 _MAX_EXTRA_CORRECTIONS = 100
 _MIN_LIVE_USERS = 60

@@ -133,6 +133,7 @@ iteration, individual erasure and ingest job.
 - [The deterministic simulation](simulation.md)
 - [What the fault harness found](fault-harness-findings.md)
 - [Damage and slow faults in the harness](damage-and-slow-faults.md)
+- [Stricter checks, recoveries and the shipped defaults in the harness](stricter-checks.md)
 - [Operator faults in the fault harness](operator-faults.md)
 - [The independent check of the promises](promise-check.md)
 - [Verdicts on suspected bugs](suspected-bugs.md)

@@ -21,8 +21,8 @@ retries for long enough to hide an outage of every predictor. Two of its checks 
 
 Each round records the predictors and grantors that its faults may have stopped. Any other predictor with a majority of the grantors
 must answer every request. On the history of seed 2003, from before leases were granted from memory, the check reports 16 outages of
-a predictor, under a stalled disk, a frozen etcd and a failing leader among others. It has reported none since. It does not judge workers'
-predictors, and it excuses every predictor during a change of the quorum or a recovery.
+a predictor, under a stalled disk, a frozen etcd and a failing leader among others. It has reported none since. It was
+[later extended](stricter-checks.md) to workers and to changes of the quorum.
 
 ## Findings
 

@@ -3,7 +3,7 @@
 from collections import Counter
 from dataclasses import dataclass
 
-from faults.checks.availability import check_each_predictor
+from faults.checks.availability import check_each_predictor, check_shadow_voters
 from faults.checks.calls import check_ingest_calls, check_listings, check_replies
 from faults.checks.disks import check_disks
 from faults.checks.erasures import check_erasures
@@ -22,6 +22,7 @@ _CHECKS = (
     check_version_order,
     check_availability,
     check_each_predictor,
+    check_shadow_voters,
     check_versions,
     check_receipts,  # It uses the models that check_versions has trained.
     check_disks,

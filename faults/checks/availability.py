@@ -1,11 +1,11 @@
-"""P4 for each predictor: one that runs and reaches a majority of running grantors answers every request."""
+"""A predictor that runs and reaches a majority of the grantors answers (P4), and so does every built ensemble (P7)."""
 
 from collections import defaultdict
 from collections.abc import Iterator
 
 from faults.checks.disks import WORKER_DISK_PREFIX
 from faults.checks.facts import Facts, Violation
-from faults.history import PredictCall, Round
+from faults.history import RECOVERY_TIMEOUT_SECONDS, PredictCall, Round
 
 
 def _may_stop(round_: Round, node_name: str) -> bool:
@@ -44,3 +44,22 @@ def check_each_predictor(facts: Facts) -> Iterator[Violation]:
             f"{node_name} failed {len(calls)} predictions from {calls[0].sent_at:.3f} to {calls[-1].sent_at:.3f},"
             f" in or after {rounds[round_index]}: {calls[0].status} {calls[0].error}",
         )
+
+
+def check_shadow_voters(facts: Facts) -> Iterator[Violation]:
+    """An unpromoted ensemble has no floor, but P7 returns its shards to the vote. Each outage restarts the timeout."""
+    # By ensemble and number of earlier outages, the time of the first 409 since the last reply with scores.
+    start_times: dict[tuple[str, int], float] = {}
+    durations: dict[str, float] = defaultdict(float)
+    for call in facts.history.select_events(PredictCall):
+        key = call.ensemble, sum(outage.ended_at < call.sent_at for outage in facts.outages)
+        if call.status == 200:
+            start_times.pop(key, None)
+        elif call.is_shadow and call.status == 409:
+            seconds = call.sent_at - start_times.setdefault(key, call.sent_at)
+            durations[call.ensemble] = max(durations[call.ensemble], seconds)
+    if durations:
+        facts.counts["longest time without a shadow voter, ms"] = round(1000 * max(durations.values()))
+    for name, seconds in durations.items():
+        if seconds > RECOVERY_TIMEOUT_SECONDS:
+            yield Violation("P7", f"the ensemble {name} had no voter for {seconds:.0f} s")

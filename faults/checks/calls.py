@@ -15,7 +15,7 @@ def check_replies(facts: Facts) -> Iterator[Violation]:
         # erasures.py and receipts.py decide whether a 404 is true.
         is_unknown_erasure = call.status == 404 and isinstance(call, ErasureCall | ReceiptCall)
         # Shadow traffic follows an earlier status, so its ensemble may be deleted, or too new for a stale predictor.
-        # It may also have no voter.
+        # It may also have no voter, for as long as `check_shadow_voters` allows.
         is_shadow = isinstance(call, PredictCall) and call.is_shadow
         is_unserved_ensemble = is_shadow and (
             call.status == 404 or (call.status == 409 and "no_clean_model" in call.error)

@@ -12,8 +12,7 @@ from faults.history import Fault
 
 _MAX_RECEIPT_DELAY_SECONDS = 2
 _COUNT_FIELDS = {"matched_records", "unmatched_count"}
-_PURGE_FIELDS = {"state", "retrained_at", "purged_at"}
-_ACKNOWLEDGMENT_FIELDS = {"acknowledged_at", "first_clean_version"}
+_PURGE_FIELDS = {"state", "purged_at"}
 
 
 def get_failover_seconds(facts: Facts) -> float:
@@ -54,7 +53,7 @@ class MatchBounds:
 
 
 def can_lack_counts(facts: Facts, erasure_id: str, replied_at: float) -> bool:
-    """Return whether a restore may have met the unpurged erasure without the metadata or the objects that count it."""
+    """Return whether a restore may have met the erasure before `retrained`, without the data that counts it."""
     # A repeated request is the same erasure as the first.
     number = min(facts.erasure_numbers[erasure_id])
     sent_at = facts.get_send_time(number)
@@ -62,7 +61,8 @@ def can_lack_counts(facts: Facts, erasure_id: str, replied_at: float) -> bool:
         return True
     for restore in facts.list_restores(sent_at, replied_at):
         states = {item.info.state for item in facts.erasure_reports[number] if item.replied_at < restore.restored_at}
-        if "purged" not in states and (restore.has_lost_metadata or restore.has_lost_ledger or not states):
+        has_final_counts = not states.isdisjoint(("retrained", "purged"))
+        if not has_final_counts and (restore.has_lost_metadata or restore.has_lost_ledger or not states):
             return True
     return False
 
@@ -122,8 +122,8 @@ def _list_resettable_fields(facts: Facts, earlier: ErasureReport, later: Erasure
     """Return the fields that docs/backup.md lets the restores between the two reports change."""
     restores = facts.list_restores(earlier.replied_at, later.replied_at)
     if earlier.info.purged_at is None:
-        has_lost_metadata = any(restore.has_lost_metadata for restore in restores)
-        return _ACKNOWLEDGMENT_FIELDS | _PURGE_FIELDS | _COUNT_FIELDS if has_lost_metadata else set()
+        has_lost_counts = earlier.info.retrained_at is None and any(restore.has_lost_metadata for restore in restores)
+        return _COUNT_FIELDS if has_lost_counts else set()
     snapshot_times = [item.disks_rolled_back_to for item in restores if item.disks_rolled_back_to]
     purged_at = earlier.info.purged_at.timestamp()
     return (

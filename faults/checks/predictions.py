@@ -47,7 +47,8 @@ def _is_within_lease(facts: Facts, call: PredictCall) -> bool:
     restores = facts.restores[facts.get_epoch(call.version) :]
     if not restores or restores[0].disks_rolled_back_to is None or call.replied_at < restores[0].restored_at:
         return False
-    return call.sent_at < restores[0].stopped_at + facts.config.serving.lease_seconds
+    is_from_node = call.url in facts.config.cluster.list_urls("predictor")
+    return not is_from_node and call.sent_at < restores[0].stopped_at + facts.config.serving.lease_seconds
 
 
 def check_version_order(facts: Facts) -> Iterator[Violation]:

@@ -87,7 +87,38 @@ def report_zero_for_a_lost_count(history: History, facts: Facts) -> None:
         call.info = msgspec.structs.replace(call.info, matched_records=0)
 
 
+def hide_first_purge(history: History, facts: Facts) -> None:
+    """Erasure 0 is then last reported as `retrained` before the rollback."""
+    history.events = [event for event in history.events if not isinstance(event, ReceiptCall)]
+    for call in facts.erasure_calls[0]:
+        if call.info and call.info.purged_at and not facts.get_epoch_at(call.replied_at):
+            call.info = msgspec.structs.replace(call.info, state="retrained", purged_at=None)
+
+
+def acknowledge_unpurged_erasure_again(history: History, facts: Facts) -> None:
+    hide_first_purge(history, facts)
+    for call in list_recovered_calls(facts, 0):
+        call.info = msgspec.structs.replace(call.info, acknowledged_at=call.info.received_at)
+
+
+def omit_counts_of_a_retrained_erasure(history: History, facts: Facts) -> None:
+    hide_first_purge(history, facts)
+    omit_counts_from_before_the_snapshot(history, facts)
+
+
+def answer_from_the_old_epoch_on_a_node(history: History, facts: Facts) -> None:
+    """Within a lease, only a worker may do so."""
+    (restore,), call = (
+        facts.restores,
+        history.add_event(copy.copy(next(item for item in facts.predictions if item.url))),
+    )
+    call.sent_at, call.replied_at = restore.stopped_at, restore.restored_at + 1
+
+
 EXPECTED_MESSAGES = {
+    acknowledge_unpurged_erasure_again: "changed its ['acknowledged_at']",
+    omit_counts_of_a_retrained_erasure: "matched_records is null",
+    answer_from_the_old_epoch_on_a_node: "not from the epoch",
     omit_counts_from_before_the_snapshot: "matched_records is null",
     report_zero_for_a_lost_count: "matched_records is outside",
     lose_record_of_the_snapshot: "lacks the records",

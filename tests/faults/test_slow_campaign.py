@@ -22,3 +22,7 @@ def test_predictors_answer_and_only_a_lost_majority_of_grantors_excuses_one(tmp_
     for node_name, violation_count in (("node-0", 1), ("node-1", 0)):
         etcd_round.impaired_services.add(f"{node_name}/grantor")
         assert len(list(check_each_predictor(facts))) == violation_count
+    etcd_round.kinds = ["change_quorum"]
+    for node_names, violation_count in ((["node-0"], 1), (["node-0", "node-1"], 0)):
+        etcd_round.impaired_services = {f"{name}/grantor" for name in node_names}
+        assert len(list(check_each_predictor(facts))) == violation_count

@@ -1,7 +1,9 @@
 """Every promise holds while workers are killed, frozen and cut off, and a weight on a worker's disk is reported."""
 
 from faults.checks import check_history
-from faults.history import DiskSearch, PredictCall, read_history
+from faults.checks.availability import check_each_predictor
+from faults.checks.facts import Facts
+from faults.history import DiskSearch, PredictCall, Round, read_history
 from faults.worker_faults import WORKER_KINDS
 from tests.support.fault_runs import run_harness
 
@@ -15,3 +17,9 @@ def test_worker_faults_break_no_promise(tmp_path):
     search = next(search for search in history.select_events(DiskSearch) if search.node == "worker-0")
     search.checkpoint_weights[1] = "checkpoint"
     assert list(check_history(history).list_broken_promises()) == ["P8"]
+    facts = Facts(history)
+    node_urls = facts.config.cluster.list_urls("predictor")
+    next(call for call in reversed(facts.predictions) if call.url and call.url not in node_urls).status = 503
+    for round_ in history.select_events(Round):
+        round_.kinds, round_.impaired_services = ["freeze_etcd"], set()
+    assert any(violation.message.startswith("worker-") for violation in check_each_predictor(facts))
