@@ -184,6 +184,7 @@ iteration, individual erasure and ingest job.
 - [`--discard-unread` merges the unread records that it should delete](bug-restore-discard-unread-merges.md)
 - [After a restore, a receipt can say "No records matched" for an ensemble that was reset](bug-restore-forgets-reset-sequence.md)
 - [A restore can still merge the records of a lost ledger without the flag](bug-restore-lost-ledger-check-is-partial.md)
+- [A merge of unread data takes the counts from an erasure that was already retrained](bug-restore-merge-drops-final-counts.md)
 - [A restore without the metadata needs the plug-in of a deleted ensemble](bug-restore-needs-unswept-plug-in.md)
 - [A restore promotes the ensemble of a lost history](bug-restore-prefers-catalog-of-lost-history.md)
 - [Without an archive, a second restore of one backup can lower the versions](bug-restore-twice-lowers-the-epoch.md)
@@ -260,6 +261,7 @@ iteration, individual erasure and ingest job.
 - [Slow large uploads refuse each other on every retry](bug-gateway-uploads-refuse-each-other.md)
 - [Waiting erasures fill a gateway, even after their clients have left](bug-gateway-waiting-erasures.md)
 - [The fault harness gives no report if the first erasure times out](bug-harness-timeout-before-the-first-fault.md)
+- [The fault harness plants no bug in a worker](bug-harness-workers-lack-planted-bugs.md)
 - [A failed backup counts as recent, a corrected clock stops audits, and a failed audit raises no alert](bug-health-backups-audits-and-clock-errors.md)
 - [A predictor that reached no grantors was not reported](bug-health-refusing-predictor.md)
 - [A start or a restore ignored the absence of its ledger archive](bug-identity-absent-archive-ignored.md)
