@@ -154,15 +154,10 @@ iteration, individual erasure and ingest job.
 
 ## Open bugs
 
-- [After a change of its endpoint, the status advises deleting the current archive](bug-archive-alias-advises-deletion.md)
 - [A cloned disk at the same path writes its original's archive](bug-archive-cloned-disk.md)
 - [A lagging replica of the bucket stands for an unreachable archive](bug-archive-lagging-replica-is-trusted.md)
-- [Behind a symbolic link, empty disks miss the archive of a failed disk](bug-archive-link-after-disk-error.md)
-- [A replaced container applies the trial erasures of a rehearsal](bug-archive-new-container-applies-rehearsal.md)
-- [After a move to another endpoint, an older backup misses the erasures of a replacement](bug-archive-old-endpoint-hides-replacement.md)
 - [A replaced cluster that starts with its last state misses the erasures of its replacement](bug-archive-snapshot-misses-replacement.md)
 - [The archives of past rehearsals slow every start](bug-archive-start-reads-every-fork-record.md)
-- [An archive that 0.3.0 wrote last stops an automatic recovery](bug-archive-without-host-name-is-forked.md)
 - [The checkpoints in a backup can identify a purged user](bug-backup-checkpoints-identify-purged-user.md)
 - [`init-certificates` creates a second authority if `ca.secret` is absent](bug-certificates-renewal-creates-another-authority.md)
 - [Behind a symbolic link, empty disks take the archive and not the bucket prefix](bug-identity-link-leaves-bucket-prefix.md)
@@ -198,18 +193,23 @@ iteration, individual erasure and ingest job.
 
 - [Behind nginx, the log of an access request names only the proxy](bug-access-log-names-the-proxy.md)
 - [A rollback undoes an erasure that was acknowledged while the archive lagged](bug-archive-acknowledgment-without-archive.md)
+- [After a change of its endpoint, the status advises deleting the current archive](bug-archive-alias-advises-deletion.md)
 - [An original's backup missed the erasures of its replacement](bug-archive-backup-misses-replacement.md)
 - [The archive's `changes/` leaks files, and a versioned bucket is checked six times a second](bug-archive-change-files-and-bucket-checks.md)
 - [An archive that moves to the same bucket name at another endpoint leaves no pointer](bug-archive-copied-bucket-gets-no-pointer.md)
 - [A copied directory at the same path on another machine wrote its original's archive](bug-archive-copy-at-same-path.md)
+- [Behind a symbolic link, empty disks miss the archive of a failed disk](bug-archive-link-after-disk-error.md)
 - [Behind a symbolic link, empty disks do not find the ledger archive](bug-archive-link-to-new-disk.md)
 - [A restore cannot read an archive of 0.3.0 with read-only keys](bug-archive-listing-needs-write-access.md)
+- [A replaced container applies the trial erasures of a rehearsal](bug-archive-new-container-applies-rehearsal.md)
 - [A backup from before the archive gets the erasures of a copied directory](bug-archive-old-backup-reads-copy.md)
+- [After a move to another endpoint, an older backup misses the erasures of a replacement](bug-archive-old-endpoint-hides-replacement.md)
 - [Disks from before the archive miss later erasures at another location](bug-archive-older-disks-elsewhere.md)
 - [An original applied the erasures of its clone on another machine](bug-archive-original-applies-clone-erasures.md)
 - [A rolled-back cluster missed the erasures of its replacement](bug-archive-rollback-misses-replacement.md)
 - [A second rehearsal at one path has the first one's erasures](bug-archive-second-rehearsal.md)
 - [One version gives two scores after a rollback](bug-archive-version-repeats-after-rollback.md)
+- [An archive that 0.3.0 wrote last stops an automatic recovery](bug-archive-without-host-name-is-forked.md)
 - [The last voter keeps voting after a failed audit](bug-audit-failed-last-voter.md)
 - [A shard that has failed its audit keeps voting at the floor](bug-audit-failed-shard-keeps-voting.md)
 - [The segments in a backup can identify a purged user](bug-backup-delta-segments-identify-purged-user.md)

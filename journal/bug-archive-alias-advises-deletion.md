@@ -1,9 +1,9 @@
 # After a change of its endpoint, the status advises deleting the current archive
 
 If the bucket of the archive has several endpoints and the previous one stops answering, `archive_pointer_missing` calls the current archive
-the previous one, and advises deleting it. Keep it, and start once with `--skip-archive-check`.
+the previous one, and advises deleting it.
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -21,14 +21,13 @@ problem appeared whenever the machine of the leader was down.
 
 ## Fix
 
-None was attempted.
+The message names the endpoint that fails. If the bucket has the current one's name, it advises to delete nothing, and to bring the endpoint back or to start
+once with `--skip-archive-check`. The problem itself stays: an endpoint that does not answer may have a separate bucket, which misleads a snapshot later.
 
 ## Cost
 
-None.
+With one endpoint on each machine, the problem shows until the previous leader's machine is back.
 
 ## Tests
-
-Expected to fail:
 
 - tests/system/test_storage_identity_gaps.py::test_retired_alias_of_the_endpoint_does_not_advise_deleting_the_archive

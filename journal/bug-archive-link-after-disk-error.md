@@ -1,9 +1,9 @@
 # Behind a symbolic link, empty disks miss the archive of a failed disk
 
 If the disk behind the symbolic link of `up` fails and stays mounted, and the link gets a target at another path, the empty cluster stores
-erased users again (P2). Unmount the failed disk first.
+erased users again (P2).
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -20,14 +20,13 @@ unmounted, it suppressed the record.
 
 ## Fix
 
-None was attempted.
+The start is refused if the old directory is unreadable and its archive has erasures. It does not take the archive, because a
+running cluster of another user is unreadable too.
 
 ## Cost
 
-None.
+The operator must unmount the failed disk.
 
 ## Tests
-
-Expected to fail:
 
 - tests/system/test_storage_identity_gaps.py::test_empty_directory_behind_a_link_keeps_the_erasures_of_an_unreadable_target

@@ -1,9 +1,9 @@
 # A replaced container applies the trial erasures of a rehearsal
 
 A backup is rehearsed under `up` in another container, at the same path and with the same `ledger_archive`. If the original then starts under
-a new host name before its next erasure, it applies the trial erasures (P7). Mount the volume of a rehearsal at another path.
+a new host name before its next erasure, it applies the trial erasures (P7).
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -21,14 +21,17 @@ follows one that contains the head of its ledger. `check_replacements` counts it
 
 ## Fix
 
-None was attempted.
+Disks whose ledger names their archive apply no other one of their path. Under a new host name, `check_replacements` asks about the erasures in
+such an archive that no fork record covers, because the cluster may have continued there with an emptied volume.
+
+An empty volume in a new container had the same fault. It is refused if one archive of its path has recorded, as a fork, an erasure that it lacks itself.
 
 ## Cost
 
-None.
+A new container needs `--skip-archive-check` once if a rehearsal at its path has erased a user since it last ran. An empty volume still
+applies such an erasure, because the rehearsal then looks like the cluster's own continuation.
 
 ## Tests
 
-Expected to fail:
-
 - tests/system/test_storage_identity_gaps.py::test_new_host_name_applies_no_erasure_of_a_rehearsal_at_the_same_path
+- tests/services/store/test_archive_of_copies.py::test_new_container_beside_another_archive_of_its_path

@@ -1,9 +1,9 @@
 # After a move to another endpoint, an older backup misses the erasures of a replacement
 
 If the archive has moved to the same bucket name at another endpoint, and the old one still answers, a restore of a backup from before the move
-does not ask about the erasures of a replacement. Those users return (P2). Take a new backup after the move.
+does not ask about the erasures of a replacement. Those users return (P2).
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -21,14 +21,12 @@ after the move, it required `--include-archive`, as release 0.5.0 does for both.
 
 ## Fix
 
-None was attempted.
+`list_other_archives` lists each endpoint.
 
 ## Cost
 
-None.
+With two aliases of one bucket, a refusal can name an archive twice.
 
 ## Tests
-
-Expected to fail:
 
 - tests/services/store/test_archives_at_two_endpoints.py::test_backup_from_before_the_move_asks_about_a_replacement_at_the_new_endpoint

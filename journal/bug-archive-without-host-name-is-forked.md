@@ -1,9 +1,9 @@
 # An archive that 0.3.0 wrote last stops an automatic recovery
 
 If 0.3.0 was the last to write the archive of `up`, a snapshot or an empty directory on the same machine gets `archive_forked` instead of
-recovering. Start once with `--moved`, and do not delete the archive.
+recovering.
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -19,14 +19,12 @@ The owner record of 0.3.0 has no host name, and `record_archive_host` takes the 
 
 ## Fix
 
-None was attempted.
+An empty name is no evidence of another machine, so the start recovers.
 
 ## Cost
 
-None.
+A clone that ran release 0.3.0 is not noticed.
 
 ## Tests
-
-Expected to fail:
 
 - tests/system/test_storage_identity_gaps.py::test_snapshot_recovers_from_an_archive_whose_owner_has_no_host_name

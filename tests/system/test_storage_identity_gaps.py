@@ -31,7 +31,6 @@ def write_owner_host_name(owner_path, host_name):
     return owner["host_name"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-archive-new-container-applies-rehearsal.md")
 def test_new_host_name_applies_no_erasure_of_a_rehearsal_at_the_same_path(start_cluster, tmp_path):
     cluster = start_cluster(create_archive_config(tmp_path / "archive"), node_count=1)
     directory, production_volume = cluster.data_directory, tmp_path / "production"
@@ -66,7 +65,6 @@ def test_new_host_name_applies_no_erasure_of_a_rehearsal_at_the_same_path(start_
     assert count_suppressed_records(cluster, "u1") == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-archive-without-host-name-is-forked.md")
 def test_snapshot_recovers_from_an_archive_whose_owner_has_no_host_name(start_cluster, tmp_path):
     cluster = start_cluster(create_archive_config(tmp_path / "archive"), node_count=1)
     purge_user_without_records(cluster, "u0")
@@ -82,7 +80,6 @@ def test_snapshot_recovers_from_an_archive_whose_owner_has_no_host_name(start_cl
     assert count_suppressed_records(cluster, "u1") == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-archive-link-after-disk-error.md")
 def test_empty_directory_behind_a_link_keeps_the_erasures_of_an_unreadable_target(tmp_path):
     link_path, old_target, new_target = tmp_path / "data", tmp_path / "old-disk", tmp_path / "new-disk"
     old_target.mkdir()
@@ -123,7 +120,6 @@ def test_purge_waits_for_an_unmounted_objects_directory(start_cluster, tmp_path)
         assert client.get_erasure(erasure_id).state != "purged" or not find_canary(tmp_path / "unmounted", "u0")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-archive-alias-advises-deletion.md")
 def test_retired_alias_of_the_endpoint_does_not_advise_deleting_the_archive(start_cluster, mock_s3):
     def create_bucket_config(endpoint):
         table = format_s3_config(replace(mock_s3.config, endpoint=endpoint)).partition("[cluster.s3]")[2]
@@ -142,3 +138,5 @@ def test_retired_alias_of_the_endpoint_does_not_advise_deleting_the_archive(star
     purge_user_without_records(cluster, "u1")
     with cluster.create_client() as client:
         assert not [problem for problem in client.get_status().problems if "Otherwise delete it" in problem.message]
+        (message,) = (item.message for item in client.get_status().problems if item.code == "archive_pointer_missing")
+        assert "at http://localhost:" in message and "delete nothing" in message

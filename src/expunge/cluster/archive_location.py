@@ -27,6 +27,7 @@ from expunge.storage.archive_search import (
 )
 from expunge.storage.ledger_archive import IdRules, ShardLayout
 from expunge.storage.owner import ClusterLocation, Owner, read_cluster_location
+from expunge.storage.quorum_view import QUORUM_FILE_NAME
 
 # A temporary cluster creates this in its data directory, so that it leaves nothing behind elsewhere.
 TEMPORARY_ARCHIVE_NAME = "temporary-ledger-archive"
@@ -82,11 +83,17 @@ async def claim_lost_archive(settings: ProcessSettings, is_behind_link: bool) ->
     matches = [archive for archive in lost if os.path.realpath(archive.owner.locations[0]) in owner.locations]
     if len(matches := matches or (lost if is_behind_link and len(archives) == 1 else [])) == 1:
         await matches[0].write_owner(replace(owner, legacy_locations=matches[0].owner.get_legacy_locations()))
-    elif names := [describe_archive(item, record) for item in lost if item.last_sequence]:
+    elif names := [
+        describe_archive(archive, record)
+        for archive in archives
+        # Unlike `lost`, this includes a directory on a disk that fails every access.
+        if archive.last_sequence and not os.path.exists(Path(archive.owner.locations[0], QUORUM_FILE_NAME))
+    ]:
         raise InvalidInputError(
-            "this directory is empty, and clusters with its secrets whose directories are gone have erasures in the"
-            f" ledger archives {'; '.join(names)}. If it replaces one, make that cluster's path a symbolic link to this"
-            " directory, or restore a backup. For a new cluster, start once with --skip-archive-check"
+            "this directory is empty, and clusters with its secrets whose directories are gone or unreadable have"
+            f" erasures in the ledger archives {'; '.join(names)}. If it replaces one, unmount any failed disk and make"
+            " that cluster's path a symbolic link to this directory, or restore a backup. For a new cluster, start once"
+            " with --skip-archive-check"
         )
 
 

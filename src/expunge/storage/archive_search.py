@@ -186,12 +186,15 @@ async def find_archives(
     records: Sequence[ArchiveRecord],
     superseded_records: Sequence[ArchiveRecord] = (),
     included_archives: Iterable[tuple[LedgerArchive, ArchiveRecord]] = (),
+    *,
+    is_ledger_continued: bool = False,
 ) -> ArchiveSearch:
     """Return the configured archive, those of `records`, which come from ledgers, and the successors of each.
 
     The archives of other copies are left out, because an erasure in a rehearsal must not reach the original.
     `included_archives`, each with a record of its location, are added although no record names them.
     The archives of `superseded_records`, which are older than one of `records`, are read if they still exist.
+    In a restore, `is_ledger_continued` states that `records` come from the nodes, so that the next start has them too.
     """
     finder = _ArchiveFinder(settings)
     for record in (*records, *superseded_records):
@@ -203,7 +206,8 @@ async def find_archives(
     if finder.configured.location != NO_LOCATION:
         with finder.record_errors(finder.configured):
             # A cluster that returns to an earlier location has a ledger that is later than the pointer there.
-            await finder.add_configured_archives(requires_successor=not records)
+            trusts_records = is_ledger_continued or not settings.is_restoring
+            await finder.add_configured_archives(requires_successor=not records, trusts_records=trusts_records)
             await finder.check_other_layouts()
     finder.search.located = finder.search.archives[named_count:]
     finder.search.archives.sort(key=lambda archive: archive.version, reverse=True)
@@ -214,12 +218,12 @@ async def list_other_archives(
     settings: ProcessSettings, search: ArchiveSearch, records: Iterable[ArchiveRecord]
 ) -> dict[LedgerArchive, ArchiveRecord]:
     """Return the archives at the locations of `records` that `search` lacks, each with the record of its location."""
-    found_keys = {(record.location, archive.id) for archive, record in search.records.items()}
+    found_keys = {(get_location_key(record), archive.id) for archive, record in search.records.items()}
     archives = {}
-    for record in {record.location: record for record in records if record.location != NO_LOCATION}.values():
+    for record in {get_location_key(item): item for item in records if item.location != NO_LOCATION}.values():
         location = open_location(settings, record)
         for archive_id, owner in (await location.read_owners()).items():
-            if (record.location, archive_id) not in found_keys:
+            if (get_location_key(record), archive_id) not in found_keys:
                 archives[await location.open_archive(archive_id, owner)] = record
     return archives
 
@@ -301,12 +305,14 @@ class _ArchiveFinder:
         if is_required and not is_found:
             self._record_error(f"{describe_location(record)}: {ABSENT_ARCHIVE_MESSAGE}")
 
-    async def add_configured_archives(self, *, requires_successor: bool) -> None:
+    async def add_configured_archives(self, *, requires_successor: bool, trusts_records: bool) -> None:
         """Add the archives that were written at this cluster's location, unless a record has named its own."""
         configured, cluster = self.configured, self._cluster
         location = open_location(self._settings, configured)
         named_archives = (item for (key, _), item in self._archives.items() if key == get_location_key(configured))
         archive = next((item for item in named_archives if item.is_own), None)
+        if archive and trusts_records:
+            return
         if archive is None and (archive := await find_archive_by_location(location, cluster)):
             await self.add_archive(configured, archive, is_own=True, requires_successor=requires_successor)
         if archive and archive.owner.host_name == cluster.owner.host_name:

@@ -2,7 +2,7 @@
 
 import shutil
 import socket
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 
 import pytest
 
@@ -174,6 +174,27 @@ async def test_original_that_ran_beside_its_clone_is_refused(create_path_client,
     await archive.append_entries(create_chain(1), 0)
     with pytest.raises(ArchiveForkedError, match="at this path on clone"):
         await record_archive_host(client.settings, await client.find_archives(), state)
+
+
+@pytest.mark.parametrize("is_emptied", [False, True])
+@pytest.mark.parametrize("is_recorded", [False, True])
+async def test_new_container_beside_another_archive_of_its_path(
+    create_path_client, monkeypatch, is_emptied, is_recorded
+):
+    client = create_path_client("data")
+    monkeypatch.setattr(socket, "gethostname", lambda: "second")
+    other = await archive_erasure(client, 0)
+    monkeypatch.setattr(socket, "gethostname", lambda: "first")
+    archive, record = await adopt_archive(client)
+    if is_recorded:
+        await record_forks(client, archive, record)
+    monkeypatch.setattr(socket, "gethostname", lambda: "third")
+    search = await find_archives(client.settings, [] if is_emptied else [record])
+    assert count_entries(search) == is_emptied
+    # Empty disks apply a successor's erasures, and disks that name their archive ignore a fork's.
+    is_ambiguous = is_emptied == is_recorded
+    with pytest.raises(ArchiveUnreadableError, match=other.id) if is_ambiguous else nullcontext():
+        await check_replacements(client, search, OldState(client.settings.config, {}, 0))
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-archive-snapshot-misses-replacement.md")

@@ -12,7 +12,6 @@ from tests.storage.test_ledger_archive import create_chain
 from tests.support.mock_s3 import run_mock_s3
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-archive-old-endpoint-hides-replacement.md")
 async def test_backup_from_before_the_move_asks_about_a_replacement_at_the_new_endpoint(cluster, mock_s3, tmp_path):
     def create_path_client(name, server, **changes):
         changes |= {"is_local_cluster": True, "node_directory": str(tmp_path / name / "node-0")}

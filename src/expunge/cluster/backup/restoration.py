@@ -361,9 +361,9 @@ class Restoration:
         if backup and backup.is_known and backup.ledger.has_archive and nodes.has_archive:
             # The backup was read last. Its archive may have been moved and deleted, or disabled, since.
             records, superseded_records = records[:-1], records[-1:]
-        search = await find_archives(self._settings, records, superseded_records)
         options, skips_check = self._options, self._settings.skips_archive_check
         is_continued = nodes.has_archive and (backup is None or backup.is_known)
+        search = await find_archives(self._settings, records, superseded_records, is_ledger_continued=is_continued)
         if skips_check or not search.error:
             record = records[-1] if is_continued or (backup and backup.ledger.has_archive) else None
             source = RestoreSource(
@@ -378,7 +378,13 @@ class Restoration:
             except UnavailableError as error:
                 search.error = search.error or str(error)
             else:
-                search = await find_archives(self._settings, records, superseded_records, selection.included.items())
+                search = await find_archives(
+                    self._settings,
+                    records,
+                    superseded_records,
+                    selection.included.items(),
+                    is_ledger_continued=is_continued,
+                )
                 self._displaced_archives = selection.displaced
                 displaced_ids = {archive.id for archive in selection.displaced}
                 search.archives = [archive for archive in search.archives if archive.id not in displaced_ids]

@@ -24,6 +24,7 @@ from expunge.storage.archive_search import (
     ArchiveSearch,
     create_archive_record,
     describe_id_rule_conflict,
+    describe_location,
     find_archives,
     get_id_rules,
     get_location_key,
@@ -179,9 +180,9 @@ class ArchiveClient:
             return archive is not None
         except UnavailableError as error:
             if self.settings.skips_archive_check:
-                logger.warning("delete the previous ledger archive, %s, which has no pointer", predecessor.location)
+                logger.warning("a snapshot that names %s finds no pointer there", describe_location(predecessor))
             else:
-                self.pointer_errors[predecessor.location] = str(error)
+                self.pointer_errors[predecessor.location] = f"{describe_location(predecessor)}: {error}"
             return self.settings.skips_archive_check
 
 

@@ -14,7 +14,8 @@ async def record_archive_host(settings: ProcessSettings, search: ArchiveSearch, 
     """Record a start on a new host, or raise ArchiveForkedError if the previous one has commits that `state` lacks."""
     host_name = read_cluster_location(settings).owner.host_name
     for archive in search.archives:
-        if not (host_name and archive.is_own) or (last_host_name := await archive.read_host_name()) == host_name:
+        # Before release 0.4.0, an archive had no host name.
+        if not (host_name and archive.is_own) or (last_host_name := await archive.read_host_name()) in ("", host_name):
             continue
         # The state of an original that ran beside its clone may have the higher version.
         has_later_entries = archive.head.sequence > state.header.ledger_head.sequence

@@ -175,11 +175,17 @@ class ArchiveMonitor:
         if names := [name for name, access in accesses if not access.has_credentials]:
             yield create_problem("archive_moving", f"The ledger archive is not yet configured on {', '.join(names)}.")
         for location, error in self._client.pointer_errors.items():
+            advice = "Make it writable. Otherwise delete it, and then start the members once with --skip-archive-check."
+            if location == self._client.configured_record.location:
+                advice = (
+                    "If that endpoint leads to the bucket that the cluster uses now, delete nothing: bring the endpoint"
+                    " back or, if it is retired, start the members once with --skip-archive-check. If it has a separate"
+                    " bucket, make that writable, or retire it."
+                )
             yield create_problem(
                 "archive_pointer_missing",
-                f"No pointer can be written into the previous ledger archive, {location} ({error}), so a snapshot from"
-                " before the move would miss later erasures. Make it writable. Otherwise delete it, and then start the"
-                " members once with --skip-archive-check.",
+                f"No pointer can be written into the previous location of the ledger archive ({error}), so a snapshot"
+                f" from before the move could miss later erasures. {advice}",
             )
         if self._scrub_error:
             yield create_problem("archive_damaged", f"The ledger archive cannot be verified: {self._scrub_error}.")
