@@ -159,6 +159,7 @@ iteration, individual erasure and ingest job.
 - [A replaced cluster that starts with its last state misses the erasures of its replacement](bug-archive-snapshot-misses-replacement.md)
 - [The archives of past rehearsals slow every start](bug-archive-start-reads-every-fork-record.md)
 - [The checkpoints in a backup can identify a purged user](bug-backup-checkpoints-identify-purged-user.md)
+- [After a change of leader, `backup` succeeds without known unread records](bug-backup-forgets-unread-disk.md)
 - [`init-certificates` creates a second authority if `ca.secret` is absent](bug-certificates-renewal-creates-another-authority.md)
 - [Behind a symbolic link, empty disks take the archive and not the bucket prefix](bug-identity-link-leaves-bucket-prefix.md)
 - [The search for damaged spellings of an erased id is partial](bug-ids-damaged-spelling-search-is-partial.md)
