@@ -155,13 +155,10 @@ iteration, individual erasure and ingest job.
 ## Open bugs
 
 - [A cloned disk at the same path writes its original's archive](bug-archive-cloned-disk.md)
-- [A lagging replica of the bucket stands for an unreachable archive](bug-archive-lagging-replica-is-trusted.md)
 - [A replaced cluster that starts with its last state misses the erasures of its replacement](bug-archive-snapshot-misses-replacement.md)
-- [The archives of past rehearsals slow every start](bug-archive-start-reads-every-fork-record.md)
 - [The checkpoints in a backup can identify a purged user](bug-backup-checkpoints-identify-purged-user.md)
 - [After a change of leader, `backup` succeeds without known unread records](bug-backup-forgets-unread-disk.md)
 - [`init-certificates` creates a second authority if `ca.secret` is absent](bug-certificates-renewal-creates-another-authority.md)
-- [Behind a symbolic link, empty disks take the archive and not the bucket prefix](bug-identity-link-leaves-bucket-prefix.md)
 - [The search for damaged spellings of an erased id is partial](bug-ids-damaged-spelling-search-is-partial.md)
 - [A data file that was copied out of a Delta table imports with its deleted rows](bug-import-copied-delta-file.md)
 - [The memory of `import` grows with the number of files that have Unix times](bug-import-memory-grows-with-unix-time-files.md)
@@ -199,6 +196,7 @@ iteration, individual erasure and ingest job.
 - [The archive's `changes/` leaks files, and a versioned bucket is checked six times a second](bug-archive-change-files-and-bucket-checks.md)
 - [An archive that moves to the same bucket name at another endpoint leaves no pointer](bug-archive-copied-bucket-gets-no-pointer.md)
 - [A copied directory at the same path on another machine wrote its original's archive](bug-archive-copy-at-same-path.md)
+- [A lagging replica of the bucket stands for an unreachable archive](bug-archive-lagging-replica-is-trusted.md)
 - [Behind a symbolic link, empty disks miss the archive of a failed disk](bug-archive-link-after-disk-error.md)
 - [Behind a symbolic link, empty disks do not find the ledger archive](bug-archive-link-to-new-disk.md)
 - [A restore cannot read an archive of 0.3.0 with read-only keys](bug-archive-listing-needs-write-access.md)
@@ -209,6 +207,7 @@ iteration, individual erasure and ingest job.
 - [An original applied the erasures of its clone on another machine](bug-archive-original-applies-clone-erasures.md)
 - [A rolled-back cluster missed the erasures of its replacement](bug-archive-rollback-misses-replacement.md)
 - [A second rehearsal at one path has the first one's erasures](bug-archive-second-rehearsal.md)
+- [The archives of past rehearsals slow every start](bug-archive-start-reads-every-fork-record.md)
 - [One version gives two scores after a rollback](bug-archive-version-repeats-after-rollback.md)
 - [An archive that 0.3.0 wrote last stops an automatic recovery](bug-archive-without-host-name-is-forked.md)
 - [The last voter keeps voting after a failed audit](bug-audit-failed-last-voter.md)
@@ -272,6 +271,7 @@ iteration, individual erasure and ingest job.
 - [The status of a copy advises deleting the directory of its original](bug-identity-copy-advises-deleting-original.md)
 - [A copied data directory took over the running original](bug-identity-copy-takes-over-original.md)
 - [Empty disks applied an archive of 0.2.0 under the default id rules](bug-identity-default-id-rules.md)
+- [Behind a symbolic link, empty disks take the archive and not the bucket prefix](bug-identity-link-leaves-bucket-prefix.md)
 - [A moved data directory, or an omitted `shard_count`, hid archived erasures](bug-identity-moved-directory-or-layout.md)
 - [A new node joined the cluster with another bucket prefix](bug-identity-new-node-other-prefix.md)
 - [A rehearsal on removed machines took over production's bucket prefix and archive](bug-identity-rehearsal-on-removed-machines.md)

@@ -24,10 +24,9 @@ therefore writes no pointer. With an empty bucket, `open_archive` takes the arch
 ## Fix
 
 Another endpoint is another location, so the leader leaves a pointer, and creates the archive if the bucket is empty. It also writes a new marker,
-which the old bucket lacks unless the endpoints are aliases. A start that finds the recorded marker at the configured endpoint
-reads the recorded one too, but does not require it. Otherwise it requires it.
+which the old bucket lacks unless the endpoints are aliases. A start reads the recorded endpoint and the configured one.
 
-Requiring every recorded endpoint was rejected, because a cluster could then not start after its endpoint was renamed.
+The first fix did not require the recorded endpoint if the configured one had the marker. [A lagging replica](bug-archive-lagging-replica-is-trusted.md) has it too.
 
 ## Cost
 

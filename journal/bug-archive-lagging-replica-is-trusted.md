@@ -3,7 +3,7 @@
 If the endpoint of the archive is down, and `ledger_archive` names a lagging replica with the same bucket name, a restore succeeds without a
 warning. The users whose erasures the replica lacks return (P2).
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -20,14 +20,13 @@ With two Garage servers, the restore exited with 0, and the cluster stored a pur
 
 ## Fix
 
-None was attempted.
+The recorded endpoint is required like any recorded location, in a start and in a restore.
 
 ## Cost
 
-None.
+If an endpoint is retired before a leader has recorded the new one, the next start from rest needs `--skip-archive-check`. So does a restore of
+a backup from before that change, and a start without the last leader's machine if each machine has its own endpoint. All still read the archive at the configured endpoint.
 
 ## Tests
-
-Expected to fail:
 
 - tests/services/store/test_archives_at_two_endpoints.py::test_lagging_replica_does_not_stand_for_an_unreachable_archive

@@ -1,9 +1,8 @@
 # The archives of past rehearsals slow every start
 
 The time of a start from rest grows with the square of the number of rehearsals whose archives remain: 155 s for 100, at 20 ms for each request.
-Delete the directory `ID` and the file `owners/ID` of each rehearsal from the location of the archive.
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -20,14 +19,12 @@ Each rehearsal records every earlier one as a fork. `check_replacements` reads a
 
 ## Fix
 
-None was attempted.
+A start lists the fork records of each other archive, and reads only those of its own.
 
 ## Cost
 
-None.
+A start still makes about seven requests for each other archive.
 
 ## Tests
-
-Expected to fail:
 
 - tests/services/store/test_start_with_many_forks.py::test_ordinary_restart_reads_at_most_one_fork_record_of_each_archive

@@ -1,9 +1,9 @@
 # Behind a symbolic link, empty disks take the archive and not the bucket prefix
 
 With S3, if the link of `up` gets a new target after a disk loss, the cluster keeps its erasures and starts a new prefix. Its records count as
-lost, and purges do not reach them (P8). Run `expunge adopt-prefix` before any ingest.
+lost, and purges do not reach them (P8).
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -20,14 +20,13 @@ prefix. With the same target emptied, the cluster asked for `restore --from-disk
 
 ## Fix
 
-None was attempted.
+With S3, the start is refused, and names `adopt-prefix`, which transfers both. A prefix is never transferred without the operator, because the
+new owner sweeps it.
 
 ## Cost
 
-None.
+The first start of such a directory, which `adopt-prefix` needs, takes `--skip-archive-check`.
 
 ## Tests
-
-Expected to fail:
 
 - tests/system/test_link_with_bucket.py::test_empty_directory_that_takes_the_archive_takes_the_bucket_prefix

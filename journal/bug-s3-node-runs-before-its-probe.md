@@ -20,7 +20,8 @@ A start continues if `check_peer_bucket` has no result. `wait_for_peer_bucket` r
 
 ## Fix
 
-None was attempted.
+None was built. Holding back every process until the probe has a result would stop a start during an outage of the bucket, and predictions with it.
+Only the writes to the bucket may wait, which needs the supervisor's result in the processes that ingest and train.
 
 ## Cost
 

@@ -6,12 +6,13 @@ import pytest
 
 from expunge.cluster.temporary import TemporaryCluster
 from expunge.errors import ExpungeError
+from tests.support.commands import get_json_output
 from tests.support.garage import format_s3_config
+from tests.system.test_cluster_identity import count_suppressed_records
 from tests.system.test_ledger_archive_checks import purge_user_without_records
 from tests.system.test_ledger_archive_recovery import create_archive_config, ingest_records
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-identity-link-leaves-bucket-prefix.md")
 def test_empty_directory_that_takes_the_archive_takes_the_bucket_prefix(tmp_path, mock_s3):
     link_path, old_target, new_target = tmp_path / "data", tmp_path / "old-disk", tmp_path / "new-disk"
     old_target.mkdir()
@@ -21,14 +22,18 @@ def test_empty_directory_that_takes_the_archive_takes_the_bucket_prefix(tmp_path
         ingest_records(cluster)
         purge_user_without_records(cluster, "u1")
         cluster.stop()
+        (owner_key,) = (key for key in mock_s3.objects.copy() if "-owners/" in key)
         new_target.mkdir()
         shutil.copy(old_target / "secrets.json", new_target)
         shutil.rmtree(old_target)
         link_path.unlink()
         link_path.symlink_to(new_target)
-        try:
+        with pytest.raises(ExpungeError, match="adopt-prefix"):
             cluster.start()
-        except ExpungeError as error:
-            assert "adopt-prefix" in str(error)
-        else:
-            assert len([key for key in mock_s3.objects.copy() if "-owners/" in key]) == 1
+        cluster.start("--skip-archive-check")
+        cluster.stop()
+        get_json_output("adopt-prefix", owner_key.rpartition("/")[2], "--data-directory", link_path)
+        assert [key for key in mock_s3.objects.copy() if "-owners/" in key] == [owner_key]
+        get_json_output("restore", "--from-disks", "--allow-lost-ledger", "--data-directory", link_path)
+        cluster.start()
+        assert count_suppressed_records(cluster, "u1") == 1

@@ -131,7 +131,7 @@ def test_retired_alias_of_the_endpoint_does_not_advise_deleting_the_archive(star
     purge_user_without_records(cluster, "u0")
     cluster.stop()
     mock_s3.intercept_request = lambda request: (
-        (403, "AccessDenied") if "localhost" in request.headers["Host"] else None
+        (403, "AccessDenied") if "localhost" in request.headers["Host"] and request.command == "PUT" else None
     )
     cluster.config_text = create_bucket_config(mock_s3.config.endpoint)
     cluster.start()

@@ -81,17 +81,26 @@ async def claim_lost_archive(settings: ProcessSettings, is_behind_link: bool) ->
     lost = [archive for archive in archives if is_owner_directory_absent(archive.owner, owner.host_name)]
     # The owner record has the resolved path, so it does not show which link has led there.
     matches = [archive for archive in lost if os.path.realpath(archive.owner.locations[0]) in owner.locations]
-    if len(matches := matches or (lost if is_behind_link and len(archives) == 1 else [])) == 1:
-        await matches[0].write_owner(replace(owner, legacy_locations=matches[0].owner.get_legacy_locations()))
-    elif names := [
-        describe_archive(archive, record)
+    matches = matches or (lost if is_behind_link and len(archives) == 1 else [])
+    # Unlike `lost`, this includes a directory on a disk that fails every access.
+    unclear_archives = [
+        archive
         for archive in archives
-        # Unlike `lost`, this includes a directory on a disk that fails every access.
         if archive.last_sequence and not os.path.exists(Path(archive.owner.locations[0], QUORUM_FILE_NAME))
-    ]:
+    ]
+    names = "; ".join(describe_archive(archive, record) for archive in matches or unclear_archives)
+    if names and settings.config.cluster.s3:
+        raise InvalidInputError(
+            f"this directory is empty, and may replace a lost one with the ledger archive {names}. Start once with"
+            " --skip-archive-check. If it replaces that one, stop it before any ingest, and run `expunge adopt-prefix`"
+            " with that cluster's bucket prefix"
+        )
+    if len(matches) == 1:
+        await matches[0].write_owner(replace(owner, legacy_locations=matches[0].owner.get_legacy_locations()))
+    elif names:
         raise InvalidInputError(
             "this directory is empty, and clusters with its secrets whose directories are gone or unreadable have"
-            f" erasures in the ledger archives {'; '.join(names)}. If it replaces one, unmount any failed disk and make"
+            f" erasures in the ledger archives {names}. If it replaces one, unmount any failed disk and make"
             " that cluster's path a symbolic link to this directory, or restore a backup. For a new cluster, start once"
             " with --skip-archive-check"
         )

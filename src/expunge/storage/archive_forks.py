@@ -29,9 +29,10 @@ class ForkIndex:
         self._archive = archive
         self._directory = f"{archive.id}/forks"
 
-    async def read_forks(self) -> dict[str, ForkRecord]:
-        """Return the records by archive id."""
-        return {fork_id: await self._read_fork(fork_id) for fork_id in await self._files.list_names(self._directory)}
+    async def read_forks(self, fork_ids: Container[str] | None = None) -> dict[str, ForkRecord]:
+        """Return the records of `fork_ids`, or else all, by archive id."""
+        names = await self._files.list_names(self._directory)
+        return {name: await self._read_fork(name) for name in names if fork_ids is None or name in fork_ids}
 
     async def record_forks(self, marker: str) -> int:
         """Record every other archive of the location, and return their number."""

@@ -236,7 +236,11 @@ async def read_fork_heads(
     """Return the heads with which the archives in `history` have recorded each of `others` as a fork."""
     heads: dict[LedgerArchive, set[LedgerHead]] = {other: set() for other in others}
     for archive, record in history.items():
-        forks = await open_fork_index(settings, record, archive).read_forks() if others else {}
+        forks = (
+            await open_fork_index(settings, record, archive).read_forks({other.id for other in others})
+            if others
+            else {}
+        )
         for other, other_record in others.items():
             if other.id in forks and record.location == other_record.location:
                 heads[other].add(forks[other.id].head)
@@ -288,13 +292,10 @@ class _ArchiveFinder:
         """An archive keeps its marker when its files are moved, so it may also be at the configured location."""
         candidates, is_found = [record], False
         if self.configured.location != NO_LOCATION and not is_same_location(record, self.configured):
-            configured = replace(self.configured, owner=record.owner, marker=record.marker)
-            candidates = [configured, record] if configured.location == record.location else [record, configured]
+            candidates.append(replace(self.configured, owner=record.owner, marker=record.marker))
         for candidate in candidates:
             archive = None
-            # The recorded endpoint may be an alias of the configured one that no longer exists.
-            is_optional = not is_required or (is_found and self.configured.location == record.location)
-            with contextlib.suppress(UnavailableError) if is_optional else self.record_errors(candidate):
+            with self.record_errors(candidate) if is_required else contextlib.suppress(UnavailableError):
                 archive = await open_location(self._settings, candidate).find_archive(candidate)
             is_own = self._is_owner(archive.owner if archive else record.owner)
             if is_own:

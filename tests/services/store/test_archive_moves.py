@@ -117,4 +117,5 @@ async def test_alias_of_the_endpoint_keeps_the_archive(cluster, mock_s3):
         assert (await client.find_archives()).error is None
     unreachable_record = replace(first_record, bucket=replace(first_record.bucket, endpoint="http://127.0.0.1:1"))
     search = await find_archives(client.settings, [unreachable_record])
-    assert (search.error, [found.id for found in search.archives]) == (None, [archive.id])
+    # The configured endpoint may have a lagging replica, which has the marker too.
+    assert "http://127.0.0.1:1" in search.error and [found.id for found in search.archives] == [archive.id]

@@ -1,7 +1,5 @@
 """One bucket name at two endpoints, after the ledger archive has moved from one to the other."""
 
-import pytest
-
 from expunge.cluster.backup.archive_selection import RestoreSource, select_archives
 from expunge.errors import InvalidInputError
 from expunge.storage.archive_search import find_archives
@@ -31,7 +29,6 @@ async def test_backup_from_before_the_move_asks_about_a_replacement_at_the_new_e
         assert replacement.id in refusal
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-archive-lagging-replica-is-trusted.md")
 async def test_lagging_replica_does_not_stand_for_an_unreachable_archive(cluster, mock_s3):
     archive, record = await adopt_archive(create_client(cluster, mock_s3.config))
     with run_mock_s3() as replica_s3:

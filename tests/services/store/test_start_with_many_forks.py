@@ -1,7 +1,5 @@
 """The requests of an ordinary restart, beside the archives of earlier rehearsals."""
 
-import pytest
-
 from expunge.recovery.evidence import OldState
 from expunge.services.controller.unnamed_archives import check_replacements
 from expunge.storage.archive_search import open_fork_index, open_location
@@ -11,7 +9,6 @@ from tests.services.store.test_archive_moves import adopt_archive, create_client
 REHEARSAL_COUNT = 12
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-archive-start-reads-every-fork-record.md")
 async def test_ordinary_restart_reads_at_most_one_fork_record_of_each_archive(cluster, mock_s3):
     client = create_client(cluster, mock_s3.config)
     await adopt_archive(client)

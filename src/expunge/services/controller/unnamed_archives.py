@@ -34,10 +34,11 @@ async def check_replacements(client: ArchiveClient, search: ArchiveSearch, state
     await _check_located_forks(settings, {item: history[item] for item in history if item in search.located})
     candidates = await list_other_archives(settings, search, [client.configured_record, *history.values()])
     if not any(state.is_behind(archive.version, archive.change_number) for archive in history):
+        history_ids = {archive.id for archive in history}
         absences = {
             (fork_id, fork.absent_version)
             for other, record in candidates.items()
-            for fork_id, fork in (await open_fork_index(settings, record, other).read_forks()).items()
+            for fork_id, fork in (await open_fork_index(settings, record, other).read_forks(history_ids)).items()
         }
         if not any((archive.id, archive.version) in absences for archive in history):
             # Under a new host name, the cluster may have continued at this path with an emptied volume.
