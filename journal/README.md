@@ -155,6 +155,7 @@ iteration, individual erasure and ingest job.
 ## Open bugs
 
 - [A cloned disk at the same path writes its original's archive](bug-archive-cloned-disk.md)
+- [An empty volume in a new container applies the erasures of a rehearsal at its path](bug-archive-empty-volume-applies-rehearsal.md)
 - [A replaced cluster that starts with its last state misses the erasures of its replacement](bug-archive-snapshot-misses-replacement.md)
 - [The checkpoints in a backup can identify a purged user](bug-backup-checkpoints-identify-purged-user.md)
 - [After a change of leader, `backup` succeeds without known unread records](bug-backup-forgets-unread-disk.md)

@@ -206,3 +206,16 @@ async def test_snapshot_of_a_replaced_cluster_gets_the_later_erasures_or_is_refu
     with suppress(ArchiveUnreadableError):
         await check_replacements(client, search, OldState(client.settings.config, {}, 0))
         assert search.error or count_entries(search) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-archive-empty-volume-applies-rehearsal.md")
+async def test_empty_volume_applies_no_unrecorded_erasure_of_a_rehearsal(create_path_client, monkeypatch):
+    client = create_path_client("data")
+    await client.open_archive()
+    monkeypatch.setattr(socket, "gethostname", lambda: "rehearsal")
+    await archive_erasure(client, RESTORED_VERSION)
+    monkeypatch.setattr(socket, "gethostname", lambda: "new-container")
+    search = await client.find_archives()
+    with suppress(ArchiveUnreadableError):
+        await check_replacements(client, search, OldState(client.settings.config, {}, 0))
+        assert count_entries(search) == 0
