@@ -174,6 +174,7 @@ iteration, individual erasure and ingest job.
 - [`erase --file` misreads a line that has exactly the form of another kind](bug-lists-line-has-the-form-of-another-kind.md)
 - [`erase --file` refuses a request with an unusual name as a total](bug-lists-unusual-name-is-refused.md)
 - [A purge does not wait for an unmounted objects directory](bug-purge-unmounted-objects-directory.md)
+- [A restarted member adopts the quorum of a rehearsal](bug-quorum-adopts-record-of-rehearsal.md)
 - [A recovery can drop a deadline miss from the report](bug-recovery-drops-late-acknowledgment.md)
 - [`--discard-unread` merges the unread records that it should delete](bug-restore-discard-unread-merges.md)
 - [After a restore, a receipt can say "No records matched" for an ensemble that was reset](bug-restore-forgets-reset-sequence.md)
