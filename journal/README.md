@@ -178,6 +178,7 @@ iteration, individual erasure and ingest job.
 - [A recovery can drop a deadline miss from the report](bug-recovery-drops-late-acknowledgment.md)
 - [`--discard-unread` merges the unread records that it should delete](bug-restore-discard-unread-merges.md)
 - [After a restore, a receipt can say "No records matched" for an ensemble that was reset](bug-restore-forgets-reset-sequence.md)
+- [After a restore onto empty disks, an existing etcd imposes the lost members](bug-restore-keeps-stored-quorum.md)
 - [A restore can still merge the records of a lost ledger without the flag](bug-restore-lost-ledger-check-is-partial.md)
 - [A merge of unread data takes the counts from an erasure that was already retrained](bug-restore-merge-drops-final-counts.md)
 - [A restore without the metadata needs the plug-in of a deleted ensemble](bug-restore-needs-unswept-plug-in.md)
