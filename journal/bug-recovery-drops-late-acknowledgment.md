@@ -1,7 +1,7 @@
 # A recovery can drop a deadline miss from the report
 
 If an outage of the archive between the two writes of an acknowledgment causes a deadline miss, a restore or a rollback before the erasure's
-next state can drop it from `report`. The report's worst time also omits such a delay. The erasure is enforced from the stated time on.
+next state can drop it from `report`. The erasure is enforced from the stated time on.
 
 Status: open.
 
@@ -16,13 +16,13 @@ the only miss. Before either, the report gave 0.122 s as the worst time of `ackn
 
 ## Cause
 
-The archive's first record is `acknowledged` and lacks `late_acknowledged_at`. A restore takes it as reported. A second record with that field
-has the same precedence, so `iterate_erasures` in `storage/ledger_archive.py` picks one by its file name. `create_report` uses the field only
-for the misses.
+The archive's record is `acknowledged` and lacks `late_acknowledged_at`. A restore takes it as reported.
 
 ## Fix
 
-None was attempted.
+The report's worst time now includes the delay. For the miss, a second copy of the record was tried and removed. It has the same rank in the
+ledger as the first, so either could win, which the simulation showed with seed 103. Another rank would change the ledger's format. It would not
+help a restore during the outage: that cannot tell a record that was never reported from one whose report a rollback has lost.
 
 ## Cost
 

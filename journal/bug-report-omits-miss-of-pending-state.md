@@ -28,8 +28,8 @@ Rejected: replacing `acknowledged_at`. After a rollback, the leader cannot know 
 
 ## Cost
 
-One more field of the status, and one more commit and archive write for such a late acknowledgment. A first attempt skipped that write, and
-the simulation reported a status that only the metadata had. `acknowledged_at` remains the time of enforcement.
+One more field of the status, which reaches the archive with the erasure's next state. [A recovery before that](bug-recovery-drops-late-acknowledgment.md) can drop the miss.
+ `acknowledged_at` remains the time of enforcement.
 
 ## Tests
 

@@ -1,9 +1,9 @@
 # After a restore, a receipt can say "No records matched" for an ensemble that was reset
 
-If an ensemble whose training had failed is promoted during an erasure, the cluster is restored, and the previous ensemble is deleted before
-that erasure is `retrained`, the erasure reports 0 records. The user stays erased. Delete an ensemble only once the cluster has settled.
+If an ensemble whose training had failed was promoted during an erasure, the cluster was restored, and the previous ensemble was deleted before
+that erasure was `retrained`, the erasure reported 0 records. The user stayed erased.
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -21,14 +21,12 @@ the deleted ensemble, and does not set `has_partial_counts`.
 
 ## Fix
 
-None was attempted.
+A restored shard counts as reset through its trained sequence.
 
 ## Cost
 
-None.
+After a restore, the deletion of an ensemble also waits for its retrains of erasures that the promoted one had finished before.
 
 ## Tests
-
-Expected to fail:
 
 - tests/system/test_reset_after_restore.py::test_erasure_is_not_unmatched_after_a_reset_a_restore_and_a_deletion

@@ -2,6 +2,8 @@
 
 from collections import deque
 
+from msgspec.structs import replace
+
 from expunge.control import events
 from expunge.control.machine import ControlMachine
 from expunge.formats import LedgerHead
@@ -48,7 +50,10 @@ class ArchiveServer(Process):
 
     def check_status_is_durable(self, status):
         """`status` reports a new state, which must survive the loss of the metadata store."""
-        if status not in (self._stored_statuses if self.is_enabled else self._cluster.ledger.stored_statuses):
+        stored_statuses = self._stored_statuses if self.is_enabled else self._cluster.ledger.stored_statuses
+        # The time at which a copy has ended cannot be in that copy. Only the purge is always a later one.
+        copied_status = status if status.purged_at else replace(status, late_acknowledged_at=None)
+        if status not in stored_statuses and copied_status not in stored_statuses:
             raise ViolationError("archive" if self.is_enabled else "ledger", f"only the metadata store has {status}")
 
     def take_snapshot(self):

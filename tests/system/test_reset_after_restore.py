@@ -2,8 +2,6 @@
 
 import contextlib
 
-import pytest
-
 from expunge.errors import ExpungeError
 from tests.support.commands import get_json_output
 from tests.support.ensembles import build_ensemble
@@ -13,9 +11,7 @@ from tests.support.waiting import WAIT_SECONDS, wait_until
 from tests.system.test_ensemble_interference import RejectingModel, create_plug_in_config
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="journal/bug-restore-forgets-reset-sequence.md")
 def test_erasure_is_not_unmatched_after_a_reset_a_restore_and_a_deletion(start_cluster, tmp_path):
-    """Not strict: the first ensemble may be retrained before its deletion."""
     pause_path, model_name = tmp_path / "pause", f"{RejectingModel.__module__}:RejectingModel"
     cluster = start_cluster(create_plug_in_config("PausingModel", pause_path, shard_count=4, slot_count=4), 1)
     with cluster.create_client() as client:

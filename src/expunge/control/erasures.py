@@ -425,24 +425,16 @@ class ErasureTracker:
             if copied != _create_pending_status(erasure):  # It has changed during the write.
                 self.uncopied[copied.id] = erasure
                 continue
-            deadline_at = copied.received_at + (copied.deadline_seconds or self._deadline_seconds)
-            reported_at = copied.late_acknowledged_at or copied.acknowledged_at or 0
-            is_first_report = (
-                erasure.record.status.acknowledged_at is None and copied.id not in self._reacknowledged_ids
-            )
-            if is_first_report and reported_at <= deadline_at < unix_time:
-                self._add_pending_time(erasure, "late_acknowledged_at", unix_time)
-                continue
-            self._reacknowledged_ids.discard(copied.id)
             self.uncopied.pop(copied.id, None)
             changes, erasure.record.pending_times = _compute_pending_changes(erasure), None
             if "acknowledged_at" in changes:  # The feed gets one status for each state.
-                self._update_status(
-                    erasure,
-                    acknowledged_at=changes.pop("acknowledged_at"),
-                    late_acknowledged_at=changes.pop("late_acknowledged_at", None),
-                )
-                if is_first_report and reported_at > deadline_at:
+                deadline_at = copied.received_at + (copied.deadline_seconds or self._deadline_seconds)
+                is_late = unix_time > deadline_at and copied.id not in self._reacknowledged_ids
+                self._reacknowledged_ids.discard(copied.id)
+                acknowledged_at = changes.pop("acknowledged_at")
+                late_acknowledged_at = unix_time if is_late and acknowledged_at <= deadline_at else None
+                self._update_status(erasure, acknowledged_at=acknowledged_at, late_acknowledged_at=late_acknowledged_at)
+                if is_late:
                     self.last_deadline_miss_at = unix_time
                     self._write_batch.save(LAST_DEADLINE_MISS_KEY, unix_time)
                 if not erasure.is_individual:

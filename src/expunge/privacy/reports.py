@@ -41,7 +41,9 @@ def create_report(
         erasure_count=len(statuses),
         id_count=sum(status.id_count for status in statuses),
         matched_records=sum(status.matched_records for status in statuses),
-        acknowledged=_summarize_stage([(item.received_at, item.acknowledged_at) for item in statuses], unix_time),
+        acknowledged=_summarize_stage(
+            [(item.received_at, item.late_acknowledged_at or item.acknowledged_at) for item in statuses], unix_time
+        ),
         retrained=_summarize_stage([(item.received_at, item.retrained_at) for item in statuses], unix_time),
         purged=_summarize_stage([(item.received_at, item.purged_at) for item in statuses], unix_time),
         deadline_misses=misses,

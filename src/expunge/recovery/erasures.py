@@ -88,7 +88,14 @@ def _get_epoch(status: ErasureStatus) -> int:
 
 
 def _reset_status(status: ErasureStatus) -> ErasureStatus:
-    return replace(status, first_clean_version=None, acknowledged_at=None, retrained_at=None, purged_at=None)
+    return replace(
+        status,
+        first_clean_version=None,
+        acknowledged_at=None,
+        late_acknowledged_at=None,
+        retrained_at=None,
+        purged_at=None,
+    )
 
 
 def _select_latest_erasures(copies: list[LedgerContents]) -> dict[str, ErasureDetails]:
