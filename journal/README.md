@@ -159,7 +159,6 @@ iteration, individual erasure and ingest job.
 - [A replaced cluster that starts with its last state misses the erasures of its replacement](bug-archive-snapshot-misses-replacement.md)
 - [The checkpoints in a backup can identify a purged user](bug-backup-checkpoints-identify-purged-user.md)
 - [After a change of leader, `backup` succeeds without known unread records](bug-backup-forgets-unread-disk.md)
-- [`init-certificates` creates a second authority if `ca.secret` is absent](bug-certificates-renewal-creates-another-authority.md)
 - [The search for damaged spellings of an erased id is partial](bug-ids-damaged-spelling-search-is-partial.md)
 - [A data file that was copied out of a Delta table imports with its deleted rows](bug-import-copied-delta-file.md)
 - [The memory of `import` grows with the number of files that have Unix times](bug-import-memory-grows-with-unix-time-files.md)
@@ -177,7 +176,6 @@ iteration, individual erasure and ingest job.
 - [A restarted member adopts the quorum of a rehearsal](bug-quorum-adopts-record-of-rehearsal.md)
 - [A recovery can drop a deadline miss from the report](bug-recovery-drops-late-acknowledgment.md)
 - [`--discard-unread` merges the unread records that it should delete](bug-restore-discard-unread-merges.md)
-- [After a restore, a receipt can say "No records matched" for an ensemble that was reset](bug-restore-forgets-reset-sequence.md)
 - [After a restore onto empty disks, an existing etcd imposes the lost members](bug-restore-keeps-stored-quorum.md)
 - [A restore can still merge the records of a lost ledger without the flag](bug-restore-lost-ledger-check-is-partial.md)
 - [A merge of unread data takes the counts from an erasure that was already retrained](bug-restore-merge-drops-final-counts.md)
@@ -223,6 +221,7 @@ iteration, individual erasure and ingest job.
 - [A copy of a 0.1.0 directory on other ports swept the stopped original's bucket](bug-bucket-copy-of-a-stopped-released-cluster.md)
 - [A copy of a 0.1.0 directory on the same ports takes the original's bucket prefix](bug-bucket-released-copy-on-same-ports.md)
 - [`init-certificates` keeps a certificate after its node's host has changed](bug-certificates-kept-after-host-change.md)
+- [`init-certificates` creates a second authority if `ca.secret` is absent](bug-certificates-renewal-creates-another-authority.md)
 - [Most integer flags rounded a fraction](bug-cli-other-flags-round.md)
 - [The SDK refuses the rows of SQLAlchemy as a table](bug-client-refuses-sqlalchemy-results.md)
 - [Text stayed below the mount points after every node had run without its disk](bug-disks-every-node-ran-unmounted.md)
@@ -394,6 +393,7 @@ iteration, individual erasure and ingest job.
 - [A restore without the metadata deleted the unread records of another ensemble](bug-restore-deletes-unread-ensemble.md)
 - [A restored ensemble keeps superseded records](bug-restore-ensembles-with-different-corrections.md)
 - [A restore uses the checkpoints of a shard that failed its audit](bug-restore-forgets-failed-audit.md)
+- [After a restore, a receipt can say "No records matched" for an ensemble that was reset](bug-restore-forgets-reset-sequence.md)
 - [A restore from the bucket alone changed an upgraded cluster's model](bug-restore-from-bucket-changes-model.md)
 - [An interrupted restore into a new directory starts as an empty cluster](bug-restore-interrupted-new-directory.md)
 - [One interruption of a restore fills the disk](bug-restore-interruption-fills-disk.md)

@@ -1,9 +1,8 @@
 # `init-certificates` creates a second authority if `ca.secret` is absent
 
-If `ca.secret` has been moved out of the output directory, `init-certificates` after a change of a node's host overwrites that node's files with
-those of a new authority, and exits with 0. The other nodes do not trust them. Put `ca.secret` back before the command.
+If `ca.secret` was absent, `init-certificates` silently created a second authority, and gave a new or moved node a certificate that no peer trusted.
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -20,14 +19,12 @@ ca.secret" suggests storing that file elsewhere.
 
 ## Fix
 
-None was attempted.
+The command refuses to create an authority in a directory that holds certificates.
 
 ## Cost
 
-None.
+Without the secret, every certificate must be replaced at once, which was already the case.
 
 ## Tests
-
-Expected to fail:
 
 - tests/cluster/test_missing_authority_secret.py::test_renewal_without_the_secret_leaves_one_authority

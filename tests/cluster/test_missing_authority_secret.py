@@ -1,6 +1,5 @@
 """All nodes in the output directory of `init-certificates` trust the same authority."""
 
-from contextlib import suppress
 from datetime import timedelta
 
 import pytest
@@ -10,13 +9,10 @@ from expunge.config import NodeConfig
 from expunge.errors import InvalidInputError
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-certificates-renewal-creates-another-authority.md"
-)
 def test_renewal_without_the_secret_leaves_one_authority(tmp_path):
     nodes = [NodeConfig("a", "a.test"), NodeConfig("b", "b.test")]
     write_certificates(tmp_path, nodes, timedelta(days=1))
     (tmp_path / "ca.secret").unlink()
-    with suppress(InvalidInputError):
+    with pytest.raises(InvalidInputError, match=r"ca\.secret is absent"):
         write_certificates(tmp_path, [NodeConfig("a", "new.test"), nodes[1]], timedelta(days=1))
     assert (tmp_path / "a" / "ca.pem").read_bytes() == (tmp_path / "b" / "ca.pem").read_bytes()

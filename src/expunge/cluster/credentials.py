@@ -82,6 +82,11 @@ def write_certificates(
 
     secret_path = output_directory / "ca.secret"
     if not secret_path.exists():
+        if any(output_directory.glob("*/ca.pem")):
+            raise InvalidInputError(
+                f"{secret_path} is absent, so the nodes would not trust a new certificate: put it back, or create all"
+                " certificates again in an empty directory"
+            )
         write_private_file(secret_path, token_hex(32).encode())
     authority = CertificateAuthority(secret_path.read_text())
     names_path = output_directory / "shared-names.txt"
