@@ -167,9 +167,6 @@ iteration, individual erasure and ingest job.
 - [A single rounded id string in a request is accepted](bug-ingest-accepts-few-rounded-ids.md)
 - [A slow build that holds the GIL delays the promoted ensemble](bug-jobs-gil-blocks-other-ensembles.md)
 - [Steady erasures starve the audit of an unpromoted ensemble](bug-jobs-steady-erasures-starve-unpromoted-audit.md)
-- [`erase --file` erases the number of a footer below full names](bug-lists-footer-below-full-names-is-erased.md)
-- [`erase --file` takes a heading with a space above `auth0|` ids for a title](bug-lists-heading-with-a-space-above-bar-ids.md)
-- [`erase --file` refuses a list because one id ends like its heading](bug-lists-id-that-ends-like-the-heading.md)
 - [`erase --file` misreads a line that has exactly the form of another kind](bug-lists-line-has-the-form-of-another-kind.md)
 - [`erase --file` refuses a request with an unusual name as a total](bug-lists-unusual-name-is-refused.md)
 - [A purge does not wait for an unmounted objects directory](bug-purge-unmounted-objects-directory.md)
@@ -341,7 +338,10 @@ iteration, individual erasure and ingest job.
 - [`erase --file` refused a title that starts with a year](bug-lists-ambiguous-ordinary-list-is-refused.md)
 - [An argument with two ids erased neither](bug-lists-argument-with-two-ids.md)
 - [`erase --file` failed on a bzip2 list, and misnamed gzip on standard input](bug-lists-bzip2-list-fails.md)
+- [`erase --file` erased the number of a footer below full names](bug-lists-footer-below-full-names-is-erased.md)
 - [`erase --file` took a header for an id](bug-lists-header-is-erased-as-an-id.md)
+- [`erase --file` took a heading with a space above `auth0|` ids for a title](bug-lists-heading-with-a-space-above-bar-ids.md)
+- [`erase --file` refused a list because one id ended like its heading](bug-lists-id-that-ends-like-the-heading.md)
 - [`erase --file` skipped an id that is joined to another word](bug-lists-joined-id-is-skipped.md)
 - [`erase --file` misreads joined tables of user names, punctuated ids and some footers](bug-lists-joined-names-and-footers-are-misread.md)
 - [`erase --file` misread a number with an unknown label](bug-lists-labeled-number-is-misread.md)

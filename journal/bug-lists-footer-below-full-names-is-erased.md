@@ -1,9 +1,9 @@
-# `erase --file` erases the number of a footer below full names
+# `erase --file` erased the number of a footer below full names
 
-Below full names, `erase --file` erases the number of a footer that is neither their count nor their sum, if its label is in another script
-(`件数,500`), or if the number has the ids' length of five digits or more (`Average,62092`). 0.5.0 refuses both lists. Delete the footer.
+Below full names, `erase --file` erased the number of a footer that was neither their count nor their sum, if its label was in another script
+(`件数,500`), or if the number had the ids' length of five digits or more (`Average,62092`). No release had this bug.
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -17,19 +17,17 @@ have a name.
 
 ## Cause
 
-`_has_unusual_name`, the fix for [unusual names](bug-lists-unusual-name-is-refused.md), exempts these rows. It assumes that a label has the script
+`_has_unusual_name`, the fix for [unusual names](bug-lists-unusual-name-is-refused.md), exempted these rows. It assumed that a label has the script
 of the headings, but a spreadsheet in Japanese or Russian often has the English headings of a database.
 
 ## Fix
 
-None was attempted.
+The exemption is removed, because a wrong erasure cannot be undone.
 
 ## Cost
 
-None.
+A first or last request with an unusual name is refused again, as in 0.5.0.
 
 ## Tests
-
-Expected to fail:
 
 - tests/cli/test_list_regressions.py::test_footer_below_full_names_is_not_erased

@@ -1,9 +1,9 @@
-# `erase --file` takes a heading with a space above `auth0|` ids for a title
+# `erase --file` took a heading with a space above `auth0|` ids for a title
 
-With a column position, `erase --file` refuses a heading of several words, such as `Login Name`, if the first id has a vertical bar, as
-`auth0|5f7c` does. `--delimiter` does not help. Give the heading's text as `--user-id-column`.
+With a column position, `erase --file` refused a heading of several words, such as `Login Name`, if the first id had a vertical bar, as
+`auth0|5f7c` does. `--delimiter` did not help.
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -16,18 +16,16 @@ The independent test of lists, imports and the SDK.
 
 ## Cause
 
-`is_sentence` in `_check_unnamed_header` also applies if the header has several columns, or the separator is given.
+`is_sentence` in `_check_unnamed_header` also applied if the header had several columns, or the separator was given.
 
 ## Fix
 
-None was attempted.
+`is_sentence` applies only to a header of one cell without `--delimiter`, because only that can hide the separator.
 
 ## Cost
 
-None.
+A single column of such ids under such a heading needs `--delimiter`, or the heading's text.
 
 ## Tests
-
-Expected to fail:
 
 - tests/cli/test_list_regressions.py::test_heading_with_a_space_is_accepted_above_ids_with_a_vertical_bar

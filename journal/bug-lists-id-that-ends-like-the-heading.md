@@ -1,9 +1,9 @@
-# `erase --file` refuses a list because one id ends like its heading
+# `erase --file` refused a list because one id ended like its heading
 
-`erase --file` refuses a list in which an id ends with the id column's heading, such as `MREID` under `ID`, even with `--verbatim-ids`. Most lists
-of 5,000 random alphanumeric ids under `ID`, or of 50,000 under `id`, have such an id. Rename the column to `user_id`.
+`erase --file` refused a list in which an id ended with the id column's heading, such as `MREID` under `ID`, even with `--verbatim-ids`. Most lists
+of 5,000 random alphanumeric ids under `ID`, or of 50,000 under `id`, have such an id.
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -17,19 +17,20 @@ Of 20 simulated lists, 19 have such an id with 50,000 rows under `id`, and 16 wi
 
 ## Cause
 
-`_check_no_joined_heading` matches a heading of any length. It ignores that the id has the length of all others, and that it has records.
-It also checks tables of several columns, where a joined header changes the number of fields.
+`_check_no_joined_heading` matched a heading of any length. It ignored that the id had the length of all others, and that it had records.
+It also checked tables of several columns, where a joined header changes the number of fields.
 
 ## Fix
 
-None was attempted.
+The file's own heading is searched for only in a table of one column whose ids differ in length, and a match is accepted if it is a known user.
+A spelling of `user_id` is still refused in every list.
 
 ## Cost
 
-None.
+In such a table, a matching id that has no records and was never erased must be given as an argument.
 
 ## Tests
 
-Expected to fail:
-
 - tests/cli/test_list_regressions.py::test_stored_id_that_ends_like_the_heading_is_erased
+- tests/cli/test_list_regressions.py::test_id_of_one_column_that_ends_like_the_heading_is_erased
+- tests/cli/test_list_regressions.py::test_id_with_a_joined_heading_is_refused

@@ -26,6 +26,8 @@ Looking up every run of digits was rejected: with sequential ids it refuses `Q1`
 ## Cost
 
 A title with a code such as `DSAR-4711` is refused if the ids are numbers and user 4711 exists. It has the form of `Kunde-4711`.
+Among sequential ids this also refuses the titles `Office365` and `CCPA 1798.105`, which 0.5.0 accepts. They have the forms of `Kunde365` and
+`Nr 1798.2811`, so only a list of product and statute names could exempt them. The error names the line, which must be deleted.
 
 ## Tests
 

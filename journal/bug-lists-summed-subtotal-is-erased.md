@@ -27,6 +27,8 @@ The first attempt needed a label with another form than the group's key. The pro
 ## Cost
 
 About one of 1,000 tables of numeric ids below 3,000 has such a sum by chance, and fewer with longer ids. That request must be given as an argument.
+For example, a table that starts with 104, 389 and 493 is refused even if every row has a date, although 0.5.0 accepts it. Exempting a row whose other
+cells look like those of a request was rejected: a pivot table puts a group's bare key, which may be a date, next to its sum.
 
 ## Tests
 

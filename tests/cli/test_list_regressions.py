@@ -27,7 +27,6 @@ def erase_list(monkeypatch, tmp_path):
     return erase_list
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-lists-id-that-ends-like-the-heading.md")
 @pytest.mark.parametrize(("heading", "user_id"), [("id", "Zq8LmW2xT7id"), ("ID", "Zq8LmW2xTkID")])
 def test_stored_id_that_ends_like_the_heading_is_erased(erase_list, heading, user_id):
     user_ids = ["a7Kd92LmQx4B", user_id, "Pw3nV8sYc1Hj"]
@@ -35,15 +34,26 @@ def test_stored_id_that_ends_like_the_heading_is_erased(erase_list, heading, use
     assert erase_list(lines, user_ids, user_id_column=heading) == set(user_ids)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-lists-footer-below-full-names-is-erased.md")
+@pytest.mark.parametrize(
+    ("user_ids", "stored_ids"), [(["JSMITH", "MREID", "ALEE"], ["MREID"]), (["a7Kd92Lm", "Zq8LmWID", "Pw3nV8sY"], [])]
+)
+def test_id_of_one_column_that_ends_like_the_heading_is_erased(erase_list, user_ids, stored_ids):
+    assert erase_list(["ID", *user_ids], [user_ids[0], *stored_ids], user_id_column="ID") == set(user_ids)
+
+
+@pytest.mark.parametrize("stored_ids", [["JSMITH"], ["JSMITH", "BKING"]])
+def test_id_with_a_joined_heading_is_refused(erase_list, stored_ids):
+    assert erase_list(["ID", "JSMITH", "BKINGID", "ALEE"], stored_ids, user_id_column="ID") == set()
+
+
 @pytest.mark.parametrize(("label", "number"), [("Average", "62092"), ("件数", "4100")])
 def test_footer_below_full_names_is_not_erased(erase_list, label, number):
     requests = ["Gus Page,47636", "Bob Cruz,95509", "Fay Neil,83091", "Gus Neil,66463", "Kim Rossi,17762"]
     assert number not in erase_list(["name,user_id", *requests, f"{label},{number}"], [number])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-lists-heading-with-a-space-above-bar-ids.md")
-def test_heading_with_a_space_is_accepted_above_ids_with_a_vertical_bar(erase_list):
+@pytest.mark.parametrize(("other_cell", "delimiter"), [(",reason", ","), (",reason", None), ("", ",")])
+def test_heading_with_a_space_is_accepted_above_ids_with_a_vertical_bar(erase_list, other_cell, delimiter):
     user_ids = ["auth0|b8c277610c9e", "auth0|dc82a73ab851"]
-    lines = ["Login Name,reason", *(f"{user_id},gdpr" for user_id in user_ids)]
-    assert erase_list(lines, user_ids, user_id_column="1", delimiter=",") == set(user_ids)
+    lines = [f"Login Name{other_cell}", *(user_id + other_cell.replace("reason", "gdpr") for user_id in user_ids)]
+    assert erase_list(lines, user_ids, user_id_column="1", delimiter=delimiter) == set(user_ids)

@@ -5,8 +5,6 @@ A total's label can be in any language, so a row is recognized by its structure 
 
 import math
 import re
-import statistics
-import unicodedata
 from collections.abc import Callable, Sequence
 
 from expunge.data.id_forms import MAX_LENGTH_DIFFERENCE, STRUCTURED_TEXT, compute_form
@@ -32,8 +30,6 @@ _USUAL_SHARE = 0.75
 _MIN_SIGN_COUNT = 2
 # Among fewer ids, such as 1, 2 and 3, one is the sum of the others by chance.
 _MIN_SUMMED_ID_COUNT = 4
-# A tally of requests is far below the typical id, unless the ids have fewer digits than this.
-_MIN_LONG_ID_LENGTH = 5
 _MAX_SUBTOTAL_CANDIDATES = 8
 _MIN_REPEAT_COUNT = 20
 _MAX_FOOTER_ROWS = 5
@@ -98,7 +94,6 @@ def check_no_labeled_rows(names: Sequence[str], rows: Sequence[Row], id_index: i
         if len(requests) < max(2, len(edge_rows)) or not numbered_rows:
             continue
         forms, label_indexes = {}, []
-        numbered_rows = [row for row in numbered_rows if not _has_unusual_name(row, names, requests, id_index)]
         for index in set(range(len(rows[0].cells))) - {id_index}:
             has_name_heading = bool(names and _NAME_HEADING.fullmatch(normalize_name(names[index])))
             if has_form := _find_column_form([row.cells[index].strip() for row in requests], has_name_heading):
@@ -112,27 +107,6 @@ def check_no_labeled_rows(names: Sequence[str], rows: Sequence[Row], id_index: i
                         f"line {line_number} looks like a total: its other cells lack the form that they have in the"
                         f" other rows; delete it. {REQUEST_ADVICE}"
                     )
-
-
-def _has_unusual_name(row: Row, names: Sequence[str], requests: Sequence[Row], id_index: int) -> bool:
-    """Return whether the text of `row` is a name, because its script or its number rules out a label."""
-    text = " ".join(cell for index, cell in enumerate(row.cells) if index != id_index).strip()
-    if not text or STRUCTURED_TEXT.search(text) or text.endswith((":", "：")) or TOTAL_LABEL.fullmatch(text):
-        return False
-    texts = [" ".join(cell for index, cell in enumerate(cells) if index != id_index) for cells, _ in requests]
-    if all(_has_structured_cell(request, id_index) for request in requests):
-        return False  # A request has a ticket, a date or an address.
-    # A label is in the language of the headings or the requests.
-    if _list_scripts(text).isdisjoint(_list_scripts("".join([*names, *texts]))):
-        return True
-    id_length = statistics.median_low(len(cells[id_index].strip()) for cells, _ in requests)
-    has_id_length = len(row.cells[id_index].strip()) == id_length >= _MIN_LONG_ID_LENGTH
-    return has_id_length and len(text.split()) <= max(len(item.split()) for item in texts)
-
-
-def _list_scripts(text: str) -> set[str]:
-    """Return names such as LATIN and CJK for the letters of `text`."""
-    return {unicodedata.name(character, "").partition(" ")[0] for character in set(text) if character.isalpha()}
 
 
 def check_no_subtotals(rows: Sequence[Row], id_index: int) -> None:

@@ -162,7 +162,8 @@ def _read_table(text: str, mapping: UserIdMapping, is_required: bool) -> UserIdF
             ambiguities += _check_unnamed_header(rows[header_index], request_rows, column_index, mapping)
         if mapping.delimiter is None and column_count > 1:
             ambiguities += _compare_delimiters(text, delimiter, request_rows, column_index, mapping)
-    _check_no_joined_heading(entries, names[column_index].strip() if names else "")
+    # A joined header of several columns changes the number of fields, which is refused above.
+    ambiguities += _check_no_joined_heading(entries, names[0].strip() if len(names) == 1 else "")
     ambiguities += _check_no_second_header(names, request_rows, column_index)
     if column_count > 1:
         ambiguities += find_column_changes(request_rows, column_index)
@@ -197,7 +198,8 @@ def _check_unnamed_header(header: Row, requests: list[Row], id_index: int, mappi
     )
     # A title of one cell hides the separator, so the real header would be read as one id.
     fields = re.split(f"[{DELIMITERS}]", entries[0].user_id)
-    is_sentence = " " in heading and not _is_heading(heading, [])
+    may_hide_delimiter = len(header.cells) == 1 and mapping.delimiter is None
+    is_sentence = may_hide_delimiter and " " in heading and not _is_heading(heading, [])
     precedes_header = len(fields) > 1 and (
         is_sentence
         or _is_numbering(fields)
@@ -281,19 +283,30 @@ def _check_no_second_header(names: list[str], requests: list[Row], id_index: int
     return ambiguities
 
 
-def _check_no_joined_heading(entries: list[UserIdEntry], heading: str) -> None:
-    """Refuse an id that ends with `heading` or a spelling of user_id, as after `cat` without a final line break."""
-    patterns = [_JOINED_HEADING_PATTERN]
-    if heading[:1].isalpha():
-        # A heading in lower case, such as `id` or `user`, can end a user name.
-        patterns.append((r"\d" if heading.islower() else ".") + re.escape(heading))
-    joined_heading = re.compile(rf"(?:{'|'.join(patterns)})\Z")
-    matches = [entry for entry in entries if joined_heading.search(entry.user_id)]
-    # A suffix that all ids have is part of them.
-    if matches and not 1 < len(matches) == len(entries):
-        raise InvalidInputError(
-            f"line {matches[0].line_number} ends with the heading; remove the heading from that line. {REQUEST_ADVICE}"
-        )
+def _check_no_joined_heading(entries: list[UserIdEntry], heading: str) -> list[Ambiguity]:
+    """Refuse an id that ends with a spelling of user_id, as after `cat` without a final line break.
+
+    An id that ends with `heading`, such as `MREID` under `ID`, is accepted if it is a known user.
+    """
+
+    def find_matches(pattern: str) -> list[UserIdEntry]:
+        suffix = re.compile(rf"{pattern}\Z")
+        matches = [entry for entry in entries if suffix.search(entry.user_id)]
+        # A suffix that all ids have is part of them.
+        return [] if 1 < len(matches) == len(entries) else matches
+
+    def describe_match(entry: UserIdEntry) -> str:
+        return f"line {entry.line_number} ends with the heading; remove the heading from that line. {REQUEST_ADVICE}"
+
+    if matches := find_matches(_JOINED_HEADING_PATTERN):
+        raise InvalidInputError(describe_match(matches[0]))
+    # A joined heading would make its line longer than the others.
+    has_fixed_length = len(entries) > 1 and len({len(entry.user_id) for entry in entries}) == 1
+    if has_fixed_length or not heading[:1].isalpha():
+        return []
+    # A heading in lower case, such as `id` or `user`, can end a user name.
+    matches = find_matches((r"\d" if heading.islower() else ".") + re.escape(heading))
+    return [Ambiguity(describe_match(entry), None, [entry.user_id]) for entry in matches]
 
 
 def _check_no_joined_rows(text: str, rows: list[Row], first_request: int, id_index: int, delimiter: str) -> None:
