@@ -1,9 +1,9 @@
-# The memory of `import` grows with the number of files that have Unix times
+# The memory of `import` grew with the number of files that have Unix times
 
-If `created_at` is in Unix seconds, `import` keeps about 170 kB for each year that the dates of each file span. A directory of 2,000 parts that each
-span eight years needs about 3 GB instead of levelling off. Import fewer files at a time, or write the dates as timestamps.
+If `created_at` was in Unix seconds, `import` kept about 170 kB for each year that the dates of each file span. A directory of 2,000 parts that each
+span eight years needed about 3 GB instead of levelling off.
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -16,18 +16,16 @@ The independent test of lists, imports and the SDK.
 
 ## Cause
 
-`InputChecks` keeps the `CompactDates` of every file until the command ends. Each has a set with one string for every 10,000 s that has a value.
+`InputChecks` kept the `CompactDates` of every file until the command ended. Each has a set with one string for every 10,000 s that has a value.
 
 ## Fix
 
-None was attempted.
+A file's evidence is merged into that of the whole input after its last block, and is then released.
 
 ## Cost
 
 None.
 
 ## Tests
-
-Expected to fail:
 
 - tests/data/test_input_check_memory.py::test_memory_does_not_grow_with_the_file_count

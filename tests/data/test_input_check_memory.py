@@ -4,7 +4,6 @@ import tracemalloc
 
 import pyarrow as pa
 import pyarrow.parquet as pq
-import pytest
 
 from expunge.config import EnsembleConfig
 from expunge.data.readers.files import read_records
@@ -13,7 +12,6 @@ FILE_COUNT = 10
 MAX_BYTES_PER_FILE = 100_000
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-import-memory-grows-with-unix-time-files.md")
 def test_memory_does_not_grow_with_the_file_count(tmp_path):
     times = list(range(1_700_000_000, 1_750_000_000, 10_007))
     columns = {"user_id": "u1", "text": "hi", "label": 0}

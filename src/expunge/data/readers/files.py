@@ -114,6 +114,8 @@ def read_blocks(
         raise InvalidInputError(f"{path}: the text is not in --encoding {mapping.encoding}") from None
     except (InvalidInputError, OSError, pa.ArrowException) as error:
         raise InvalidInputError(f"{path}: {error}") from error
+    if input_checks:
+        input_checks.total.add_evidence(file_checks)
     own_checks.check_files()
 
 

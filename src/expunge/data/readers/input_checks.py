@@ -4,6 +4,7 @@ import threading
 from collections import defaultdict
 from dataclasses import dataclass, field
 from pathlib import Path
+from typing import Self
 
 import pyarrow as pa
 
@@ -37,6 +38,13 @@ class FileChecks:
             with self._lock:
                 self.padded_ids[name].add_evidence(padded_ids)
 
+    def add_evidence(self, other: Self) -> None:
+        """Add the dates and ids of `other`, all of whose blocks have been read."""
+        with self._lock:
+            self.dates.add_evidence(other.dates)
+            for name in ID_FIELDS:
+                self.padded_ids[name].add_evidence(other.padded_ids[name])
+
     def check_dates(self) -> None:
         with self._lock:
             if self.dates.is_conclusive():
@@ -54,7 +62,10 @@ class InputChecks:
     """Pass it to `read_blocks` for each file, and then call `check_files`."""
 
     def __init__(self) -> None:
-        self._files: dict[Path, FileChecks] = {}
+        # The evidence of all finished files. Keeping it for each file would make memory grow with the file count.
+        self.total = FileChecks({})
+        # File -> the key of its `_uuid_checks`.
+        self._writer_paths: dict[Path, Path] = {}
         self._uuid_checks: dict[Path, dict[str, UuidOrderCheck]] = defaultdict(
             lambda: {name: UuidOrderCheck() for name in ID_FIELDS}
         )
@@ -62,21 +73,18 @@ class InputChecks:
     def add_file(self, path: Path, root: Path) -> FileChecks:
         """`root` is the argument under which `path` was found. A shell expands `job/*` to the parts of one writer."""
         writer_path = root.parent if root.name.startswith("part-") or "=" in root.name else root
-        self._files[path] = FileChecks(self._uuid_checks[writer_path])
-        return self._files[path]
+        self._writer_paths[path] = writer_path
+        return FileChecks(self._uuid_checks[writer_path])
 
     def check_files(self) -> None:
         """Raise InvalidInputError for a fault that only all files together show."""
-        total = FileChecks({})
-        for path, file in self._files.items():
-            total.dates.add_evidence(file.dates)
-            for name in ID_FIELDS:
-                total.padded_ids[name].add_evidence(file.padded_ids[name])
+        for path, writer_path in self._writer_paths.items():
+            for name, uuid_check in self._uuid_checks[writer_path].items():
                 try:
-                    file.uuid_checks[name].check_order()
+                    uuid_check.check_order()
                 except UuidLayoutError as error:
                     raise InvalidInputError(f"{path}: field {name}: {error}") from None
         try:
-            total.check_columns()
+            self.total.check_columns()
         except InvalidInputError as error:
-            raise InvalidInputError(f"{next(iter(self._files))} and the other files: {error}") from None
+            raise InvalidInputError(f"{next(iter(self._writer_paths))} and the other files: {error}") from None
