@@ -161,7 +161,6 @@ iteration, individual erasure and ingest job.
 - [After a change of leader, `backup` succeeds without known unread records](bug-backup-forgets-unread-disk.md)
 - [The search for damaged spellings of an erased id is partial](bug-ids-damaged-spelling-search-is-partial.md)
 - [A data file that was copied out of a Delta table imports with its deleted rows](bug-import-copied-delta-file.md)
-- [The memory of `import` grows with the number of files that have Unix times](bug-import-memory-grows-with-unix-time-files.md)
 - [`import` stores the user `None` if its rows are in a file of their own](bug-import-null-word-in-a-file-of-its-own.md)
 - [A compact date of ten digits is read as a Unix time](bug-import-ten-digit-date-is-misread.md)
 - [A single rounded id string in a request is accepted](bug-ingest-accepts-few-rounded-ids.md)
@@ -181,7 +180,6 @@ iteration, individual erasure and ingest job.
 - [Without an archive, a second restore of one backup can lower the versions](bug-restore-twice-lowers-the-epoch.md)
 - [An old record that was corrected before retention was enabled never expires](bug-retention-earlier-undated-correction.md)
 - [A node with another bucket acknowledges records until its probe is answered](bug-s3-node-runs-before-its-probe.md)
-- [The SDK's `erase` waits 11 s for a frozen gateway](bug-sdk-id-search-waits-for-frozen-gateway.md)
 - [Predictions stop if grantors restart while no leader can commit](bug-serving-restarted-grantors.md)
 - [Without a leader, a restarted predictor may not start serving](bug-serving-start-without-leader.md)
 
@@ -287,6 +285,7 @@ iteration, individual erasure and ingest job.
 - [`import job/*` read a directory that `import job` skips](bug-import-glob-reads-marker-directory.md)
 - [`import` ignores a partition above a plain subdirectory](bug-import-ignores-partition-above-subdirectory.md)
 - [`import --keep-undated` ignores an original in another file](bug-import-keep-undated-ignores-originals.md)
+- [The memory of `import` grew with the number of files that have Unix times](bug-import-memory-grows-with-unix-time-files.md)
 - [A word for a missing record id lets one correction remove other records](bug-import-null-record-ids-supersede.md)
 - [`import` refused the export of a user whose id is `undefined`](bug-import-null-word-user.md)
 - [The import of one user's file fails after it was stored, and is logged as an access request](bug-import-of-one-user-exports.md)
@@ -432,6 +431,7 @@ iteration, individual erasure and ingest job.
 - [Predictor discovery keeps queued SDK calls from timing out](bug-sdk-discovery-defers-timeouts.md)
 - [A forked child dies of SIGSEGV at exit](bug-sdk-forked-child-crashes.md)
 - [The search for damaged ids delayed the submission of other erasures](bug-sdk-id-search-delays-erasures.md)
+- [The SDK's `erase` waited 11 s for a frozen gateway](bug-sdk-id-search-waits-for-frozen-gateway.md)
 - [`erase --file` hangs after a gateway's machine resets](bug-sdk-lost-connection-hangs.md)
 - [A client fails on a new field of the training specification](bug-sdk-new-reply-field.md)
 - [A client returns a prediction below a version that it has already returned](bug-sdk-prediction-older-than-erasure.md)

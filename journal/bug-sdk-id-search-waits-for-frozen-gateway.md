@@ -1,9 +1,9 @@
-# The SDK's `erase` waits 11 s for a frozen gateway
+# The SDK's `erase` waited 11 s for a frozen gateway
 
-With `user_id_type = "string"`, or over 1,000 ids, the SDK's `erase` can take 11 s while one gateway is frozen, instead of using another after
-200 ms. The erasure is already durable. `verbatim_ids` avoids the wait.
+With `user_id_type = "string"`, or over 1,000 ids, the SDK's `erase` could take 11 s while one gateway was frozen, instead of using another after
+200 ms. The erasure was already durable.
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -16,19 +16,18 @@ client of 0.5.0, all took at most 0.3 s. docs/python.md promises a duplicate of 
 
 ## Cause
 
-`_check_damaged_spellings` repeats the erasure with `call_long_running`, which is never duplicated, and rotates to the next gateway instead of
-using the one that has just answered.
+`_check_damaged_spellings` repeated the erasure with `call_long_running`, which is never duplicated, and rotated to the next gateway instead of
+using the one that had just answered.
 
 ## Fix
 
-None was attempted.
+The search starts at the gateway that has just answered the hedged submission. Hedging the search was rejected: it often takes over 200 ms, so a wave would
+run each search on up to three gateways.
 
 ## Cost
 
-None.
+If that gateway freezes between its answer and the end of the search, the call still waits for its liveness probes, 11 s. The erasure is durable by then.
 
 ## Tests
-
-Expected to fail:
 
 - tests/system/test_id_search_failover.py::test_erasure_returns_before_a_frozen_gateway_fails_its_liveness_probes

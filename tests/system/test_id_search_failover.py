@@ -4,8 +4,6 @@ import asyncio
 import signal
 from contextlib import AsyncExitStack
 
-import pytest
-
 from expunge import AsyncClient
 from tests.support.system import create_config
 
@@ -13,7 +11,6 @@ from tests.support.system import create_config
 CLIENT_COUNT = 30
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-sdk-id-search-waits-for-frozen-gateway.md")
 async def test_erasure_returns_before_a_frozen_gateway_fails_its_liveness_probes(start_cluster, monkeypatch):
     cluster = start_cluster(create_config().replace("[ensemble]\n", '[ensemble]\nuser_id_type = "string"\n'), 3)
     description = cluster.read_description()

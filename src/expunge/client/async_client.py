@@ -258,18 +258,21 @@ class AsyncClient:
         wait_seconds = LONG_POLL_SECONDS if get_state_index(wait) > 0 and self._gateways.can_start_long_poll else 0
         headers = {**JSON_HEADERS, "Prefer": f"respond-async, wait={wait_seconds}"}
         request = HttpRequest("POST", "/v1/erasures", body, {**headers, DEFER_ID_SEARCH_HEADER: "true"})
-        reply = await self._gateways.call(request, wait_seconds=wait_seconds, waits_for_capacity=True)
+        reply, base_url = await self._gateways.call_hedged(request, wait_seconds=wait_seconds, waits_for_capacity=True)
         erasure = await self._decode_erasure(reply)
         if decode_reply(reply, DeferredIdSearch).needs_id_search:
-            await self._check_damaged_spellings(body)
+            await self._check_damaged_spellings(body, base_url)
         return await erasure.wait_until(wait)
 
-    async def _check_damaged_spellings(self, body: bytes) -> None:
-        """Repeat a durable erasure for its DamagedIdError. The search is slow, so it must hold no submission's slot."""
+    async def _check_damaged_spellings(self, body: bytes, base_url: str) -> None:
+        """Repeat a durable erasure for its DamagedIdError. The search is slow, so it must hold no submission's slot.
+
+        It is not hedged, so it starts at `base_url`, the gateway that has just answered.
+        """
         request = HttpRequest("POST", "/v1/erasures", body, {**JSON_HEADERS, "Prefer": "respond-async"})
         # As on the gateway, a failed search does not withhold the result of the erasure.
         with contextlib.suppress(UnavailableError, OverloadedError):
-            await self._gateways.call_long_running(request)
+            await self._gateways.call_long_running(request, first_url=base_url)
 
     async def get_erasure(self, erasure_id: str, *, wait: ErasureState | None = None) -> AsyncErasure:
         """Return the current state of an erasure. With `wait`, first wait up to 10 s for that state."""

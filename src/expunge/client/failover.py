@@ -53,11 +53,17 @@ class FailoverCall(Generic[Result]):
     """One request. `send` makes one attempt at a base URL and raises RetryableError if another attempt may succeed."""
 
     def __init__(
-        self, pool: EndpointPool, send: Callable[[str], Coroutine[Any, Any, Result]], policy: RetryPolicy
+        self,
+        pool: EndpointPool,
+        send: Callable[[str], Coroutine[Any, Any, Result]],
+        policy: RetryPolicy,
+        first_url: str | None = None,
     ) -> None:
         self._pool = pool
         self._send = send
         self._policy = policy
+        # The first attempt goes there, and does not advance the rotation of `pool`.
+        self._first_endpoint = next((item for item in pool.endpoints if item.url == first_url), None)
         self._deadline = math.inf if policy.is_long_running else time.monotonic() + policy.timeout_seconds
         self._next_attempt_time = 0.0
         self._repeat_time = math.inf
@@ -101,7 +107,11 @@ class FailoverCall(Generic[Result]):
             retry_times = {endpoint: due for endpoint, due in self._retry_times.items() if due > now}
             may_repeat = len(self._pool.endpoints) == 1 and now >= self._repeat_time
             excluded = {*(() if may_repeat else self._attempts.values()), *retry_times}
-            endpoint = self._select_replacement(excluded) if is_at_limit else self._pool.select_endpoint(excluded, now)
+            endpoint, self._first_endpoint = self._first_endpoint, None
+            if is_at_limit:
+                endpoint = self._select_replacement(excluded)
+            elif endpoint is None:
+                endpoint = self._pool.select_endpoint(excluded, now)
             if endpoint is None:
                 # The upper bound lets the call use an endpoint that discovery adds meanwhile.
                 self._next_attempt_time = min([now + MAX_BACKOFF_SECONDS, *retry_times.values()])

@@ -7,6 +7,7 @@ import random
 import time
 from collections import defaultdict
 from collections.abc import Iterable
+from typing import NamedTuple
 
 from expunge.client.endpoints import EndpointPool
 from expunge.client.failover import FailoverCall, RetryableError, RetryPolicy
@@ -24,6 +25,11 @@ REPEAT_TIMEOUT_SHARE = 1 / 3
 MIN_BODY_BYTES_PER_SECOND = 4 * 1024**2
 # For each route, and for all long polls. Further calls queue, or their connections would starve the event loop.
 MAX_CONCURRENT_CALLS = 128
+
+
+class GatewayReply(NamedTuple):
+    body: bytes
+    base_url: str
 
 
 class Gateways:
@@ -49,6 +55,10 @@ class Gateways:
         return len(self._pool.endpoints)
 
     async def call(self, request: HttpRequest, *, wait_seconds: float = 0, waits_for_capacity: bool = False) -> bytes:
+        """Return the body of the reply of `call_hedged`."""
+        return (await self.call_hedged(request, wait_seconds=wait_seconds, waits_for_capacity=waits_for_capacity)).body
+
+    async def call_hedged(self, request: HttpRequest, *, wait_seconds: float, waits_for_capacity: bool) -> GatewayReply:
         """Send `request`, and duplicates to other gateways while none has answered.
 
         `wait_seconds` is how long the route may block. A long poll is hedged too, so that one frozen gateway cannot
@@ -65,15 +75,17 @@ class Gateways:
         )
         return await self._run_call(request, policy, is_long_poll=wait_seconds > 0)
 
-    async def call_long_running(self, request: HttpRequest) -> bytes:
+    async def call_long_running(self, request: HttpRequest, *, first_url: str | None = None) -> bytes:
         """Send a request that is too expensive to hedge, and wait for as long as its gateway is live.
 
-        It does not queue with the hedged calls of its route.
+        It does not queue with the hedged calls of its route. The first attempt goes to `first_url`, if it is given.
         """
         policy = RetryPolicy(self.timeout_seconds, is_long_running=True, waits_for_capacity=True)
-        return await self._run_call(request, policy, is_long_poll=False)
+        return (await self._run_call(request, policy, is_long_poll=False, first_url=first_url)).body
 
-    async def _run_call(self, request: HttpRequest, policy: RetryPolicy, *, is_long_poll: bool) -> bytes:
+    async def _run_call(
+        self, request: HttpRequest, policy: RetryPolicy, *, is_long_poll: bool, first_url: str | None = None
+    ) -> GatewayReply:
         """Time in the queue counts towards the timeout only while no other call of that queue makes progress."""
         route = request.method, request.path.partition("?")[0].split("/")[2], policy.is_long_running
         start_time = time.monotonic()
@@ -82,11 +94,11 @@ class Gateways:
             if time.monotonic() > max(start_time, self._progress_times[semaphore]) + policy.timeout_seconds:
                 raise UnavailableError(f"no gateway answered the preceding calls within {policy.timeout_seconds:.3g} s")
             send = functools.partial(self._send_attempt, semaphore, request, policy.is_long_running)
-            return await FailoverCall(self._pool, send, policy).run()
+            return await FailoverCall(self._pool, send, policy, first_url).run()
 
     async def _send_attempt(
         self, semaphore: asyncio.Semaphore, request: HttpRequest, is_long_running: bool, base_url: str
-    ) -> bytes:
+    ) -> GatewayReply:
         try:
             reply = await (self._session.send_monitored if is_long_running else self._session.send)(request, base_url)
         except (ExpungeError, RetryableError) as error:
@@ -94,4 +106,4 @@ class Gateways:
                 self._progress_times[semaphore] = time.monotonic()
             raise
         self._progress_times[semaphore] = time.monotonic()
-        return reply
+        return GatewayReply(reply, base_url)
