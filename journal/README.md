@@ -161,7 +161,6 @@ iteration, individual erasure and ingest job.
 - [After a change of leader, `backup` succeeds without known unread records](bug-backup-forgets-unread-disk.md)
 - [The search for damaged spellings of an erased id is partial](bug-ids-damaged-spelling-search-is-partial.md)
 - [A data file that was copied out of a Delta table imports with its deleted rows](bug-import-copied-delta-file.md)
-- [`import` stores the user `None` if its rows are in a file of their own](bug-import-null-word-in-a-file-of-its-own.md)
 - [A compact date of ten digits is read as a Unix time](bug-import-ten-digit-date-is-misread.md)
 - [A single rounded id string in a request is accepted](bug-ingest-accepts-few-rounded-ids.md)
 - [A slow build that holds the GIL delays the promoted ensemble](bug-jobs-gil-blocks-other-ensembles.md)
@@ -287,6 +286,7 @@ iteration, individual erasure and ingest job.
 - [`import --keep-undated` ignores an original in another file](bug-import-keep-undated-ignores-originals.md)
 - [The memory of `import` grew with the number of files that have Unix times](bug-import-memory-grows-with-unix-time-files.md)
 - [A word for a missing record id lets one correction remove other records](bug-import-null-record-ids-supersede.md)
+- [`import` stored the user `None` if its rows were in a file of their own](bug-import-null-word-in-a-file-of-its-own.md)
 - [`import` refused the export of a user whose id is `undefined`](bug-import-null-word-user.md)
 - [The import of one user's file fails after it was stored, and is logged as an access request](bug-import-of-one-user-exports.md)
 - [`import DIRECTORY` loads `_trash/`, and stops at `_manifest.json`](bug-import-reads-underscore-directories.md)

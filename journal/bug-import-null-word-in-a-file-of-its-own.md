@@ -1,9 +1,9 @@
-# `import` stores the user `None` if its rows are in a file of their own
+# `import` stored the user `None` if its rows were in a file of their own
 
-In a directory that is partitioned by user, `import` stores the rows of `None`, `nan` or `undefined` as one user if their file has no other id.
-An erasure of their real users misses them. The same rows in one file are refused.
+In a directory that is partitioned by user, `import` stored the rows of `None`, `nan` or `undefined` as one user if their file had no other id.
+An erasure of their real users missed them. The same rows in one file were refused.
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -16,18 +16,18 @@ Conversely, a user named `nil` is refused in a file whose other ids have digits,
 
 ## Cause
 
-`read_blocks` creates a `NullWordFinder` for each file. Dates, rounded ids and UUIDs use `InputChecks`, which covers all files.
+`read_blocks` created a `NullWordFinder` for each file. Dates, rounded ids and UUIDs use `InputChecks`, which covers all files.
 
 ## Fix
 
-None was attempted.
+If a file has such a word and no other id, one scan of all files of the command decides, including the ids in partition names.
+A file with other ids still decides alone: otherwise one user name in an unrelated file would let its missing values be stored.
 
 ## Cost
 
-None.
+Such an input is parsed once more, up to its first user name. A user named `nil` in a file whose other ids all have digits still needs `--verbatim-ids`.
 
 ## Tests
 
-Expected to fail:
-
 - tests/data/test_null_words_in_directories.py::test_null_word_is_compared_with_the_ids_of_all_files
+- tests/data/test_null_words_in_directories.py::test_null_word_is_accepted_unless_the_other_ids_are_generated

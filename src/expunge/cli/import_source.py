@@ -20,7 +20,7 @@ from expunge.data.placement import match_unset_dates
 from expunge.data.readers import RecordBlock, RecordMapping, read_blocks
 from expunge.data.readers.blocks import RowErrors
 from expunge.data.readers.exports import is_parquet_export
-from expunge.data.readers.input_checks import InputChecks
+from expunge.data.readers.files import create_input_checks
 from expunge.data.records import ID_FIELDS, TIMESTAMP_TYPE, add_revision_column
 from expunge.data.retention_dates import (
     KEEP_UNDATED_METADATA,
@@ -48,7 +48,7 @@ class ImportSource:
         self.paths = paths
         self.ensemble = ensemble
         # The first pass must end with its `check_files`.
-        self.input_checks = InputChecks()
+        self.input_checks = create_input_checks(paths, ensemble, mapping)
         self._client = client
         self._mapping = mapping
         self._has_retention: bool | None = None

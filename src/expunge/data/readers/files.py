@@ -34,7 +34,7 @@ from expunge.data.readers.exports import is_parquet_export, is_user_export
 from expunge.data.readers.formats import get_file_format
 from expunge.data.readers.input_checks import FileChecks, InputChecks
 from expunge.data.readers.json_lines import split_json_lines_file
-from expunge.data.readers.null_words import NullWordFinder
+from expunge.data.readers.null_words import IdScan, NullWordFinder
 from expunge.data.readers.parquet import split_parquet_file
 from expunge.data.readers.request_tables import TOTAL_LABEL
 from expunge.data.readers.rounded_columns import RoundedColumnCheck
@@ -56,14 +56,20 @@ _TOTAL_REASON = "the row looks like a spreadsheet's total; delete it"
 
 def read_records(path: Path, ensemble: EnsembleConfig, mapping: RecordMapping | None = None) -> Iterator[pa.Table]:
     """Yield the records of the file or directory `path` in order. The first invalid row raises InvalidInputError."""
-    input_checks = InputChecks()
-    for file_path in list_record_files(path):
-        for block in read_blocks(file_path, ensemble, mapping or RecordMapping(), root=path, input_checks=input_checks):
+    paths, mapping = dict.fromkeys(list_record_files(path), path), mapping or RecordMapping()
+    input_checks = create_input_checks(paths, ensemble, mapping)
+    for file_path in paths:
+        for block in read_blocks(file_path, ensemble, mapping, root=path, input_checks=input_checks):
             if block.rejected_rows:
                 raise InvalidInputError(f"{file_path}: {block.describe_rejection(block.rejected_rows[0])}")
             if len(block.records):
                 yield block.records
     input_checks.check_files()
+
+
+def create_input_checks(paths: dict[Path, Path], ensemble: EnsembleConfig, mapping: RecordMapping) -> InputChecks:
+    """`paths` maps each file of the input to the argument under which it was found."""
+    return InputChecks(IdScan(partial(_parse_files, paths, ensemble, mapping)) if len(paths) > 1 else None)
 
 
 def read_blocks(
@@ -86,14 +92,13 @@ def read_blocks(
         file_format = mapping.format or get_file_format(path)
         is_export = file_format == "parquet" and is_parquet_export(path)
         checks = RecordChecks(mapping.verbatim_ids, refuses_future_dates, is_export)
-        partition_values = read_partition_values(path, root or path)
-        finder = ColumnFinder(
-            ensemble, mapping, has_positions=file_format != "jsonl", partition_names=list(partition_values)
-        )
+        finder, partition_values = _create_finder(path, root or path, file_format, ensemble, mapping)
         is_delimited = file_format not in ("parquet", "jsonl")
         column_checks = list(map(RoundedColumnCheck, ID_FIELDS)) if is_delimited and not mapping.verbatim_ids else []
-        split_file = partial(_split_file, path, file_format, finder, mapping)
-        null_words = NullWordFinder(split_file if path.is_file() else None)
+        scans = [IdScan(partial(_parse_files, {path: root or path}, ensemble, mapping))]
+        if input_checks and input_checks.id_scan:
+            scans.append(input_checks.id_scan)
+        null_words = NullWordFinder(scans if path.is_file() else [])
 
         def read_block(parse: BlockParser) -> RecordBlock:
             block = parse()
@@ -102,7 +107,7 @@ def read_blocks(
             block = _add_partitions(block, finder, partition_values)
             return _validate_block(block, ensemble, mapping, labels, checks, check_rows, file_checks, null_words)
 
-        for record_block in map_in_threads(read_block, split_file()):
+        for record_block in map_in_threads(read_block, _split_file(path, file_format, finder, mapping)):
             # As Unix times, recent compact dates lie in the future. The column's error names the flag.
             if any(row.field == "created_at" for row in record_block.rejected_rows):
                 file_checks.check_dates()
@@ -117,6 +122,25 @@ def read_blocks(
     if input_checks:
         input_checks.total.add_evidence(file_checks)
     own_checks.check_files()
+
+
+def _create_finder(
+    path: Path, root: Path, file_format: str, ensemble: EnsembleConfig, mapping: RecordMapping
+) -> tuple[ColumnFinder, dict[str, str | None]]:
+    """Return the ColumnFinder and the partition values of `path`."""
+    values = read_partition_values(path, root)
+    return ColumnFinder(ensemble, mapping, has_positions=file_format != "jsonl", partition_names=list(values)), values
+
+
+def _parse_files(paths: dict[Path, Path], ensemble: EnsembleConfig, mapping: RecordMapping) -> Iterator[ParsedBlock]:
+    """Yield the blocks of `paths` without validation. A pipe is skipped, because it can be read only once."""
+    for path in filter(Path.is_file, paths):
+        # `read_blocks` reports the fault, with the name of its file.
+        with suppress(UnicodeError, InvalidInputError, OSError, pa.ArrowException):
+            file_format = mapping.format or get_file_format(path)
+            finder, partition_values = _create_finder(path, paths[path], file_format, ensemble, mapping)
+            for parse in _split_file(path, file_format, finder, mapping):
+                yield _add_partitions(parse(), finder, partition_values)
 
 
 def _split_file(path: Path, file_format: str, finder: ColumnFinder, mapping: RecordMapping) -> Iterator[BlockParser]:

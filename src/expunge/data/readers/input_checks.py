@@ -12,6 +12,7 @@ from expunge.data.column_types import UuidLayoutError, UuidOrderCheck
 from expunge.data.id_columns import find_rounded_ids
 from expunge.data.id_lists import ROUNDED_COLUMN_REASON
 from expunge.data.readers.compact_dates import COMPACT_DATE_REASON, CompactDates
+from expunge.data.readers.null_words import IdScan
 from expunge.data.readers.rounded_columns import ZeroPaddedIds
 from expunge.data.records import ID_FIELDS
 from expunge.errors import InvalidInputError
@@ -61,7 +62,9 @@ class FileChecks:
 class InputChecks:
     """Pass it to `read_blocks` for each file, and then call `check_files`."""
 
-    def __init__(self) -> None:
+    def __init__(self, id_scan: IdScan | None = None) -> None:
+        # Of all files, if there are several.
+        self.id_scan = id_scan
         # The evidence of all finished files. Keeping it for each file would make memory grow with the file count.
         self.total = FileChecks({})
         # File -> the key of its `_uuid_checks`.
