@@ -21,11 +21,11 @@ the deleted ensemble, and does not set `has_partial_counts`.
 
 ## Fix
 
-A restored shard counts as reset through its trained sequence.
+A restored shard counts as reset through every earlier erasure.
 
 ## Cost
 
-After a restore, the deletion of an ensemble also waits for its retrains of erasures that the promoted one had finished before.
+After a restore, the deletion of an ensemble also waits for its retrains of the erasures from before the restore.
 
 ## Tests
 
