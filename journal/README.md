@@ -176,6 +176,7 @@ iteration, individual erasure and ingest job.
 - [A merge of unread data takes the counts from an erasure that was already retrained](bug-restore-merge-drops-final-counts.md)
 - [A restore without the metadata needs the plug-in of a deleted ensemble](bug-restore-needs-unswept-plug-in.md)
 - [A restore promotes the ensemble of a lost history](bug-restore-prefers-catalog-of-lost-history.md)
+- [A restore with a replaced member does not ask for `--allow-two-ledgers`](bug-restore-replacement-skips-consent.md)
 - [Without an archive, a second restore of one backup can lower the versions](bug-restore-twice-lowers-the-epoch.md)
 - [An old record that was corrected before retention was enabled never expires](bug-retention-earlier-undated-correction.md)
 - [A node with another bucket acknowledges records until its probe is answered](bug-s3-node-runs-before-its-probe.md)
