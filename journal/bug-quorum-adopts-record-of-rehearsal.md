@@ -15,6 +15,9 @@ Node d had left the cluster of a, b and c with `remove-node`, and was still in t
 acknowledged an erasure, and a was restarted. Within 3 s of its start, a, b and c had stored d, e and f as their quorum. They served the rehearsal's versions, and their
 gateways exported the erased user's record and accepted a new one. After the rehearsal was stopped, the original did not start again.
 
+It needs no rehearsal. With `quorum_size = 3`, three new machines that were first in `nodes` started while the cluster was stopped, and founded a quorum.
+The old members adopted it at their start, so all their records were unread, and predictions failed. With 0.5.0, the old members keep their quorum in both cases.
+
 ## Cause
 
 A starting etcd member asks every configured node for its record. `QuorumKeeper.exchange_quorum` adopts the highest rank without comparing the members,
