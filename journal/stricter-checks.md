@@ -60,3 +60,27 @@ needs pipelined jobs, corrections and remote reads, and [a planted bug did not r
 - The simulation has its own predictor, so only the harness and the system tests run the real loader.
 - The search of a store's buffers decodes only the first 64 KiB of an object.
 - `--shipped-defaults` keeps one trainer slot on each node and few shards, and never outlasts the deadline of 15 minutes.
+
+## Runs
+
+`python -m faults --seed SEED ARGUMENTS`, up to three at once on four shared cores, at a load average of 60 to 250. A plus sign marks uncommitted changes.
+
+| Seed | Commit | Result | Arguments |
+|---|---|---|---|
+| 2004 | 3298ed4+ | Finding 1, after 11 of 37 faults | `--fault-count 25 --operator-fault-count 12 --ensembles --kinds damage operator replace_ensemble` |
+| 2004 | 77cdeb4+ | Finding 2, and no other violation in 37 faults | The same |
+| 4001 | 419f5b5+ | Findings 1 and 3 | `--fault-count 0 --operator-fault-count 6 --node-count 5 --kinds recovery` |
+| 4002 | 6e8d93a+ | Clean | The same, with `--backend s3` |
+| 4003 | 77cdeb4+ | Finding 4 | `--fault-count 16 --operator-fault-count 2 --shipped-defaults --corrections --kinds default damage_new_objects roll_back_cluster restore_cluster` |
+| 1 | 77cdeb4+ | Clean | `--fault-count 3 --shipped-defaults --corrections` |
+
+Each of the three planted bugs that run by hand was reported in its one run. The longest time without a shadow voter in seed 2004 was 37 s.
+
+1. **Timeouts under load.** Seed 2004 ran beside another campaign and the simulation. Its median purge took 38 s, so `damage_archive`, which waits for
+   several, exceeded 180 s. With less load, that fault took about a minute. In seed 4001, all five predictors timed out within the same 3 s, in which the harness's own replies came in bursts.
+2. **Open: the checker rejects null counts that the manual now allows.** After `lose_most_disks`, 24 erasures had none. All arrived in the 3 s before the harness
+   declared the two lost disks destroyed, as [the fix for absent disks](bug-receipts-absent-disks.md) intends. The earlier check rejects them too. It was not loosened, so the seed fails.
+   A replacement would excuse exactly the erasures that arrive before those declarations, and needs a review by someone else.
+3. **Open: [a merge drops final counts](bug-restore-merge-drops-final-counts.md).**
+4. **Open: the checker demands the floor after every node was killed.** With the default write delay, `kill_cluster` lost five of six voters' models, and one shard of eight voted for 8 s.
+   [The product now prefers that to 503](bug-serving-floor-after-power-loss.md), and the manual says so. The check was not loosened, so `--shipped-defaults` can fail on that fault.
