@@ -1,9 +1,9 @@
 # A restarted member adopts the quorum of a rehearsal
 
-If a rehearsal runs at an address that the original's `nodes` still lists, one restart of a member makes the whole original adopt the rehearsal's
-quorum. It then serves the rehearsal's data, with users that it had erased (P2), and stops with it. Remove the address from `nodes` first.
+If a rehearsal ran at an address that the original's `nodes` still listed, one restart of a member made the whole original adopt the rehearsal's
+quorum. It then served the rehearsal's data, with users that it had erased (P2), and stopped with it.
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -20,16 +20,23 @@ The old members adopted it at their start, so all their records were unread, and
 
 ## Cause
 
-A starting etcd member asks every configured node for its record. `QuorumKeeper.exchange_quorum` adopts the highest rank without comparing the members,
-and the rehearsal's later start has given it the higher `history_number`. The other members then adopt the record from a.
-The check in `receive_quorum` covers only calls that a node receives, and accepts any record that has a configured node.
+A starting etcd member asked every configured node for its record. `QuorumKeeper.exchange_quorum` adopted the highest rank without comparing the members,
+and the rehearsal's later start had given it the higher `history_number`. The other members then adopted the record from a.
+The check in `receive_quorum` covered only calls that a node received, and accepted any record that had a configured node.
 
 ## Fix
 
-None was attempted.
+`select_newest_quorum` compares history numbers only between records that share a node. Any other record also needs a higher generation, as it did before
+there were history numbers. Supervisors, `restore` and `quorum resume` all use it. The query of a starting member ignores such records altogether.
+
+Ignoring them everywhere was rejected, because a node that was down while every member was replaced must still find the new members.
+
+## Cost
+
+After a rollback to snapshots that share no member with the abandoned quorum, the later members must be emptied: they look like an original beside its rehearsal.
+A node that reaches none of its members still adopts the record of a listed copy whose generation is higher than its own.
 
 ## Tests
 
-Expected to fail:
-
+- tests/cluster/test_quorum_keeper.py
 - tests/system/test_quorum_of_another_cluster.py::test_restarted_member_keeps_its_quorum_if_a_copy_runs_at_a_listed_address

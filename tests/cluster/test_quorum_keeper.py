@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from expunge.cluster.credentials import generate_secrets, write_secrets
 from expunge.cluster.deployment import Deployment, resolve_node_deployment, store_deployment, write_quorum_file
-from expunge.cluster.quorum_keeper import START_COUNTERS_FILE_NAME, QuorumKeeper
+from expunge.cluster.quorum_keeper import START_COUNTERS_FILE_NAME, QuorumKeeper, select_newest_quorum
 from expunge.config import PORTS_PER_NODE, BucketPrefix, ClusterConfig, Config, NodeConfig, Quorum, load_config
 from expunge.errors import DiskFullError, ForbiddenError, InvalidInputError
 from expunge.storage.archive_ownership import is_archive_owner
@@ -145,6 +145,32 @@ async def test_only_an_abandoned_record_resets_the_etcd_member(tmp_path, generat
     await keeper.receive_quorum(quorum := Quorum(generation, keeper.quorum.members[:member_count], history_number=7))
     assert keeper.quorum == quorum
     assert (keeper.abandoned_record_count, counters_path.exists()) == (is_abandoned, not is_abandoned)
+
+
+@pytest.mark.parametrize("generation", [1, 2])
+async def test_record_without_a_common_node_needs_a_higher_generation(tmp_path, monkeypatch, generation):
+    keeper = start_keeper(tmp_path, "a", node_names="abcdef")
+    initial_quorum, nodes = keeper.quorum, load_config(tmp_path / "config.toml").cluster.nodes[3:]
+    disjoint_quorum = Quorum(generation, nodes, history_number=7)
+
+    async def fetch_records(*arguments):
+        return dict.fromkeys(nodes, disjoint_quorum)
+
+    monkeypatch.setattr("expunge.cluster.quorum_keeper.fetch_quorum_records", fetch_records)
+    await keeper.exchange_with_non_members()
+    assert keeper.quorum == initial_quorum
+    expected_quorum = disjoint_quorum if generation > initial_quorum.generation else initial_quorum
+    await keeper.exchange_quorum(nodes)
+    assert keeper.quorum == expected_quorum
+    await keeper.receive_quorum(disjoint_quorum)
+    assert keeper.quorum == expected_quorum
+
+
+def test_empty_node_prefers_the_record_of_its_proposed_members():
+    nodes = tuple(map(NodeConfig, "abcdef"))
+    original_quorum, copy_quorum = Quorum(1, nodes[:3], history_number=5), Quorum(1, nodes[3:], history_number=7)
+    assert select_newest_quorum(Quorum(0, nodes[:3]), [copy_quorum, original_quorum]) == original_quorum
+    assert select_newest_quorum(Quorum(0, nodes[:3]), [copy_quorum]) == copy_quorum
 
 
 async def test_full_disk_refuses_a_change_and_accepts_a_history_number(tmp_path, monkeypatch):

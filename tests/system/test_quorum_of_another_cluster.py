@@ -19,7 +19,6 @@ def read_quorum(nodes, name):
     return read_quorum_file(nodes.directory / name / QUORUM_FILE_NAME).quorum
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-quorum-adopts-record-of-rehearsal.md")
 def test_restarted_member_keeps_its_quorum_if_a_copy_runs_at_a_listed_address(nodes):
     nodes.start_nodes("abc", "abcd")
     members = read_quorum(nodes, "a").members

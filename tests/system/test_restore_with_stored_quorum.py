@@ -2,8 +2,6 @@
 
 from contextlib import ExitStack
 
-import pytest
-
 from expunge.storage.quorum_view import QUORUM_FILE_NAME, read_quorum_file
 from tests.support.commands import run_expunge
 from tests.support.disks import create_canary
@@ -26,7 +24,6 @@ def restore_and_start(nodes, names, *flags):
     wait_until(lambda: read_quorum(nodes).history_number > history_number)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-restore-keeps-stored-quorum.md")
 def test_second_restore_onto_empty_disks_keeps_the_configured_members(tmp_path):
     with ExitStack() as resources:
         nodes = NodeSet(tmp_path, resources)

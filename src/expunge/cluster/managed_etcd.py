@@ -154,12 +154,12 @@ class ManagedEtcd(SupervisedProcess):
     async def _wait_until_disk_is_current(self) -> list[str]:
         """Return the command that starts the member."""
         start_time = warning_time = time.monotonic()
-        # Every member that this node knows may have a record of the same abandoned history.
-        other_nodes = () if self.settings.is_local_cluster else self.settings.config.cluster.nodes
+        must_ask_non_members = not self.settings.is_local_cluster
         while True:
             try:
-                await self._keeper.exchange_quorum(set(other_nodes) - set(self._keeper.quorum.list_nodes()))
-                other_nodes = ()
+                if must_ask_non_members:
+                    await self._keeper.exchange_with_non_members()
+                    must_ask_non_members = False
                 await self._check_disk(accepts_majority=time.monotonic() - start_time > ALL_PEERS_TIMEOUT_SECONDS)
                 version = await asyncio.to_thread(read_etcd_version)
                 return self._create_command(version, await self._list_initial_members())

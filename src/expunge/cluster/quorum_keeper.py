@@ -1,7 +1,7 @@
 """A supervisor's copy of the quorum record, which it exchanges with the other supervisors.
 
 The metadata store orders the changes, but it cannot tell a node where to find it, or answer before enough members have
-started. So every node keeps the record on its disk, and the highest `Quorum.get_rank` wins.
+started. So every node keeps the record on its disk, and `select_newest_quorum` picks the one that wins.
 
 After a rollback, a node that was absent may have a later generation of the abandoned history. The members have raised
 `Quorum.history_number` by then, so that node adopts their record, and discards what it has derived from its own.
@@ -11,7 +11,7 @@ import asyncio
 import logging
 import random
 import time
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from contextlib import suppress
 
 import msgspec
@@ -118,7 +118,7 @@ class QuorumKeeper:
         known_nodes = {*self.quorum.list_nodes(), *self._deployment.config.cluster.nodes}
         if quorum.get_rank() > self.quorum.get_rank() and known_nodes.isdisjoint(quorum.members):
             raise ForbiddenError(f"none of the members {quorum.members} is in this node's quorum or configuration")
-        await self._adopt_peer_quorum(quorum)
+        await self._adopt_peer_quorum(select_newest_quorum(self.quorum, [quorum]))
 
     async def declare_disk_current(self, request: DeclareDiskCurrent) -> None:
         async with self._file_lock:
@@ -129,9 +129,14 @@ class QuorumKeeper:
     async def exchange_quorum(self, nodes: Iterable[NodeConfig]) -> dict[NodeConfig, Quorum]:
         """Return the record of each of `nodes` that answers, after adopting the newest."""
         records = await fetch_quorum_records(self.pool, self.quorum, nodes)
-        if records:
-            await self._adopt_peer_quorum(max(records.values(), key=Quorum.get_rank))
+        await self._adopt_peer_quorum(select_newest_quorum(self.quorum, records.values()))
         return records
+
+    async def exchange_with_non_members(self) -> None:
+        """Every member may have a record of the same abandoned history. A configured address may also run a copy."""
+        nodes = set(self._deployment.config.cluster.nodes) - set(self.quorum.list_nodes())
+        records = await fetch_quorum_records(self.pool, self.quorum, nodes)
+        await self._adopt_peer_quorum(_select_overlapping_quorum(self.quorum, records.values()))
 
     async def follow_peers(self) -> None:
         """Run until cancelled. The leader sends each change to every node, so this serves a node that missed one."""
@@ -186,6 +191,20 @@ class QuorumKeeper:
             sync_path(str(directory))
 
 
+def select_newest_quorum(quorum: Quorum, records: Collection[Quorum]) -> Quorum:
+    """Return the newest of `quorum` and `records`. A record that shares no node with it needs a higher generation too.
+
+    A copy of the cluster at other addresses has its secrets, and a higher history number if it has started later.
+    """
+    newest = _select_overlapping_quorum(quorum, records)
+    return max([newest, *(record for record in records if record.generation > newest.generation)], key=Quorum.get_rank)
+
+
+def _select_overlapping_quorum(quorum: Quorum, records: Iterable[Quorum]) -> Quorum:
+    nodes = set(quorum.list_nodes())
+    return max([quorum, *(record for record in records if nodes & set(record.list_nodes()))], key=Quorum.get_rank)
+
+
 async def fetch_quorum_records(pool: RpcPool, quorum: Quorum, nodes: Iterable[NodeConfig]) -> dict[NodeConfig, Quorum]:
     """Send `quorum` to the supervisors of `nodes`, and return the record of each that answers."""
     reports = await pool.call_nodes(nodes, "supervisor", ExchangeQuorum(quorum), PEER_TIMEOUT_SECONDS)
@@ -198,4 +217,4 @@ async def fetch_current_quorum(deployment: Deployment) -> Quorum:
     async with RpcPool(deployment.secrets.internal_token, deployment.config.cluster.tls) as pool:
         nodes = {*deployment.config.cluster.nodes, *quorum.members}
         records = await fetch_quorum_records(pool, quorum, nodes)
-    return max([quorum, *records.values()], key=Quorum.get_rank)
+    return select_newest_quorum(quorum, records.values())
