@@ -9,9 +9,13 @@ from tests.support.disks import create_canary
 from tests.support.waiting import wait_until
 from tests.system.test_cluster_identity import NodeSet
 
+OPEN_BUG = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-restore-replacement-skips-consent.md"
+)
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-restore-replacement-skips-consent.md")
-def test_restore_with_a_replaced_member_needs_allow_two_ledgers(tmp_path):
+
+@pytest.mark.parametrize("names", ["bcd", pytest.param("abc", marks=OPEN_BUG)])
+def test_restore_with_a_replaced_member_needs_allow_two_ledgers(tmp_path, names):
     with ExitStack() as resources:
         nodes = NodeSet(tmp_path, resources)
         nodes.cluster_keys = 'ledger_archive = "none"\n'
@@ -23,7 +27,7 @@ def test_restore_with_a_replaced_member_needs_allow_two_ledgers(tmp_path):
         nodes.stop_nodes("bc")
         for name in "bc":
             (tmp_path / name / name / "etcd").rename(tmp_path / f"old-etcd-{name}")
-        nodes.launch_nodes("bcd", "bcd", "--restore")
-        wait_until(lambda: all(list((tmp_path / name).glob("*/logs/store.log")) for name in "bcd"))
+        nodes.launch_nodes(names, names, "--restore")
+        wait_until(lambda: all(list((tmp_path / name).glob("*/logs/store.log")) for name in names))
         result = run_expunge("restore", "--config", tmp_path / "c.toml", "--from-disks")
         assert result.returncode == 1 and "--allow-two-ledgers" in result.stderr, result.stderr

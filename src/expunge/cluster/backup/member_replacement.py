@@ -10,10 +10,12 @@ from collections.abc import Collection
 import msgspec
 from msgspec.structs import replace
 
+from expunge.cluster.backup.restoration import LedgerLoss
 from expunge.cluster.quorum_keeper import select_newest_quorum
 from expunge.cluster.start_counters import GetMemberState
 from expunge.config import ClusterConfig, NodeConfig, Quorum
 from expunge.control.quorum import MIN_MEMBER_COUNT, has_majority
+from expunge.control.start_rule import count_tolerated_absences
 from expunge.errors import ConflictError, InvalidInputError
 from expunge.recovery.nodes import call_available_nodes
 from expunge.storage.metadata import MetadataStore
@@ -35,7 +37,7 @@ def plan_replacement(quorum: Quorum, cluster: ClusterConfig, survivors: Collecti
 
 
 async def replace_lost_members(
-    pool: RpcPool, cluster: ClusterConfig, quorum: Quorum, accepts_lost_ledger: bool
+    pool: RpcPool, cluster: ClusterConfig, quorum: Quorum, accepted_loss: LedgerLoss
 ) -> Quorum:
     """Return the record under which to restore. It is `quorum` if the nodes can start with that."""
     if set(quorum.list_nodes()) <= set(cluster.nodes):
@@ -57,10 +59,15 @@ async def replace_lost_members(
         raise InvalidInputError(
             f"to replace {lost_names} in the quorum, start `expunge node --restore` on {absent_names}"
         )
-    if is_majority_lost and not accepts_lost_ledger:
+    if is_majority_lost and accepted_loss != "all_nodes":
         raise InvalidInputError(
             f"the members {lost_names} do not answer, and are not in `nodes`: start `expunge node --restore` there, or"
             " pass --allow-lost-ledger if the machines are lost"
+        )
+    if accepted_loss == "none" and len(quorum.members) - len(survivors) > count_tolerated_absences(len(quorum.members)):
+        raise InvalidInputError(
+            f"the members {lost_names} do not answer, and are not in `nodes`: start `expunge node --restore` there, or"
+            " pass --allow-two-ledgers if they are lost and no other member was rolled back"
         )
     quorum = plan_replacement(quorum, cluster, survivors)
     logger.warning("without %s, the quorum's members are %s", lost_names, [node.name for node in quorum.members])

@@ -154,8 +154,7 @@ async def _restore_with_running_processes(
     await _check_cluster_is_stopped(settings)
     async with contextlib.AsyncExitStack() as stack:
         pool = await stack.enter_async_context(_open_pool(settings))
-        accepts_lost_ledger = options.accepted_loss == "all_nodes"
-        quorum = await replace_lost_members(pool, deployment.config.cluster, quorum, accepts_lost_ledger)
+        quorum = await replace_lost_members(pool, deployment.config.cluster, quorum, options.accepted_loss)
         settings = deployment.list_processes(quorum)[0]
         restoration = Restoration(settings, identity, pool, backup, options)
         try:
