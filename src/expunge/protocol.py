@@ -21,6 +21,7 @@ from expunge.formats import (
     VersionHistory,
     Voter,
     VoterPage,
+    parse_object_key,
 )
 
 Reply = TypeVar("Reply")
@@ -303,6 +304,8 @@ class SkippedAttempts(Message, frozen=True):
     read_disk_ids: frozenset[str] = frozenset()
     # The batches that a recovery has built from partial copies and committed. Repair copies them to any disk.
     committed_keys: frozenset[str] = frozenset()
+    # An automatic recovery has skipped these ids without reading the archive, and so has not applied their erasures.
+    has_unread_archive: bool = False
 
 
 class UnreadData(Message, frozen=True):
@@ -326,6 +329,15 @@ class UnreadData(Message, frozen=True):
             for item in self.skipped
             if not (item.read_disk_ids if disk_id is None else disk_id in item.read_disk_ids)
         ]
+
+    def covers_key(self, key: str, disk_id: str | None) -> bool:
+        """Return whether the copy of `key` on `disk_id`, whatever its kind, is damaged or has an unread attempt id."""
+        if key in self.damaged_keys:
+            return True
+        if any(key in item.committed_keys for item in self.skipped):
+            return False
+        _, attempt_id = parse_object_key(key)
+        return any(attempt_id in attempt_ids for attempt_ids in self.list_attempt_ranges(disk_id))
 
 
 class SweepDelta(Message, frozen=True):

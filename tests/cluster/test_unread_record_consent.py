@@ -7,7 +7,10 @@ import pytest
 from tests.cluster.test_restore_after_losses import restore_from_disks
 from tests.cluster.test_unread_records import start_on_unread_records
 from tests.support.commands import run_expunge
-from tests.support.disks import create_canary, replace_directory
+from tests.support.disks import create_canary, find_canary, replace_directory
+from tests.support.ensembles import check_ensembles
+from tests.support.garage import format_s3_config
+from tests.support.restores import NO_ARCHIVE_CONFIG
 from tests.support.system import create_config
 from tests.support.waiting import WAIT_SECONDS, wait_until
 from tests.system.test_ledger_archive_recovery import list_problem_codes
@@ -17,14 +20,45 @@ def run_restore_without_consent(cluster):
     return run_expunge("restore", "--from-disks", "--data-directory", cluster.data_directory)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-restore-discard-unread-merges.md")
 def test_discard_unread_does_not_merge_the_unread_records(start_cluster, tmp_path):
     cluster = start_on_unread_records(start_cluster, tmp_path)
     cluster.stop()
     assert restore_from_disks(cluster, "--discard-unread", "--allow-lost-ledger")["record_count"] == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-restore-lost-ledger-check-is-partial.md")
+@pytest.mark.parametrize("has_metadata", [True, False])
+@pytest.mark.parametrize("has_bucket", [True, False])
+def test_discard_unread_keeps_only_the_records_of_the_cluster(start_cluster, tmp_path, request, has_metadata, has_bucket):
+    settings = NO_ARCHIVE_CONFIG
+    if has_bucket:
+        settings += format_s3_config(request.getfixturevalue("mock_s3").config).removeprefix("[cluster]\n")
+    cluster = start_cluster(create_config(extra=settings), node_count=1)
+    node_directory, new_record = cluster.data_directory / "node-0", create_canary("new")
+    with cluster.create_client() as client:
+        client.ingest([create_canary("unread")])
+        client.erase(["other"], wait="purged")
+        client.wait_until_settled(WAIT_SECONDS)
+    cluster.stop()
+    (node_directory / "objects").rename(tmp_path / "objects")
+    for name in ("node-0", "metadata"):
+        shutil.rmtree(cluster.data_directory / name)
+    shutil.copytree(tmp_path / "objects", node_directory / "objects")
+    cluster.start()
+    wait_until(lambda: "unread_data" in list_problem_codes(cluster))
+    with cluster.create_client() as client:
+        client.ingest([new_record])
+    cluster.stop()
+    if not has_metadata:
+        shutil.rmtree(cluster.data_directory / "metadata")
+    result = restore_from_disks(cluster, "--discard-unread")
+    assert (result["record_count"], result["report"]["erasures_unknown_since"]) == (1, None)
+    assert find_canary(cluster.data_directory, "unread") == []
+    cluster.start()
+    with cluster.create_client() as client:
+        check_ensembles(client, [new_record], ["default"])
+        assert client.erase(["new"], wait="purged").matched_records == 1
+
+
 def test_records_of_a_lost_ledger_need_consent_after_a_loss_of_the_metadata(start_cluster, tmp_path):
     cluster = start_on_unread_records(start_cluster, tmp_path)
     cluster.stop()
@@ -32,7 +66,6 @@ def test_records_of_a_lost_ledger_need_consent_after_a_loss_of_the_metadata(star
     assert "--allow-lost-ledger" in run_restore_without_consent(cluster).stderr
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-restore-lost-ledger-check-is-partial.md")
 def test_records_of_a_lost_ledger_need_consent_after_a_start_that_skips_the_archive(start_cluster, tmp_path):
     archive_directory = tmp_path / "archive"
     archive_directory.mkdir()

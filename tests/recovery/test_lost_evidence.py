@@ -111,6 +111,22 @@ def test_records_of_a_lost_ledger_need_consent_despite_a_new_archive(skipped_ran
     assert plan.refusal is None and (plan.record.report.erasures_unknown_since is not None) == is_refused
 
 
+@pytest.mark.parametrize("is_metadata_lost", [False, True], ids=["rolled back", "lost"])
+@pytest.mark.parametrize(("archived_change_number", "is_refused"), [(1, True), (2, False)], ids=["new", "returned"])
+def test_stores_show_the_records_of_a_lost_ledger(is_metadata_lost, archived_change_number, is_refused):
+    driver, copies = ControlDriver(), [add_skipped_attempts(None, 1, 100)]
+    inventory = Inventory(last_attempt_id=5, readable_keys={"batches/5-batch"}, unread_data_copies=copies)
+    evidence = collect_evidence(driver, inventory=inventory)
+    nodes = dataclasses.replace(evidence.nodes, commit_number=evidence.metadata.commit_number + 1, change_number=1)
+    evidence = dataclasses.replace(
+        evidence,
+        nodes=nodes,
+        archives=[create_archive(nodes, change_number=archived_change_number)],
+        metadata=OldState(driver.config, {}, 0) if is_metadata_lost else evidence.metadata,
+    )
+    assert (plan_restore(evidence)[1].refusal is not None) == is_refused
+
+
 @pytest.mark.parametrize(("surviving_ids", "is_reported"), [("de", True), ("cde", False)])
 @pytest.mark.parametrize("has_backup", [False, True])
 def test_loss_of_three_disks_without_the_metadata_is_reported(surviving_ids, is_reported, has_backup):

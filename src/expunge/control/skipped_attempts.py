@@ -29,9 +29,10 @@ def add_skipped_attempts(
     last_attempt_id: int,
     read_disk_ids: frozenset[str] = frozenset(),
     committed_keys: frozenset[str] = frozenset(),
+    has_unread_archive: bool = False,
 ) -> UnreadData:
     unread = unread or UnreadData(0, frozenset(), frozenset())
-    skipped = SkippedAttempts(first_attempt_id, last_attempt_id, read_disk_ids, committed_keys)
+    skipped = SkippedAttempts(first_attempt_id, last_attempt_id, read_disk_ids, committed_keys, has_unread_archive)
     return replace(unread, skipped=(*unread.skipped, skipped))
 
 

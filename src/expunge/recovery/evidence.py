@@ -131,6 +131,8 @@ class Inventory:
     manifests: Mapping[int, Mapping[str, StoredManifest]] = field(default_factory=dict)
     catalogs: Sequence[Catalog] = ()
     deleted_ensembles: Sequence[EnsembleDefinition] = ()
+    # The stores' copies of `OldState.unread_data`, which survive a loss of the metadata.
+    unread_data_copies: Sequence[UnreadData] = ()
 
     # A restore adds the following as it rewrites the shards.
     copies: Mapping[int, ShardCopy] = field(default_factory=dict)
@@ -152,7 +154,7 @@ class Consent:
     accepts_lost_ledger: bool = False
     # Restore only the records of the backup.
     discards_newer_records: bool = False
-    # Let the stores delete the objects that the restore cannot read.
+    # Delete the objects that the cluster has kept as unread, and those that the restore cannot read.
     discards_unread_data: bool = False
 
 
@@ -172,6 +174,10 @@ class Evidence:
     def list_ledgers(self) -> list[LedgerContents]:
         backups = [self.backup.ledger] if self.backup else []
         return [self.nodes, *(archive.ledger for archive in self.archives), *backups, self.metadata.ledger]
+
+    def is_metadata_behind_nodes(self) -> bool:
+        """Return whether the old state is lost, or precedes the commit watermark of the nodes."""
+        return not self.metadata.stored or self.metadata.commit_number < self.nodes.commit_number
 
     def is_archive_ahead(self) -> bool:
         """Return whether an archive knows a later commit than the old state."""

@@ -35,6 +35,8 @@ def plan_history(evidence: Evidence) -> History:
     entries = {head: entry for copy in copies for head, entry in copy.entries.items()}
     numbers = [evidence.inventory.last_attempt_id, *(copy.commit_number for copy in copies)]
     numbers.append(evidence.metadata.header.reserved_attempt_id)
+    # A store keeps its copy until the next start, and it must not cover the objects of this recovery.
+    numbers += (item.last_attempt_id for unread in evidence.inventory.unread_data_copies for item in unread.skipped)
     numbers += (entry.commit_number for entry in entries.values())
     epoch = (max(numbers) >> EPOCH_SHIFT) + 1 + SKIPPED_EPOCH_COUNT * evidence.consent.accepts_lost_ledger
     if epoch > MAX_EPOCH:
@@ -51,26 +53,39 @@ def plan_history(evidence: Evidence) -> History:
 
 
 def _has_objects_without_ledger(evidence: Evidence) -> bool:
-    """Return whether the restore merges objects from before the founding of this cluster, or from a lost epoch.
+    """Return whether the restore merges objects from a history whose ledger and archive it lacks.
 
-    Empty disks that find no archive found a new cluster, whose ledger and archive look complete.
+    They precede the founding of this cluster, belong to a lost epoch, or were skipped together with the archive. Empty
+    disks that find no archive found a new cluster, whose ledger and archive look complete.
     """
     state, inventory, consent = evidence.metadata, evidence.inventory, evidence.consent
-    if not consent.is_restore or consent.discards_newer_records or not state.stored or evidence.is_archive_ahead():
+    if not consent.is_restore or consent.discards_newer_records or _has_archive_of_lost_history(evidence):
         return False
-    if state.header.reserved_attempt_id == 0:
-        return bool(inventory.readable_keys) and state.commit_number >= evidence.nodes.commit_number
-    ranges = [
-        range(item.first_attempt_id, item.last_attempt_id + 1)
-        for item in (state.unread_data.skipped if state.unread_data else ())
-        # An automatic recovery has applied or reported the erasures of the history that it lost.
-        if not is_skipped_by_recovery(item)
-    ]
-    next_epoch_start = ((state.commit_number >> EPOCH_SHIFT) + 1) << EPOCH_SHIFT
+    if state.header.reserved_attempt_id == 0 and not evidence.is_metadata_behind_nodes():
+        return bool(inventory.readable_keys)
+    sources = [state.unread_data, *(inventory.unread_data_copies if evidence.is_metadata_behind_nodes() else ())]
+    commit_number = state.commit_number if state.stored else evidence.nodes.commit_number
+    next_epoch_start = ((commit_number >> EPOCH_SHIFT) + 1) << EPOCH_SHIFT
+    ranges = set()
+    for item in (item for unread in sources if unread for item in unread.skipped):
+        if item.has_unread_archive:
+            ranges.add(range(item.first_attempt_id, item.last_attempt_id + 1))
+        # With the archive, an automatic recovery has applied or reported the erasures of the history that it lost.
+        elif not is_skipped_by_recovery(item):
+            first_id = 1 if item.first_attempt_id == 1 else max(item.first_attempt_id, next_epoch_start + 1)
+            ranges.add(range(first_id, item.last_attempt_id + 1))
+    attempt_ids = set(map(get_attempt_id, inventory.readable_keys))
+    return any(attempt_id in item for item in ranges for attempt_id in attempt_ids)
+
+
+def _has_archive_of_lost_history(evidence: Evidence) -> bool:
+    """Every archive is ahead of metadata that is lost or rolled back, so it must then be ahead of the nodes."""
+    if not evidence.is_metadata_behind_nodes():
+        return evidence.is_archive_ahead()
+    nodes = evidence.nodes
     return any(
-        attempt_id in item and (item.start == 1 or attempt_id > next_epoch_start)
-        for attempt_id in set(map(get_attempt_id, inventory.readable_keys))
-        for item in ranges
+        (archive.change_number or 0) > (nodes.change_number or 0) or archive.ledger.entries.keys() - nodes.entries.keys()
+        for archive in evidence.archives
     )
 
 

@@ -141,7 +141,12 @@ def _select_unread_data(evidence: Evidence, history: History, shards: ShardPlan)
             if create_object_key(BATCH_GROUP, attempt_id, "batch") not in keys:
                 disk_ids = frozenset(inventory.open_batches)
                 previous = add_skipped_attempts(previous, attempt_id, attempt_id, disk_ids, keys)
-        return add_skipped_attempts(previous, header.reserved_attempt_id + 1, history.epoch_start)
+        return add_skipped_attempts(
+            previous,
+            header.reserved_attempt_id + 1,
+            history.epoch_start,
+            has_unread_archive=evidence.has_unread_archive,
+        )
     if consent.discards_newer_records or consent.discards_unread_data:
         return None
     if not shards.is_metadata_current or shards.missing_keys:

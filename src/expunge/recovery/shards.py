@@ -81,7 +81,9 @@ class ShardPlan:
 def plan_shards(evidence: Evidence, history: History) -> ShardPlan:
     old_state, inventory, consent = evidence.metadata, evidence.inventory, evidence.consent
     # A disk without a catalog has the founding one.
-    catalogs = [old_state.shards.catalog, resolve_catalog(None, evidence.config), *inventory.catalogs]
+    catalogs = [old_state.shards.catalog, resolve_catalog(None, evidence.config)]
+    # Any later catalog than the last commit's describes unread objects.
+    catalogs += [] if consent.discards_unread_data and _is_metadata_current(evidence) else inventory.catalogs
     catalogs += [evidence.backup.catalog] if evidence.backup else []
     newest = max(catalogs, key=Catalog.get_precedence)
     assessor = _ShardAssessor(evidence, newest)

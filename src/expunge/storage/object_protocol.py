@@ -7,7 +7,7 @@ import msgspec
 from expunge.catalog import Catalog, EnsembleDefinition
 from expunge.config import TrainingSpecification
 from expunge.formats import Message, ObjectReference
-from expunge.protocol import Request
+from expunge.protocol import Request, UnreadData
 from expunge.storage.io_classes import IoClass
 from expunge.storage.restore_files import RestoreAttempt
 from expunge.transport.rpc import BulkRead, BulkRequest
@@ -118,6 +118,8 @@ class DiskDescription(Message, frozen=True):
     model_version: str = ""
     # In bytes, by key.
     batch_sizes: dict[str, int] = msgspec.field(default_factory=dict)
+    # That of the last view by which the store has swept.
+    unread_data: UnreadData | None = None
 
 
 class DescribeDisk(Request[DiskDescription], frozen=True):

@@ -77,7 +77,8 @@ def run_restore(
     discard_newer_records
         Restore only the records of the backup, and delete all others.
     discard_unread
-        Delete damaged objects, and those of nodes that do not answer. Otherwise they are kept, and block purges.
+        Delete the records that the health reports as `unread_data`, instead of merging them. Also delete damaged
+        objects and those of nodes that do not answer, which otherwise block purges.
         Also continue without the backup of an interrupted restore.
     replace_metadata
         For `expunge up`: replace a metadata store that does not start. The old one is renamed.

@@ -28,8 +28,8 @@ from expunge.formats import (
     parse_object_key,
     parse_shard_group,
 )
-from expunge.protocol import Request
-from expunge.recovery.evidence import Inventory, StoredManifest
+from expunge.protocol import Request, UnreadData
+from expunge.recovery.evidence import Inventory, OldState, StoredManifest
 from expunge.recovery.history import get_attempt_id
 from expunge.services.store.catalog_copy import read_bucket_catalogs
 from expunge.storage.bucket import Bucket
@@ -51,6 +51,8 @@ from expunge.transport.frames import MAX_BODY_BYTES
 from expunge.transport.rpc import RpcPool
 
 Result = TypeVar("Result")
+# By group and key, the holders of a copy.
+_Listing = dict[str, dict[str, list[NodeConfig | Bucket]]]
 
 # The size of an object is unknown before it is read. A store that stops answering fails the restore after this long.
 _TIMEOUT_SECONDS = 300
@@ -68,12 +70,28 @@ class SurvivingDisks:
         self._pool = pool
         self._bucket = bucket
         self._loop = asyncio.get_running_loop()
-        # By group and key, the holders of a copy.
-        self._holders: dict[str, dict[str, list[NodeConfig | Bucket]]] = defaultdict(dict)
+        self._holders: _Listing = defaultdict(dict)
+        # The copies that `omit_unread_objects` keeps out of `_holders`.
+        self._omitted_holders: _Listing = defaultdict(dict)
+        # By holder, the values that must all cover a key for its copy to be omitted.
+        self._omitted_data: dict[NodeConfig | Bucket, list[UnreadData]] = {}
         self.descriptions = descriptions
         # By shard index and key, for every shard that has an object.
         self.manifests: dict[int, dict[str, ShardManifest]] = {}
         self.catalogs = [description.catalog for description in descriptions.values() if description.catalog]
+
+    def omit_unread_objects(self, old_state: OldState | None) -> None:
+        """From the next `scan_objects` on, ignore the copies that `old_state`, or else each store, has kept as unread.
+
+        A store's value may be that of another history, so it alone decides nothing about another holder.
+        """
+        values = {
+            node: old_state.unread_data if old_state else description.unread_data
+            for node, description in self.descriptions.items()
+        }
+        self._omitted_data = {node: [value] for node, value in values.items() if value}
+        if self._bucket:
+            self._omitted_data[self._bucket] = list(filter(None, values.values()))
 
     async def scan_objects(self) -> None:
         """List the objects, and read the manifests."""
@@ -83,6 +101,7 @@ class SurvivingDisks:
                 self._add_keys(node, await self._call_store(node, ListObjects(group)))
 
         self._holders.clear()
+        self._omitted_holders.clear()
         await asyncio.gather(*map(list_node, self.descriptions))
         if self._bucket:
             keys = await self._bucket.list_keys()
@@ -94,9 +113,14 @@ class SurvivingDisks:
 
     async def delete_objects(self, keys: Set[str]) -> None:
         """Delete every listed copy of `keys`. The listing keeps them until the next `scan_objects`."""
+        await self._delete_copies(self._holders, keys)
 
+    async def delete_omitted_objects(self) -> None:
+        await self._delete_copies(self._omitted_holders, self._collect_omitted_keys())
+
+    async def _delete_copies(self, listing: _Listing, keys: Set[str]) -> None:
         async def delete_copies(holder: NodeConfig | Bucket) -> None:
-            for group, holders in self._holders.items():
+            for group, holders in listing.items():
                 if not (group_keys := [key for key in holders if key in keys and holder in holders[key]]):
                     continue
                 if isinstance(holder, Bucket):
@@ -104,7 +128,7 @@ class SurvivingDisks:
                 else:
                     await self._call_store(holder, DeleteObjects(group, group_keys))
 
-        await asyncio.gather(*map(delete_copies, {holder for key in keys for holder in self._list_holders(key)}))
+        await asyncio.gather(*map(delete_copies, [*self.descriptions, *([self._bucket] if self._bucket else ())]))
 
     async def save_attempt(self, attempt: RestoreAttempt) -> None:
         await asyncio.gather(*(self._call_store(node, SaveRestoreAttempt(attempt)) for node in self.descriptions))
@@ -115,7 +139,8 @@ class SurvivingDisks:
 
     def compute_source_digest(self, first_attempt_id: int) -> str:
         """See `RestoreAttempt.source_digest`."""
-        keys = (key for holders in self._holders.values() for key in holders if get_attempt_id(key) < first_attempt_id)
+        stored_keys = self._collect_omitted_keys().union(*self._holders.values())
+        keys = (key for key in stored_keys if get_attempt_id(key) < first_attempt_id)
         recomputable_kinds = (ObjectKind.MANIFEST, ObjectKind.CHECKPOINT, ObjectKind.MODEL)
         record_keys = sorted(key for key in keys if get_object_kind(key) not in recomputable_kinds)
         return compute_digest("\n".join(record_keys).encode()).hex()
@@ -158,13 +183,14 @@ class SurvivingDisks:
         }
         readable_keys = {key for key in keys if get_object_kind(key) is not ObjectKind.MANIFEST}
         return Inventory(
-            last_attempt_id=max(map(get_attempt_id, keys), default=0),
+            last_attempt_id=max(map(get_attempt_id, (*keys, *self._collect_omitted_keys())), default=0),
             readable_keys=readable_keys.union(*manifests.values()),
             disk_ids=frozenset(description.disk_id for description in self.descriptions.values()),
             written_disk_ids={node: description.disk_id for node, description in self.descriptions.items()},
             manifests=manifests,
             catalogs=self.catalogs,
             deleted_ensembles=[item for disk in self.descriptions.values() for item in disk.deleted_ensembles],
+            unread_data_copies=[disk.unread_data for disk in self.descriptions.values() if disk.unread_data],
         )
 
     def verify_batches(self, catalog: Catalog) -> dict[str, BatchObject | None]:
@@ -230,9 +256,15 @@ class SurvivingDisks:
         raise ObjectUnavailableError(f"no surviving disk has a valid copy of {key}")
 
     def _add_keys(self, holder: NodeConfig | Bucket, keys: list[str]) -> None:
+        disk_id = None if isinstance(holder, Bucket) else self.descriptions[holder].disk_id
+        omitted_data = self._omitted_data.get(holder)
         for key in keys:
             group, _ = parse_object_key(key)
-            self._holders[group].setdefault(key, []).append(holder)
+            is_omitted = omitted_data and all(unread.covers_key(key, disk_id) for unread in omitted_data)
+            (self._omitted_holders if is_omitted else self._holders)[group].setdefault(key, []).append(holder)
+
+    def _collect_omitted_keys(self) -> set[str]:
+        return {key for holders in self._omitted_holders.values() for key in holders}
 
     def _list_holders(self, key: str) -> list[NodeConfig | Bucket]:
         """`key` may come from a damaged manifest, and so need not parse."""

@@ -7,7 +7,10 @@ import os
 import secrets
 from pathlib import Path
 
+import msgspec
+
 from expunge.errors import ExpungeError
+from expunge.protocol import UnreadData
 from expunge.storage.durability import create_directory, replace_file
 from expunge.storage.object_files import get_objects_directory
 
@@ -54,11 +57,11 @@ class DirectoryWatcher:
         raise DirectoryReplacedError(f"{self._disk_id_path.parent} is no longer that of disk_id={self._disk_id}")
 
 
-class DiskListFile:
-    """This node's copy of the disk list of `control/membership.py`."""
+class ViewFile:
+    """A part of the sweep view that must survive a loss of the metadata."""
 
-    def __init__(self, node_directory: str) -> None:
-        self._path = Path(node_directory, "disks.json")
+    def __init__(self, node_directory: str, file_name: str) -> None:
+        self._path = Path(node_directory, file_name)
         self.data = self._path.read_bytes() if self._path.exists() else b""
 
     async def save_data(self, data: bytes) -> None:
@@ -68,6 +71,23 @@ class DiskListFile:
             self.data = data
         except OSError as error:
             logger.error("cannot save %s: %s", self._path, error)
+
+
+class UnreadDataFile:
+    """This node's copy of `SweepView.unread_data`."""
+
+    def __init__(self, node_directory: str) -> None:
+        self._file = ViewFile(node_directory, "unread-data.json")
+
+    def read_value(self) -> UnreadData | None:
+        """Return None if the file is absent, is damaged or holds `null`."""
+        with contextlib.suppress(msgspec.DecodeError, UnicodeDecodeError):
+            return msgspec.json.decode(self._file.data, type=UnreadData)
+        return None
+
+    async def save_value(self, unread_data: UnreadData | None) -> None:
+        if unread_data != self.read_value():
+            await self._file.save_data(msgspec.json.encode(unread_data))
 
 
 def may_hold_other_objects(previous_directory: str, node_directory: str) -> bool:

@@ -11,6 +11,7 @@ from expunge.protocol import Request
 from expunge.services.readiness import Readiness
 from expunge.services.store.catalog_copy import read_deleted_ensembles, read_disk_catalog
 from expunge.services.store.directory import ObjectDirectory
+from expunge.services.store.node_directory import UnreadDataFile
 from expunge.storage.object_files import get_object_path, get_objects_directory
 from expunge.storage.object_protocol import (
     DeleteObjects,
@@ -45,6 +46,7 @@ def create_restore_handlers(
             directory.get_min_reserve_bytes(),
             "" if describe_pending_restore(node_directory.parent) else settings.model_version,
             dict(directory.sizes.get(BATCH_GROUP, {})),
+            UnreadDataFile(settings.node_directory).read_value(),
         )
 
     async def list_objects(request: ListObjects) -> list[str]:

@@ -25,7 +25,8 @@ from expunge.services.store.identity_copy import write_bucket_identity
 from expunge.services.store.node_directory import (
     DirectoryReplacedError,
     DirectoryWatcher,
-    DiskListFile,
+    UnreadDataFile,
+    ViewFile,
     load_disk_id,
     may_hold_other_objects,
 )
@@ -70,7 +71,8 @@ class Store:
             write_restore_marker(Path(settings.node_directory).parent)
         self._disk_id = load_disk_id(Path(settings.node_directory))
         self._watcher = DirectoryWatcher(settings.node_directory, self._disk_id)
-        self._disk_list = DiskListFile(settings.node_directory)
+        self._disk_list = ViewFile(settings.node_directory, "disks.json")  # See `control/membership.py`.
+        self._unread_data_file = UnreadDataFile(settings.node_directory)
         # The previous directories that this process has seen with objects.
         self._seen_directories: set[str] = set()
         self._objects = open_object_store(settings, pool)
@@ -217,6 +219,7 @@ class Store:
         await self._catalog_writer.save_catalog(self._references.view.catalog)
         if disk_list := self._references.view.disk_list:
             await self._disk_list.save_data(disk_list)
+        await self._unread_data_file.save_value(self._references.view.unread_data)
         position = await self._sweeper.sweep()
         if self._bucket is None:
             return position

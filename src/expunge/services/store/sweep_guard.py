@@ -10,7 +10,6 @@ exists. The guard therefore keeps an object with records in two cases, in both o
 from collections.abc import Iterable
 
 from expunge.data.object_kinds import ObjectKind, get_object_kind
-from expunge.formats import parse_object_key
 from expunge.services.store.references import References
 
 
@@ -53,10 +52,4 @@ class SweepGuard:
             return False
         if not _holds_records(key) and get_object_kind(key) is not ObjectKind.MANIFEST:
             return False
-        if key in view.unread_data.damaged_keys:
-            return True
-        if any(key in item.committed_keys for item in view.unread_data.skipped):
-            return False
-        _, attempt_id = parse_object_key(key)
-        ranges = view.unread_data.list_attempt_ranges(self._disk_id)
-        return any(attempt_id in attempt_ids for attempt_ids in ranges)
+        return view.unread_data.covers_key(key, self._disk_id)
