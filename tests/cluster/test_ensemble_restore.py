@@ -4,7 +4,7 @@ import shutil
 
 from expunge.cluster.archive_location import TEMPORARY_ARCHIVE_NAME
 from tests.support.commands import get_json_output
-from tests.support.disks import create_canary, find_canary, replace_directory
+from tests.support.disks import create_canary, delete_all_objects, find_canary, replace_directory
 from tests.support.ensembles import build_ensemble, check_ensembles
 from tests.support.restores import RECORDS, run_backup, run_restore, start_with_backup
 from tests.support.system import remove_users
@@ -25,8 +25,8 @@ def test_restores_keep_every_ensemble(start_cluster, tmp_path):
 
     def delete_objects():
         cluster.stop()
-        for directory in cluster.data_directory.glob("node-*/objects"):
-            shutil.rmtree(directory)
+        for directory in cluster.data_directory.glob("node-*"):
+            delete_all_objects(directory)
 
     def restore_without_metadata():
         cluster.stop()

@@ -28,7 +28,9 @@ def test_discard_unread_does_not_merge_the_unread_records(start_cluster, tmp_pat
 
 @pytest.mark.parametrize("has_metadata", [True, False])
 @pytest.mark.parametrize("has_bucket", [True, False])
-def test_discard_unread_keeps_only_the_records_of_the_cluster(start_cluster, tmp_path, request, has_metadata, has_bucket):
+def test_discard_unread_keeps_only_the_records_of_the_cluster(
+    start_cluster, tmp_path, request, has_metadata, has_bucket
+):
     settings = NO_ARCHIVE_CONFIG
     if has_bucket:
         settings += format_s3_config(request.getfixturevalue("mock_s3").config).removeprefix("[cluster]\n")

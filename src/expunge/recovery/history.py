@@ -84,7 +84,8 @@ def _has_archive_of_lost_history(evidence: Evidence) -> bool:
         return evidence.is_archive_ahead()
     nodes = evidence.nodes
     return any(
-        (archive.change_number or 0) > (nodes.change_number or 0) or archive.ledger.entries.keys() - nodes.entries.keys()
+        (archive.change_number or 0) > (nodes.change_number or 0)
+        or archive.ledger.entries.keys() - nodes.entries.keys()
         for archive in evidence.archives
     )
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import hashlib
 import logging
 import os
 import secrets
@@ -18,16 +19,30 @@ logger = logging.getLogger(__name__)
 
 
 def load_disk_id(node_directory: Path) -> str:
-    """Return the random id of this disk. An empty `node_directory` gets a new one."""
-    path = node_directory / "disk_id"
-    if not path.exists():
-        create_directory(node_directory)
-        replace_file(str(path), secrets.token_hex(16).encode(), should_sync=True)
-    return _read_disk_id(path)
+    """Return the random id of this disk. An empty `node_directory` gets a new one.
+
+    The objects directory may be a mount of its own, so any other than the node's first counts as another disk.
+    """
+    disk_path, objects_path, first_objects_path = _list_id_paths(node_directory)
+    for path in (disk_path, objects_path, first_objects_path):
+        if not path.exists():
+            create_directory(path.parent)
+            data = objects_path.read_bytes() if path == first_objects_path else secrets.token_hex(16).encode()
+            replace_file(str(path), data, should_sync=True)
+    return _read_disk_id(node_directory)
 
 
-def _read_disk_id(path: Path) -> str:
-    return path.read_text(errors="replace").strip()
+def _list_id_paths(node_directory: Path) -> tuple[Path, Path, Path]:
+    """Return the files with the ids of `node_directory`, of its current objects directory, and of its first one."""
+    objects_directory = Path(get_objects_directory(str(node_directory)))
+    return node_directory / "disk_id", objects_directory / ".directory_id", node_directory / "first_objects_id"
+
+
+def _read_disk_id(node_directory: Path) -> str:
+    disk_id, objects_id, first_id = (
+        path.read_text(errors="replace").strip() for path in _list_id_paths(node_directory)
+    )
+    return disk_id if objects_id == first_id else hashlib.sha256(f"{disk_id}:{objects_id}".encode()).hexdigest()[:32]
 
 
 class DirectoryReplacedError(ExpungeError):
@@ -39,7 +54,7 @@ class DirectoryWatcher:
 
     def __init__(self, node_directory: str, disk_id: str) -> None:
         self._disk_id = disk_id
-        self._disk_id_path = Path(node_directory, "disk_id")
+        self._node_directory = Path(node_directory)
         self._objects_directory = get_objects_directory(node_directory)
         create_directory(Path(self._objects_directory))
         # The number of an open inode is not reused.
@@ -52,9 +67,9 @@ class DirectoryWatcher:
         """Raise DirectoryReplacedError unless the path leads to the same disk and directory as at the start."""
         with contextlib.suppress(FileNotFoundError):
             is_same_directory = os.path.samestat(os.fstat(self._descriptor), os.stat(self._objects_directory))
-            if is_same_directory and _read_disk_id(self._disk_id_path) == self._disk_id:
+            if is_same_directory and _read_disk_id(self._node_directory) == self._disk_id:
                 return
-        raise DirectoryReplacedError(f"{self._disk_id_path.parent} is no longer that of disk_id={self._disk_id}")
+        raise DirectoryReplacedError(f"{self._node_directory} is no longer that of disk_id={self._disk_id}")
 
 
 class ViewFile:
