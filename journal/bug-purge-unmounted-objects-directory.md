@@ -1,9 +1,9 @@
-# A purge does not wait for an unmounted objects directory
+# A purge did not wait for an unmounted objects directory
 
-If the `objects/` directory of a node is a mount of its own, and the node starts without it, erasures become `purged` while that disk holds their
-records (P8). Mount the disk at the data directory instead.
+If the `objects/` directory of a node was a mount of its own, and the node started without it, erasures became `purged` while that disk held their
+records (P8).
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -20,14 +20,15 @@ the text of the user.
 
 ## Fix
 
-None was attempted.
+The objects directory has a random id in `.directory_id`, and the node records the first one in `first_objects_id`. With any other, the store reports a disk id that
+is derived from both. Purges then wait for the previous disk, as after any change of disks. A directory of an earlier release gets both files at its first start, and keeps its disk id.
 
 ## Cost
 
-None.
+After the objects directory is deleted, or is copied without its hidden file, purges wait for `remove-node NAME@ID`. Four tests had deleted it to simulate lost objects, and
+now delete its groups. A directory that is unmounted at the first start of this release is not detected, because a new node or one with a bucket has no objects either.
 
 ## Tests
 
-Expected to fail:
-
-- tests/system/test_storage_identity_gaps.py::test_purge_waits_for_an_unmounted_objects_directory
+- `tests/system/test_storage_identity_gaps.py::test_purge_waits_for_an_unmounted_objects_directory`
+- `tests/services/store/test_node_directory.py`

@@ -1,9 +1,9 @@
-# `--discard-unread` merges the unread records that it should delete
+# `--discard-unread` merged the unread records that it should delete
 
-`restore --from-disks --discard-unread` merges the unread records of the bucket and of each disk that answers, although the manual says that it deletes them.
-If their ledger is lost, erased users return. Take a backup, and restore it with `--discard-newer-records` instead.
+`restore --from-disks --discard-unread` merged the unread records of the bucket and of each disk that answered, although the manual says that it deletes them.
+If their ledger was lost, erased users returned.
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -22,14 +22,16 @@ the stores sweep what the restore could not read. The help of the flag says so, 
 
 ## Fix
 
-None was attempted.
+With the flag, the listing of the restore omits each copy that the stores keep as unread, and the restore deletes those after its commit. They are then no evidence
+of a lost ledger, so `--allow-lost-ledger` is not needed. The metadata says which they are. Without it, each store's `unread-data.json` decides for its own disk, and all
+must agree about the bucket, because a store may have the file of another history. If the metadata is current, the catalogs of the disks and the bucket are ignored too.
 
 ## Cost
 
-None.
+With the flag, the restore lists the objects twice. To merge unread records and delete only damaged ones, run the restore without the flag first.
+The bucket keeps the catalogs of the discarded history, so a later restore can list its ensembles again. It fills them with the cluster's own records.
 
 ## Tests
 
-Expected to fail:
-
-- tests/cluster/test_unread_record_consent.py::test_discard_unread_does_not_merge_the_unread_records
+- `tests/cluster/test_unread_record_consent.py::test_discard_unread_does_not_merge_the_unread_records`
+- `tests/cluster/test_unread_record_consent.py::test_discard_unread_keeps_only_the_records_of_the_cluster`

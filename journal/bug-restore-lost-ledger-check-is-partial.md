@@ -1,9 +1,9 @@
-# A restore can still merge the records of a lost ledger without the flag
+# A restore could still merge the records of a lost ledger without the flag
 
-`restore --from-disks` merges unread records whose ledger and archive are lost without `--allow-lost-ledger`, if the metadata is lost too, or if rolled-back
-disks were started with `--skip-archive-check`. Erased users then return, in the first case without a warning.
+`restore --from-disks` merged unread records whose ledger and archive were lost without `--allow-lost-ledger`, if the metadata was lost too, or if rolled-back
+disks had been started with `--skip-archive-check`. Erased users then returned, in the first case without a warning.
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -25,15 +25,16 @@ kept manifests, because they precede the epoch of that recovery.
 
 ## Fix
 
-None was attempted.
+Each store saves the skipped attempt ids of its view in `unread-data.json`, and a restore uses those copies if the metadata is lost or rolled back. Every archive is
+ahead of such metadata, so only one that is ahead of the nodes then counts as that of the lost history. An automatic recovery marks the ids that it skips without the archive.
 
 ## Cost
 
-None.
+One small file for each node, and one field in the control state. The flag is also needed if the lost history had no erasure. A store that has reached no leader
+since the loss has no such copy, so at least one other store must have survived with it.
 
 ## Tests
 
-Expected to fail:
-
-- tests/cluster/test_unread_record_consent.py::test_records_of_a_lost_ledger_need_consent_after_a_loss_of_the_metadata
-- tests/cluster/test_unread_record_consent.py::test_records_of_a_lost_ledger_need_consent_after_a_start_that_skips_the_archive
+- `tests/cluster/test_unread_record_consent.py::test_records_of_a_lost_ledger_need_consent_after_a_loss_of_the_metadata`
+- `tests/cluster/test_unread_record_consent.py::test_records_of_a_lost_ledger_need_consent_after_a_start_that_skips_the_archive`
+- `tests/recovery/test_lost_evidence.py::test_stores_show_the_records_of_a_lost_ledger`

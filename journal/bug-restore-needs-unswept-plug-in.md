@@ -1,9 +1,9 @@
-# A restore without the metadata needs the plug-in of a deleted ensemble
+# A restore without the metadata needed the plug-in of a deleted ensemble
 
-If a node was down while an ensemble was deleted, and the metadata is then lost, `restore --from-disks` fails without that ensemble's plug-in, also with
-`--discard-unread`. Install the plug-in again, in the same version.
+If a node was down while an ensemble was deleted, and the metadata was then lost, `restore --from-disks` failed without that ensemble's plug-in, also with
+`--discard-unread`.
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -22,14 +22,15 @@ Since [an earlier fix](bug-restore-deletes-unread-ensemble.md), segments outside
 
 ## Fix
 
-None was attempted.
+With `--discard-unread`, segments outside the newest catalog are deleted if one of its ensembles is complete. Without the flag, the refusal names the deleted ensemble and the flag.
+
+The stores' copies of the skipped attempt ids could tell unswept segments from unread ones without a flag. That was rejected: the copy of a store that was down is stale, and
+a wrong decision deletes records.
 
 ## Cost
 
-None.
+In this case the restore needs the plug-in or the flag. Release 0.5.0 needed neither, and deleted unread records.
 
 ## Tests
 
-Expected to fail:
-
-- tests/cluster/test_restore_unswept_ensemble.py::test_restore_needs_no_plug_in_of_an_unswept_ensemble
+- `tests/cluster/test_restore_unswept_ensemble.py::test_restore_needs_no_plug_in_of_an_unswept_ensemble`

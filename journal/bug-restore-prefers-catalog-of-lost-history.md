@@ -1,9 +1,9 @@
-# A restore promotes the ensemble of a lost history
+# A restore promoted the ensemble of a lost history
 
-If a cluster was founded again on a bucket after the loss of its disks and its archive, a restore can promote the lost cluster's ensemble. It reports that,
-but calls the running cluster's ensemble deleted, and advises deleting it. Promote that one again instead.
+If a cluster was founded again on a bucket after the loss of its disks and its archive, a restore could promote the lost cluster's ensemble. It reported that,
+but called the running cluster's ensemble deleted, and advised deleting it.
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -21,14 +21,16 @@ keeps every catalog of the lost one.
 
 ## Fix
 
-None was attempted.
+Among the catalogs of the metadata, the disks and the bucket, the highest `last_id` decides before the revision. It never decreases within a history, and
+[follows the clock](bug-ensemble-reuses-id-of-unread-data.md), so the history that last created an ensemble wins. A backup still competes by its revision.
+
+Always preferring the metadata was rejected: after a rollback without an archive, it would undo the promotions that only the bucket knows.
 
 ## Cost
 
-None.
+The lost history still wins if the new cluster has created no ensemble, or if the lost one had created one after a restore, because ids also contain the epoch.
+The report names the change of the promoted ensemble.
 
 ## Tests
 
-Expected to fail:
-
-- tests/cluster/test_restore_catalog_of_lost_history.py::test_restore_keeps_the_promotion_of_the_running_cluster
+- `tests/cluster/test_restore_catalog_of_lost_history.py::test_restore_keeps_the_promotion_of_the_running_cluster`

@@ -2,8 +2,6 @@
 
 import shutil
 
-import pytest
-
 from tests.cluster.test_restore_after_losses import restore_from_disks
 from tests.support.disks import create_canary
 from tests.support.system import create_config, create_records
@@ -11,7 +9,6 @@ from tests.support.waiting import WAIT_SECONDS
 from tests.system.test_partial_rollbacks import replace_ensemble
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-restore-prefers-catalog-of-lost-history.md")
 def test_restore_keeps_the_promotion_of_the_running_cluster(start_cluster, garage, tmp_path):
     archive_directory = tmp_path / "archive"
     archive_directory.mkdir()

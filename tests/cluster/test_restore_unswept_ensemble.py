@@ -3,16 +3,13 @@
 import os
 import shutil
 
-import pytest
-
-from tests.support.commands import run_expunge
+from tests.cluster.test_restore_after_losses import restore_from_disks
 from tests.support.ensembles import build_ensemble
 from tests.support.system import create_config
 from tests.support.waiting import WAIT_SECONDS
 from tests.system.test_plug_in_versions import PLUG_IN_CONFIG, RECORDS, install_plug_in
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-restore-needs-unswept-plug-in.md")
 def test_restore_needs_no_plug_in_of_an_unswept_ensemble(start_cluster, tmp_path, monkeypatch):
     monkeypatch.setenv("PYTHONPATH", str(install_plug_in(tmp_path / "plug-ins", "1")), prepend=os.pathsep)
     cluster = start_cluster(create_config(), node_count=1)
@@ -31,5 +28,7 @@ def test_restore_needs_no_plug_in_of_an_unswept_ensemble(start_cluster, tmp_path
     shutil.copytree(tmp_path / "unswept", objects_directory, dirs_exist_ok=True)
     shutil.rmtree(cluster.data_directory / "metadata")
     install_plug_in(tmp_path / "plug-ins", None)
-    result = run_expunge("restore", "--from-disks", "--discard-unread", "--data-directory", cluster.data_directory)
-    assert "cannot be imported" not in result.stderr
+    error = restore_from_disks(cluster, expected_status=1)["error"]
+    assert "deleted ensemble trial" in error and "--discard-unread" in error
+    result = restore_from_disks(cluster, "--discard-unread")
+    assert (result["record_count"], result["report"]["undeleted_ensembles"]) == (len(RECORDS), [])

@@ -84,8 +84,11 @@ def plan_shards(evidence: Evidence, history: History) -> ShardPlan:
     catalogs = [old_state.shards.catalog, resolve_catalog(None, evidence.config)]
     # Any later catalog than the last commit's describes unread objects.
     catalogs += [] if consent.discards_unread_data and _is_metadata_current(evidence) else inventory.catalogs
-    catalogs += [evidence.backup.catalog] if evidence.backup else []
-    newest = max(catalogs, key=Catalog.get_precedence)
+    # The revisions of two histories are not comparable. Ensemble ids follow the clock, and so show the later history.
+    newest = max(catalogs, key=lambda item: (item.last_id, item.get_precedence()))
+    if evidence.backup:
+        catalogs.append(evidence.backup.catalog)
+        newest = max(newest, evidence.backup.catalog, key=Catalog.get_precedence)
     assessor = _ShardAssessor(evidence, newest)
     catalog = newest
     if consent.is_restore:
@@ -161,7 +164,8 @@ class _ShardAssessor:
         self.is_metadata_current = _is_metadata_current(evidence)
         # Only the last commit tells the unswept records of a deleted ensemble from the unread ones of a lost history.
         self.has_unread_objects = _has_unread_objects(evidence) or (
-            not self.is_metadata_current and _has_records_outside_catalog(evidence.inventory, newest)
+            not (self.is_metadata_current or evidence.consent.discards_unread_data)
+            and _has_records_outside_catalog(evidence.inventory, newest)
         )
         # Even an old state that may not be the last one names what the disks should hold, unless they are newer.
         self.has_old_references = self.is_metadata_current or (
