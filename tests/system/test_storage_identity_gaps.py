@@ -101,7 +101,6 @@ def test_empty_directory_behind_a_link_keeps_the_erasures_of_an_unreadable_targe
             assert count_suppressed_records(cluster, "u1") == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-purge-unmounted-objects-directory.md")
 def test_purge_waits_for_an_unmounted_objects_directory(start_cluster, tmp_path):
     cluster = start_cluster(create_archive_config(tmp_path / "archive"))
     ingest_records(cluster)

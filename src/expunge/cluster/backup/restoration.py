@@ -175,11 +175,14 @@ class Restoration:
             )
         evidence = dataclasses.replace(self._evidence, nodes=nodes, metadata=old_state)
         self._check_metadata_owner(evidence.metadata)
+        if self._options.discards_unread_data and old_state.stored:
+            self._disks.omit_unread_objects(old_state)
+            await self._disks.scan_objects()
+            evidence = dataclasses.replace(evidence, inventory=self._disks.create_inventory())
         plan = _create_plan(evidence)
         if self._backup is None and old_state.list_root_keys():
             await self._inherit_model_version(store)
-        for ensemble in plan.shards.catalog.ensembles:
-            load_ensemble_model(ensemble, self._identity)  # A missing plug-in must fail before anything has changed.
+        self._check_models(plan.shards)
 
         # A restore that has been overtaken fails here, before its epoch would invalidate the other one's commit.
         await log.depose_leader()
@@ -223,8 +226,22 @@ class Restoration:
         )
         try:
             await disks.save_attempt(replace(attempt, is_committed=True))
+            await disks.delete_omitted_objects()
         except UnavailableError as error:
-            logger.warning("the restore is committed, but a store has not recorded that: %s", error)
+            logger.warning("the restore is committed, but a store has failed since: %s", error)
+
+    def _check_models(self, shards: ShardPlan) -> None:
+        """A missing plug-in must fail before anything has changed."""
+        for ensemble in shards.catalog.ensembles:
+            try:
+                load_ensemble_model(ensemble, self._identity)
+            except InvalidInputError as error:
+                if shards.newest_catalog.find_ensemble(ensemble.id):
+                    raise
+                raise InvalidInputError(
+                    f"the deleted ensemble {ensemble.name} may have records that the others lack, but {error}. If"
+                    " another ensemble is complete, --discard-unread deletes its objects instead"
+                ) from error
 
     async def _inherit_model_version(self, store: MetadataStore) -> None:
         """With a bucket and an external etcd, the metadata can outlive every disk that knew the version."""
@@ -403,6 +420,8 @@ class Restoration:
                 f"only {len(descriptions)} stores accept writes: start `expunge node --restore` on each"
             )
         disks = SurvivingDisks(self._pool, descriptions, open_bucket(self._settings))
+        if self._options.discards_unread_data:
+            disks.omit_unread_objects(None)
         await disks.scan_objects()
         return disks
 
