@@ -1,9 +1,8 @@
-# After a change of leader, `backup` succeeds without known unread records
+# After a change of leader, `backup` succeeded without known unread records
 
-If the node with unread records is down and the leader changes, the health loses `unread_data`, and `backup` exits with 0 although it lacks those records.
-Start that node, and merge them first.
+If the node with unread records was down and the leader changed, the health lost `unread_data`, and `backup` exited with 0 although it lacked those records.
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -21,14 +20,12 @@ The committed findings of `UnreadDiskTracker` do not reach the health.
 
 ## Fix
 
-None was attempted.
+The health also names each node with a committed finding, until its store shows otherwise, a restore reads the disk, or `remove-node` declares it destroyed.
 
 ## Cost
 
-None.
+None. A disk that no store has reported on since a recovery does not fail a backup, because nothing shows that it holds unread records.
 
 ## Tests
-
-Expected to fail:
 
 - tests/cluster/test_backup_absent_unread_disk.py::test_backup_fails_while_a_disk_with_known_unread_records_is_absent

@@ -3,8 +3,6 @@
 import shutil
 import signal
 
-import pytest
-
 from tests.support.commands import run_expunge
 from tests.support.disks import create_canary
 from tests.support.restores import NO_ARCHIVE_CONFIG, RECORDS
@@ -13,7 +11,6 @@ from tests.support.waiting import WAIT_SECONDS, wait_until
 from tests.system.test_ledger_archive_recovery import list_problem_codes
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-backup-forgets-unread-disk.md")
 def test_backup_fails_while_a_disk_with_known_unread_records_is_absent(start_cluster, tmp_path):
     cluster = start_cluster(create_config(extra=NO_ARCHIVE_CONFIG), node_count=3)
     with cluster.create_client() as client:

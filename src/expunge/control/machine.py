@@ -90,7 +90,7 @@ class ControlMachine:
         self.membership = Membership(self.write_batch, stored, config.cluster, now)
         self.purge = PurgeTracker(self.membership, leader_term)
         self.unread_data = next(load_values(stored, UNREAD_DATA_KEY, protocol.UnreadData), None)
-        self._unread_disks = UnreadDiskTracker(
+        self.unread_disks = UnreadDiskTracker(
             self.write_batch, stored, self.membership, None if config.cluster.s3 else self.unread_data
         )
         self.recovery = RecoveryTracker(self.write_batch, stored)
@@ -158,7 +158,7 @@ class ControlMachine:
         self.archive.recent_entries.append(entry)
         self._save_header()
         self.ingest.admit_entry(entry)
-        has_unread_data = self._unread_disks.may_have_unread_data()
+        has_unread_data = self.unread_disks.may_have_unread_data()
         self.erasures.admit_entry(entry, erasure_routes or {}, self.now, self.unix_time, has_unread_data)
 
     def handle_watermark(self, commit_number: int) -> None:
@@ -187,7 +187,7 @@ class ControlMachine:
             case protocol.PollSweep():
                 member = self.membership.record_poll(request, self.now)
                 self.purge.record_sweep(member, request)
-                self._unread_disks.record_poll(request, member.swept_round)
+                self.unread_disks.record_poll(request, member.swept_round)
                 self._record_lost_models(request.lost_keys)
                 self._skip_attempt_ids(request.last_attempt_id)
                 if not request.known_term:  # The store has just started, and serves nothing until it has a view.

@@ -127,8 +127,8 @@ def _list_serving_problems(machine: ControlMachine) -> Iterator[Problem]:
         )
 
 
-def _describe_kept_records(reports: list[PollSweep]) -> Iterator[str]:
-    if names := [report.node.name for report in reports if report.has_unread_data]:
+def _describe_kept_records(reports: list[PollSweep], holder_names: list[str]) -> Iterator[str]:
+    if names := sorted({*holder_names, *(report.node.name for report in reports if report.has_unread_data)}):
         yield (
             f"Purges wait for records on {', '.join(names)} that a rollback or a restore has left unread. Merge them"
             " with `expunge restore --from-disks`, or add --discard-unread."
@@ -191,7 +191,7 @@ def _list_leader_problems(machine: ControlMachine) -> Iterator[Problem]:
     for name in machine.membership.members:
         if conflict := machine.membership.describe_name_conflict(name, machine.now):
             yield create_problem("duplicate_node", f"{conflict}.")
-    if messages := list(_describe_kept_records(reports)):
+    if messages := list(_describe_kept_records(reports, machine.unread_disks.list_holder_names())):
         yield create_problem("unread_data", " ".join(messages))
     archive_lag_seconds = machine.archive.get_lag_seconds(machine.now)
     if machine.archive.error or machine.archive.is_lagging(machine.now):

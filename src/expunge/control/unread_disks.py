@@ -56,5 +56,10 @@ class UnreadDiskTracker:
         disk_ids = (record.disk_id for record in records if record.disk_id or record.node.name not in identified_names)
         return any(map(self._may_hold_unread_data, disk_ids))
 
+    def list_holder_names(self) -> list[str]:
+        """Return the nodes with a disk that has a committed finding of unread records, whether or not it is present."""
+        records = (disk.record for disk in self._membership.list_required_sweepers())
+        return sorted({record.node.name for record in records if self._findings.get(record.disk_id)})
+
     def _may_hold_unread_data(self, disk_id: str) -> bool:
         return may_hold_unread_data(disk_id, self._findings, self._unread)
