@@ -5,6 +5,7 @@ import contextlib
 import ctypes
 import signal
 import threading
+import time
 
 import pytest
 from msgspec.structs import replace
@@ -17,7 +18,7 @@ from expunge.services.tombstone_follower import TombstoneFollower
 from expunge.services.trainer import server, watchdog
 from expunge.services.trainer.audit_ledger import AuditLedger
 from expunge.training.jobs import run_job
-from tests.services.test_trainer import ScriptedCluster
+from tests.services.test_trainer import ScriptedCluster, run_trainer
 from tests.support.in_memory_shard import ONE_SHARD
 from tests.support.waiting import WAIT_SECONDS
 
@@ -111,3 +112,24 @@ async def test_poll_reports_only_a_plug_in_that_holds_the_gil(monkeypatch, speci
 
         cluster.call = record_poll
         assert list((await polls.get()).poll_delays) == expected_ids
+
+
+async def test_first_pipelined_jobs_of_a_plug_in_wait_for_one_warm_up(monkeypatch):
+    events = []
+
+    def record_warm_up(specification):
+        events.append("warm-up started")
+        time.sleep(1)
+        events.append("warm-up ended")
+
+    def record_job(context):
+        events.append("job started")
+        return run_job(context)
+
+    monkeypatch.setattr(server, "compile_kernels", record_warm_up)
+    monkeypatch.setattr(server, "run_job", record_job)
+    async with run_trainer() as cluster:
+        jobs = [replace(create_job(cluster, 1), is_pipelined=True) for _ in range(2)]
+        await cluster.assign_jobs(*jobs)
+        assert [type(await cluster.reports.get()) for _ in jobs] == [FinishShardJob] * 2
+    assert events == ["warm-up started", "warm-up ended", "job started", "job started"]

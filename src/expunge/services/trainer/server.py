@@ -94,6 +94,7 @@ class Trainer:
         self._model_lock = threading.Lock()
         # The plug-in ensembles that are loaded, and have yet to train a placeholder record.
         self._uncompiled_ids: set[int] = set()
+        self._warm_up_lock = threading.Lock()
         self._batch_indexes = BatchIndexCache()
         # Rewrites have their own thread, so that purging never waits for a long retrain.
         self._training_executor = ThreadPoolExecutor(1 + MAX_ENDING_JOBS, "training")
@@ -237,8 +238,7 @@ class Trainer:
             while futures.wait(conflicting_threads, _RETRY_SECONDS).not_done:
                 context.check_cancellation()
             if calls_plug_in(ensemble, job) and ensemble.id in self._uncompiled_ids:
-                compile_kernels(ensemble.specification)
-                self._uncompiled_ids.discard(ensemble.id)
+                self._warm_up_plug_in(ensemble)
             with objects.hold_compute_lock(self._compute_lock) if job.is_pipelined else contextlib.nullcontext():
                 return run_job(context)
 
@@ -250,6 +250,13 @@ class Trainer:
         finally:
             context.cancellation.set()
             objects.cancel_operations()
+
+    def _warm_up_plug_in(self, ensemble: EnsembleDefinition) -> None:
+        """The warm-up trains another instance of the plug-in, so it must not overlap any job of `ensemble`."""
+        with self._warm_up_lock:
+            if ensemble.id in self._uncompiled_ids:
+                compile_kernels(ensemble.specification)
+                self._uncompiled_ids.discard(ensemble.id)
 
     def _load_model(self, ensemble: EnsembleDefinition) -> Model:
         """The kernels are compiled first, because the leader takes a job's duration as the cost of a retrain."""
