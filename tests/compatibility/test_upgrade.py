@@ -3,6 +3,7 @@
 import psutil
 import pytest
 
+from expunge.cluster.deployment import ALL_ROLES
 from tests.support.commands import get_json_output, run_expunge
 from tests.support.machines import NODE_NAMES, REPOSITORY_DIRECTORY, MachineCluster
 from tests.support.released import RELEASED_COMMITS, extract_released_build
@@ -22,6 +23,17 @@ TEXTS = ["word1 word2 word3", "word4"]
 LAST_SLICE_USER_ID = f"u{SLICE_COUNT - 1}"
 
 
+class SingleTrainerCluster(MachineCluster):
+    """Only node a trains, so a job finds the checkpoint files on its own disk.
+
+    A new leader may assign a shard to any node, and a job discards checkpoints that another node is slow to send.
+    """
+
+    def list_node_arguments(self, name):
+        roles = [role for role in ALL_ROLES if name == "a" or role != "trainer"]
+        return [*super().list_node_arguments(name), "--roles", *roles]
+
+
 def check_worker_is_refused(cluster, build_directory):
     environment = {
         "PYTHONPATH": str(build_directory / "src"),
@@ -38,7 +50,7 @@ def test_upgrade_keeps_records_erasures_and_checkpoints(tmp_path, release):
     released_directory = extract_released_build(release, tmp_path / "released")
     # A file of 0.1.0 names no model, so the upgraded nodes must take it from the stored specification.
     model_table = "" if release == "0.1.0" else '[model]\nname = "logistic"\n'
-    with MachineCluster(tmp_path, extra_tables=model_table, build_directory=released_directory) as cluster:
+    with SingleTrainerCluster(tmp_path, extra_tables=model_table, build_directory=released_directory) as cluster:
         cluster.start_nodes()
         children = psutil.Process(cluster.supervisors["a"].pid).children()
         assert {child.environ()["PYTHONPATH"] for child in children} == {str(released_directory / "src")}
