@@ -27,7 +27,7 @@ from expunge.errors import ExpungeError, InvalidInputError, StateChangedError, U
 from expunge.formats import EPOCH_SHIFT
 from expunge.protocol import ChangeQuorum, QuorumProgress, Reply, Request
 from expunge.services.controller.prefix_owner import maintain_prefix_owner
-from expunge.services.controller.quorum_probe import find_unreachable_names
+from expunge.services.controller.quorum_probe import MAX_BLOCKED_SECONDS, find_unreachable_names, measure_blocked_seconds
 from expunge.storage.ledger_protocol import GetLedgerReport
 from expunge.storage.metadata import MetadataStore
 from expunge.storage.quorum_view import QUORUM_KEY, ExchangeQuorum, SupervisorReport, open_quorum_view
@@ -74,9 +74,7 @@ class QuorumDriver:
         reachable_nodes: dict[NodeConfig, SupervisorReport] = {}
         unreachable_names: dict[Service, set[str]] = {}
         if quorum.change is None:
-            reachable_nodes, unreachable_names = await asyncio.gather(
-                self._publish_quorum(quorum, nodes.values()), find_unreachable_names(self._pool, quorum, self._etcd)
-            )
+            reachable_nodes, unreachable_names = await self._probe_nodes(quorum, set(nodes.values()))
         conflict = machine.membership.describe_name_conflict(request.name, machine.now)
         if conflict and request.action == "add":
             is_running = nodes.get(request.name) in reachable_nodes
@@ -88,6 +86,23 @@ class QuorumDriver:
                 raise InvalidInputError(reason)
             await self._commit_quorum(stored_data, next_quorum)
         return QuorumProgress(next_quorum, self._wait_reason if next_quorum.change else None)
+
+    async def _probe_nodes(
+        self, quorum: Quorum, nodes: set[NodeConfig]
+    ) -> tuple[dict[NodeConfig, SupervisorReport], dict[Service, set[str]]]:
+        """Return the supervisors' reports and, by service, the members on which it does not answer.
+
+        Raise UnavailableError if a stall of this process may have caused a timeout. The gateway repeats the request.
+        """
+        probes = asyncio.gather(
+            self._publish_quorum(quorum, nodes), find_unreachable_names(self._pool, quorum, self._etcd)
+        )
+        blocked_seconds = await measure_blocked_seconds(probes)
+        reports, unreachable_names = probes.result()
+        has_failed_probe = any(unreachable_names.values()) or not reports.keys() >= nodes
+        if has_failed_probe and blocked_seconds >= MAX_BLOCKED_SECONDS:
+            raise UnavailableError(f"the leader stalled while it probed the nodes: {blocked_seconds=:.1f}")
+        return reports, unreachable_names
 
     async def run_steps(self, machine: ControlMachine, announce_quorum: Callable[[Quorum], Awaitable[None]]) -> None:
         """Run for one term. `announce_quorum` passes a record to `machine`, which sends it to the grantors."""

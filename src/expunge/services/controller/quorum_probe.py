@@ -7,6 +7,7 @@ Standbys probe too, so that a new leader has current results.
 import asyncio
 import contextlib
 import logging
+import time
 from collections.abc import Awaitable, Callable, Coroutine
 from functools import partial
 from typing import TYPE_CHECKING, Any
@@ -28,6 +29,9 @@ logger = logging.getLogger(__name__)
 
 PROBE_INTERVAL_SECONDS = 1
 PROBE_TIMEOUT_SECONDS = 2
+# If the prober's event loop was blocked for this long, a timeout is no evidence about the peer.
+MAX_BLOCKED_SECONDS = PROBE_TIMEOUT_SECONDS / 2
+_BLOCK_CHECK_SECONDS = 0.1
 _PROBE_REQUESTS: dict[Service, Request[Any]] = {
     "controller": ProbeLeader(),
     # A ledger node answers a read only after it has caught up with its peers.
@@ -63,6 +67,19 @@ async def find_unreachable_names(
             lambda node: managed_etcd.probe_member(get_managed_url(node), PROBE_TIMEOUT_SECONDS), quorum.members
         )
     return dict(zip(probes, await asyncio.gather(*probes.values()), strict=True))
+
+
+async def measure_blocked_seconds(probes: asyncio.Future[Any]) -> float:
+    """Wait for `probes`, and return how long this process's event loop was blocked meanwhile."""
+    blocked_seconds = 0.0
+    try:
+        while not probes.done():
+            start_time = time.monotonic()
+            await asyncio.wait([probes], timeout=_BLOCK_CHECK_SECONDS)
+            blocked_seconds += max(0, time.monotonic() - start_time - _BLOCK_CHECK_SECONDS)
+    finally:
+        probes.cancel()
+    return blocked_seconds
 
 
 class QuorumProbe:

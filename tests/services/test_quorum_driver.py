@@ -1,0 +1,49 @@
+"""A request to change the quorum, against scripted peers."""
+
+from time import sleep as block_event_loop
+from types import SimpleNamespace
+from unittest.mock import Mock
+
+import pytest
+
+from expunge.config import ClusterConfig, NodeConfig, ProcessSettings, QuorumChange
+from expunge.errors import InvalidInputError, UnavailableError
+from expunge.protocol import ChangeQuorum
+from expunge.services.controller.quorum_driver import QuorumDriver
+from expunge.services.controller.quorum_probe import PROBE_TIMEOUT_SECONDS
+from expunge.storage.quorum_view import QUORUM_KEY
+from expunge.transport.rpc import RpcPool
+from tests.storage.test_commit_log import FaultyStore
+from tests.support.fake_serving import SECRETS, create_config
+
+NODES = tuple(NodeConfig(name, base_port=1000 * index) for index, name in enumerate("abcde", 1))
+
+
+@pytest.mark.parametrize("service", ["controller", "supervisor"])
+async def test_timeouts_during_a_stall_of_the_leader_do_not_refuse_a_removal(tmp_path, monkeypatch, service):
+    config = create_config(cluster=ClusterConfig(nodes=NODES, metadata="sqlite"))
+    settings = ProcessSettings(
+        role="controller", node=NODES[1], node_directory=str(tmp_path), config=config, secrets=SECRETS
+    )
+    silent_ports = {node.get_port(service) for node in NODES}
+    stall_durations = [PROBE_TIMEOUT_SECONDS]
+
+    async def call_peer(pool, host, port, request, timeout_seconds):
+        if stall_durations:
+            block_event_loop(stall_durations.pop())
+        if port in silent_ports:
+            raise UnavailableError(f"{port=} did not answer")
+        return SimpleNamespace(node_name=NODES[port // 1000 - 1].name)
+
+    monkeypatch.setattr(RpcPool, "call", call_peer)
+    store, request = FaultyStore(), ChangeQuorum("remove", "a", None)
+    driver = QuorumDriver(settings, store)
+    machine = Mock(membership=Mock(list_storage_nodes=lambda: NODES, describe_name_conflict=lambda *_: None))
+
+    with pytest.raises(UnavailableError, match="the leader stalled"):
+        await driver.handle_request(request, machine)
+    assert await store.read([QUORUM_KEY]) == [None]
+    with pytest.raises(InvalidInputError, match="start"):
+        await driver.handle_request(request, machine)
+    silent_ports.clear()
+    assert (await driver.handle_request(request, machine)).quorum.change == QuorumChange("remove", NODES[0])
