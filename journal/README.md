@@ -158,7 +158,6 @@ iteration, individual erasure and ingest job.
 - [An empty volume in a new container applies the erasures of a rehearsal at its path](bug-archive-empty-volume-applies-rehearsal.md)
 - [A replaced cluster that starts with its last state misses the erasures of its replacement](bug-archive-snapshot-misses-replacement.md)
 - [The checkpoints in a backup can identify a purged user](bug-backup-checkpoints-identify-purged-user.md)
-- [After a change of leader, `backup` succeeds without known unread records](bug-backup-forgets-unread-disk.md)
 - [The search for damaged spellings of an erased id is partial](bug-ids-damaged-spelling-search-is-partial.md)
 - [A data file that was copied out of a Delta table imports with its deleted rows](bug-import-copied-delta-file.md)
 - [A compact date of ten digits is read as a Unix time](bug-import-ten-digit-date-is-misread.md)
@@ -167,15 +166,8 @@ iteration, individual erasure and ingest job.
 - [Steady erasures starve the audit of an unpromoted ensemble](bug-jobs-steady-erasures-starve-unpromoted-audit.md)
 - [`erase --file` misreads a line that has exactly the form of another kind](bug-lists-line-has-the-form-of-another-kind.md)
 - [`erase --file` refuses a request with an unusual name as a total](bug-lists-unusual-name-is-refused.md)
-- [A purge does not wait for an unmounted objects directory](bug-purge-unmounted-objects-directory.md)
-- [A restarted member adopts the quorum of a rehearsal](bug-quorum-adopts-record-of-rehearsal.md)
 - [A recovery can drop a deadline miss from the report](bug-recovery-drops-late-acknowledgment.md)
-- [`--discard-unread` merges the unread records that it should delete](bug-restore-discard-unread-merges.md)
-- [After a restore onto empty disks, an existing etcd imposes the lost members](bug-restore-keeps-stored-quorum.md)
-- [A restore can still merge the records of a lost ledger without the flag](bug-restore-lost-ledger-check-is-partial.md)
 - [A merge of unread data takes the counts from an erasure that was already retrained](bug-restore-merge-drops-final-counts.md)
-- [A restore without the metadata needs the plug-in of a deleted ensemble](bug-restore-needs-unswept-plug-in.md)
-- [A restore promotes the ensemble of a lost history](bug-restore-prefers-catalog-of-lost-history.md)
 - [A restore with a replaced member does not ask for `--allow-two-ledgers`](bug-restore-replacement-skips-consent.md)
 - [Without an archive, a second restore of one backup can lower the versions](bug-restore-twice-lowers-the-epoch.md)
 - [An old record that was corrected before retention was enabled never expires](bug-retention-earlier-undated-correction.md)
@@ -210,6 +202,7 @@ iteration, individual erasure and ingest job.
 - [A shard that has failed its audit keeps voting at the floor](bug-audit-failed-shard-keeps-voting.md)
 - [The segments in a backup can identify a purged user](bug-backup-delta-segments-identify-purged-user.md)
 - [A backup soon after a restore lacks acknowledged records](bug-backup-during-copy-jobs.md)
+- [After a change of leader, `backup` succeeded without known unread records](bug-backup-forgets-unread-disk.md)
 - [A backup identifies purged users without the secrets](bug-backup-identifies-purged-users.md)
 - [A backup succeeds without the unread records](bug-backup-omits-unread-records.md)
 - [A restore needs the plug-in of a deleted ensemble](bug-backup-restore-needs-deleted-plug-in.md)
@@ -328,6 +321,7 @@ iteration, individual erasure and ingest job.
 - [A plug-in's warm-up trains beside another plug-in](bug-jobs-plug-in-warm-up-trains-at-once.md)
 - [A slow build stops the training of the promoted ensemble](bug-jobs-slow-build-blocks-training.md)
 - [Small Arrow requests keep all new records out of the vote](bug-jobs-small-arrow-bodies-pause-training.md)
+- [A plug-in's second warm-up trains beside its first job](bug-jobs-warm-ups-of-one-plug-in-overlap.md)
 - [A leader that accepts no new connections keeps leading](bug-leader-accepts-no-new-connections.md)
 - [Two controllers that cannot do the work alternate as leader](bug-leader-alternates-across-cut-link.md)
 - [Queued status requests overload each new leader](bug-leader-status-backlog.md)
@@ -370,8 +364,11 @@ iteration, individual erasure and ingest job.
 - [A repeated `remove-node` gets 404 after a failover](bug-nodes-repeated-removal-fails.md)
 - [A node with a wrong version of the unpromoted founding plug-in fails backups](bug-nodes-wrong-plug-in-fails-backups.md)
 - [`POST /v1/predict?ensemble=next` scored with the promoted ensemble](bug-predict-ignores-ensemble-query.md)
+- [A purge did not wait for an unmounted objects directory](bug-purge-unmounted-objects-directory.md)
+- [A restarted member adopts the quorum of a rehearsal](bug-quorum-adopts-record-of-rehearsal.md)
 - [With one link cut, `quorum add` stopped a predictor that was serving](bug-quorum-change-stops-cut-predictor.md)
 - [With your own etcd, one node's configuration replaced the quorum on every node](bug-quorum-configuration-moves-members.md)
+- [A stall of the leader refuses a quorum change](bug-quorum-leader-stall-refuses-change.md)
 - [A member that was added after the snapshot damages the recovered cluster](bug-quorum-member-from-abandoned-history.md)
 - [A cluster that moves as a whole starts a second archive](bug-quorum-moved-cluster-splits-archive.md)
 - [`quorum remove` could remove the majority of etcd or of the grantors](bug-quorum-removal-ignores-stopped-services.md)
@@ -391,17 +388,22 @@ iteration, individual erasure and ingest job.
 - [A restore changes the cluster's plug-in version](bug-restore-changes-plug-in-version.md)
 - [A restore changes `purged_at` of every erasure](bug-restore-changes-purged-at.md)
 - [A restore without the metadata deleted the unread records of another ensemble](bug-restore-deletes-unread-ensemble.md)
+- [`--discard-unread` merged the unread records that it should delete](bug-restore-discard-unread-merges.md)
 - [A restored ensemble keeps superseded records](bug-restore-ensembles-with-different-corrections.md)
 - [A restore uses the checkpoints of a shard that failed its audit](bug-restore-forgets-failed-audit.md)
 - [After a restore, a receipt can say "No records matched" for an ensemble that was reset](bug-restore-forgets-reset-sequence.md)
 - [A restore from the bucket alone changed an upgraded cluster's model](bug-restore-from-bucket-changes-model.md)
 - [An interrupted restore into a new directory starts as an empty cluster](bug-restore-interrupted-new-directory.md)
 - [One interruption of a restore fills the disk](bug-restore-interruption-fills-disk.md)
+- [After a restore onto empty disks, an existing etcd imposes the lost members](bug-restore-keeps-stored-quorum.md)
 - [An erasure loses `requested_at` with the metadata store](bug-restore-loses-requested-at.md)
+- [A restore could still merge the records of a lost ledger without the flag](bug-restore-lost-ledger-check-is-partial.md)
 - [A restore fails if a lost majority is replaced at new addresses](bug-restore-majority-at-new-addresses.md)
+- [A restore without the metadata needed the plug-in of a deleted ensemble](bug-restore-needs-unswept-plug-in.md)
 - [An interrupted restore of an upgraded cluster cannot be repeated on new machines](bug-restore-not-repeatable-on-new-machines.md)
 - [An erasure directly after a restore never gets its counts](bug-restore-null-counts.md)
 - [An old disk keeps a purged user's checkpoint after a restore](bug-restore-old-disk-keeps-checkpoint.md)
+- [A restore promoted the ensemble of a lost history](bug-restore-prefers-catalog-of-lost-history.md)
 - [A restore promotes a deleted ensemble](bug-restore-promotes-deleted-ensemble.md)
 - [Without an archive, a restore can change the times of a purged erasure](bug-restore-purge-without-an-archive.md)
 - [A restore brings erased users back after a start on empty disks without the archive](bug-restore-records-of-a-lost-ledger.md)
@@ -483,6 +485,7 @@ iteration, individual erasure and ingest job.
 - [A bucket that refuses only reads leaves the cluster healthy](bug-unreadable-bucket-is-healthy.md)
 - [A second upgrade after a return to 0.3.0 leaves the cluster down](bug-upgrade-again-after-return.md)
 - [A node blames the secrets when its peers run another release](bug-upgrade-mixed-releases-blame-secrets.md)
+- [The upgrade test depends on a remote read within 1 s](bug-upgrade-test-depends-on-a-remote-read.md)
 - [A worker serves without TLS beyond loopback](bug-workers-plaintext-beyond-loopback.md)
 - [A worker receives the admin token or a node's private key](bug-workers-receive-secrets.md)
 - [A retired token keeps working on a worker](bug-workers-retired-token-accepted.md)
