@@ -3,7 +3,6 @@
 import json
 import shutil
 
-import pytest
 from msgspec.structs import replace
 
 from expunge.cluster.temporary import TemporaryCluster

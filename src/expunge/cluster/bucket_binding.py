@@ -19,9 +19,9 @@ import msgspec
 from msgspec.structs import replace
 
 from expunge.cluster.files import write_private_file
-from expunge.cluster.peer_storage import fetch_storage_reports
 from expunge.config import BucketPrefix, ClusterConfig, Quorum, Secrets
 from expunge.errors import InvalidInputError, UnavailableError
+from expunge.services.peer_storage import fetch_storage_reports
 from expunge.storage.bucket_owners import OwnerRecords, is_prefix_owner
 from expunge.storage.owner import ClusterLocation, Owner, create_hosts_location, list_addresses
 

@@ -20,12 +20,6 @@ from expunge.cluster.deployment import Deployment, read_model_version, read_stor
 from expunge.cluster.files import write_private_file
 from expunge.cluster.founding import fetch_leader_identity, wait_for_cluster_identity
 from expunge.cluster.model_requirement import check_promoted_model, prepare_deployment
-from expunge.cluster.peer_storage import (
-    check_peer_archive,
-    check_peer_bucket,
-    wait_for_cluster_storage,
-    wait_for_peer_bucket,
-)
 from expunge.cluster.process_group import ProcessGroup
 from expunge.cluster.processes import SupervisedProcess
 from expunge.cluster.quorum_keeper import QuorumKeeper
@@ -35,6 +29,12 @@ from expunge.cluster.validation import check_machine
 from expunge.config import NodeConfig, ProcessSettings, Role
 from expunge.errors import ExpungeError, InvalidInputError
 from expunge.services.identity import describe_object_store
+from expunge.services.peer_storage import (
+    check_peer_archive,
+    check_peer_bucket,
+    wait_for_cluster_storage,
+    wait_for_peer_bucket,
+)
 
 if TYPE_CHECKING:
     from expunge.cluster.managed_etcd import ManagedEtcd

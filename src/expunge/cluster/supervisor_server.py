@@ -5,17 +5,17 @@ from contextlib import asynccontextmanager
 from typing import TYPE_CHECKING
 
 from expunge.cluster.deployment import Deployment
-from expunge.cluster.peer_storage import (
+from expunge.cluster.quorum_keeper import QuorumKeeper
+from expunge.cluster.start_counters import ExchangeCounter, GetMemberState
+from expunge.config import NodeConfig
+from expunge.errors import UnavailableError
+from expunge.services.peer_storage import (
     FindBucketProbe,
     GetStorageReport,
     StorageReport,
     create_storage_report,
     find_bucket_probe,
 )
-from expunge.cluster.quorum_keeper import QuorumKeeper
-from expunge.cluster.start_counters import ExchangeCounter, GetMemberState
-from expunge.config import NodeConfig
-from expunge.errors import UnavailableError
 from expunge.storage.quorum_view import DeclareDiskCurrent, ExchangeQuorum, SupervisorReport
 from expunge.transport.rpc import RpcServer
 

@@ -27,7 +27,11 @@ from expunge.errors import ExpungeError, InvalidInputError, StateChangedError, U
 from expunge.formats import EPOCH_SHIFT
 from expunge.protocol import ChangeQuorum, QuorumProgress, Reply, Request
 from expunge.services.controller.prefix_owner import maintain_prefix_owner
-from expunge.services.controller.quorum_probe import MAX_BLOCKED_SECONDS, find_unreachable_names, measure_blocked_seconds
+from expunge.services.controller.quorum_probe import (
+    MAX_BLOCKED_SECONDS,
+    find_unreachable_names,
+    measure_blocked_seconds,
+)
 from expunge.storage.ledger_protocol import GetLedgerReport
 from expunge.storage.metadata import MetadataStore
 from expunge.storage.quorum_view import QUORUM_KEY, ExchangeQuorum, SupervisorReport, open_quorum_view

@@ -15,6 +15,7 @@ from expunge.errors import ForbiddenError, UnavailableError
 from expunge.protocol import PollSweep, Request, SweepView
 from expunge.services.identity import create_identity
 from expunge.services.leader_client import LeaderClient
+from expunge.services.peer_storage import check_upload_endpoint
 from expunge.services.store.bucket_directory import BucketDirectory
 from expunge.services.store.bucket_verifier import BucketVerifier
 from expunge.services.store.catalog_copy import CatalogWriter
@@ -94,6 +95,7 @@ class Store:
         if settings.is_restoring:
             handlers |= create_restore_handlers(settings, self._disk_id, self._directory, self._service.is_swept)
         self._bucket: tuple[BucketDirectory, Sweeper] | None = None
+        self._is_endpoint_checked = settings.is_restoring or settings.is_local_cluster
         if bucket := open_bucket(settings):
             directory = BucketDirectory(
                 bucket,
@@ -103,7 +105,7 @@ class Store:
                 options.late_upload_seconds,
             )
             self._bucket = (directory, Sweeper(directory, self._references, self._objects))
-            handlers[UploadObject] = directory.upload_object
+            handlers[UploadObject] = functools.partial(self._upload_object, directory)
             handlers[ReportCorruptCopy] = functools.partial(self._record_suspect_key, directory)
         handlers[RecoverBatches] = functools.partial(self._recover_batches, bucket)
         self._catalog_writer = CatalogWriter(settings.node_directory, bucket)
@@ -184,6 +186,13 @@ class Store:
         verifier = BucketVerifier(directory, self._references, self._objects, self._repairer)
         for step in (verifier.verify_keys, self._repairer.check_index_and_peers):
             tasks.create_task(repeat_forever(step, self._options.repair_interval_seconds))
+
+    async def _upload_object(self, directory: BucketDirectory, request: UploadObject) -> None:
+        """An upload follows a leader's attempt, so the peers that were down at the node's start can answer by now."""
+        if not self._is_endpoint_checked and (s3 := self._settings.config.cluster.s3):
+            await check_upload_endpoint(self._settings, s3.endpoint)
+            self._is_endpoint_checked = True
+        await directory.upload_object(request)
 
     async def _record_suspect_key(self, directory: BucketDirectory, request: ReportCorruptCopy) -> None:
         self._directory.invalidate_copy(request.key)

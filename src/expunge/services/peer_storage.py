@@ -1,6 +1,7 @@
 """Asks the other supervisors which object store and ledger archive the cluster uses, so that no node uses another."""
 
 import asyncio
+import contextlib
 from collections import Counter
 from collections.abc import Iterable
 
@@ -27,6 +28,7 @@ class StorageReport(Message, frozen=True):
     object_store: str
     bucket_prefix: BucketPrefix | None
     archive_location: str
+    bucket_endpoint: str | None
 
 
 class GetStorageReport(Request[StorageReport], frozen=True):
@@ -40,9 +42,13 @@ class FindBucketProbe(Request[bool], frozen=True):
 
 
 def create_storage_report(settings: ProcessSettings) -> StorageReport:
-    archive_location = create_archive_record(settings).location
+    s3 = settings.config.cluster.s3
     return StorageReport(
-        settings.get_initial_quorum(), describe_object_store(settings), settings.bucket_prefix, archive_location
+        settings.get_initial_quorum(),
+        describe_object_store(settings),
+        settings.bucket_prefix,
+        create_archive_record(settings).location,
+        s3.endpoint if s3 else None,
     )
 
 
@@ -102,6 +108,17 @@ async def check_peer_bucket(settings: ProcessSettings) -> bool:
             " [cluster.s3] from another node"
         )
     return sum(replies.values()) + (settings.node in members) >= majority_size
+
+
+async def check_upload_endpoint(settings: ProcessSettings, endpoint: str) -> None:
+    """Raise UnavailableError if a peer has another endpoint, until a probe shows that both lead to one bucket."""
+    cluster = settings.config.cluster
+    reports = await fetch_storage_reports(cluster, settings.secrets, set(cluster.nodes) - {settings.node})
+    # The supervisor reports a failed probe, and stops the node.
+    with contextlib.suppress(InvalidInputError):
+        if all(report.bucket_endpoint == endpoint for report in reports) or await check_peer_bucket(settings):
+            return
+    raise UnavailableError(f"no majority of the quorum has seen the probe of {settings.node.name} in {cluster.s3}")
 
 
 async def wait_for_peer_bucket(settings: ProcessSettings) -> None:
