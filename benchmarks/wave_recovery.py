@@ -61,7 +61,9 @@ async def measure_wave(
 
         status = history.settled_status
         settled_scores = await verification.fetch_scores(gateway, predictor_urls[0], dataset.messages)
-        ratios = checks.compute_recall_ratios(history.predictions, dataset.labels, settled_scores, fixed_threshold)
+        ratios = checks.compute_recall_ratios(
+            history.predictions, dataset.labels, settled_scores, fixed_threshold, initial_scores
+        )
         result["lowest_recall_ratio"] = ratios._asdict()
         violations = check_history(history) + checks.check_recall(ratios, profile.min_recall_ratio)
         if profile.max_prediction_seconds:

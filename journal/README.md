@@ -171,7 +171,6 @@ iteration, individual erasure and ingest job.
 - [A restore with a replaced member does not ask for `--allow-two-ledgers`](bug-restore-replacement-skips-consent.md)
 - [Without an archive, a second restore of one backup can lower the versions](bug-restore-twice-lowers-the-epoch.md)
 - [An old record that was corrected before retention was enabled never expires](bug-retention-earlier-undated-correction.md)
-- [A node with another bucket acknowledges records until its probe is answered](bug-s3-node-runs-before-its-probe.md)
 - [Predictions stop if grantors restart while no leader can commit](bug-serving-restarted-grantors.md)
 - [Without a leader, a restarted predictor may not start serving](bug-serving-start-without-leader.md)
 
@@ -206,6 +205,7 @@ iteration, individual erasure and ingest job.
 - [A backup identifies purged users without the secrets](bug-backup-identifies-purged-users.md)
 - [A backup succeeds without the unread records](bug-backup-omits-unread-records.md)
 - [A restore needs the plug-in of a deleted ensemble](bug-backup-restore-needs-deleted-plug-in.md)
+- [The recall check of a wave fails on a busy machine](bug-benchmark-recall-reference-has-later-records.md)
 - [A copy of a 0.1.0 directory on other ports swept the stopped original's bucket](bug-bucket-copy-of-a-stopped-released-cluster.md)
 - [A copy of a 0.1.0 directory on the same ports takes the original's bucket prefix](bug-bucket-released-copy-on-same-ports.md)
 - [`init-certificates` keeps a certificate after its node's host has changed](bug-certificates-kept-after-host-change.md)
@@ -428,6 +428,7 @@ iteration, individual erasure and ingest job.
 - [One start without the data disk applied an unconfirmed retention limit](bug-retention-unmounted-start-confirms-limit.md)
 - [A rollback changes the times of an unpurged erasure](bug-rollback-changes-acknowledged-at.md)
 - [Another program's key in the S3 prefix stops ingest](bug-s3-foreign-key-fails-listings.md)
+- [A node with another bucket acknowledges records until its probe is answered](bug-s3-node-runs-before-its-probe.md)
 - [A node joins with another bucket of the same name](bug-s3-same-bucket-name-at-another-endpoint.md)
 - [Thousands of concurrent `erase` calls deliver no erasure](bug-sdk-concurrent-erasures.md)
 - [`Client.erase` of a data frame erased its column labels](bug-sdk-data-frame-erases-column-labels.md)

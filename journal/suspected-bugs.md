@@ -23,7 +23,7 @@ The journal and the manual of 0.3.0 described risks that nobody had tried. Indep
 | The SDK sees an older version than another client did. | Not tried across clients with separate tokens, which assumption A4 excludes. One client's order held over 61,000 predictions under promotions and kills. |
 | S3 applies a PUT after `purged`. | Reproduced with a proxy, as assumption A9 states. The text was swept 1.6 s later. Heaps were not searched, because A9 excludes them. |
 | A collision of record hashes, or a link by timing in the metadata store. | Not tried. A generic collision takes about 2^64 hashes. |
-| Recall falls in a slow wave on 1,024 shards, or under a flood. | Not tried as a fault. [Accuracy](../docs/accuracy.md) states the flood's cost, and the model's errors. |
+| Recall falls in a slow wave on 1,024 shards, or under a flood. | Not reproduced in a wave: the `slow` profile passed, and `many-shards` [had a wrong reference](bug-benchmark-recall-reference-has-later-records.md). A flood was not tried. [Accuracy](../docs/accuracy.md) states the flood's cost, and the model's errors. |
 
 ## Outages and hangs
 

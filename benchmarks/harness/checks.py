@@ -111,12 +111,17 @@ def count_detected(labels: np.ndarray, scores: np.ndarray, fixed_threshold: floa
 
 
 def compute_recall_ratios(
-    records: np.ndarray, labels: np.ndarray, settled_scores: np.ndarray, fixed_threshold: float
+    records: np.ndarray,
+    labels: np.ndarray,
+    settled_scores: np.ndarray,
+    fixed_threshold: float,
+    initial_scores: np.ndarray | None = None,
 ) -> RecallRatios:
     """Compare the served scores with `settled_scores`, counting each message once in a window.
 
     The windows are consecutive runs of requests, and the requests with the fewest voters. Both sides of a ratio use the
     same messages, which removes most sampling noise, and no probe request disturbs the latencies.
+    With `initial_scores`, the reference is the lower of both, because the settled ensemble has learned later records.
     """
     answered = select_answered(records)
     windows = np.array_split(answered, max(len(answered) // RECALL_WINDOW_REQUESTS, 1))
@@ -126,6 +131,9 @@ def compute_recall_ratios(
         indexes, rows = np.unique(window["message_index"], return_index=True)
         served_counts = count_detected(labels[indexes], window["score"][rows], fixed_threshold)
         settled_counts = count_detected(labels[indexes], settled_scores[indexes], fixed_threshold)
+        if initial_scores is not None:
+            initial_counts = count_detected(labels[indexes], initial_scores[indexes], fixed_threshold)
+            settled_counts = np.minimum(settled_counts, initial_counts)
         ratios.append(served_counts / np.maximum(settled_counts, 1))
     return RecallRatios(*np.min(ratios, axis=0).round(4).tolist())
 

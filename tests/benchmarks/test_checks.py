@@ -104,6 +104,15 @@ def test_false_positives_fail_only_at_1_percent(records: np.ndarray) -> None:
     assert "at_1_percent_fpr" in violation
 
 
+@pytest.mark.parametrize(("score_factor", "is_violation"), [(0.92, False), (0.91, True)])
+def test_recall_is_not_measured_against_later_training(
+    records: np.ndarray, score_factor: float, is_violation: bool
+) -> None:
+    records["score"][:60_000] *= score_factor
+    ratios = checks.compute_recall_ratios(records, LABELS, SCORES, 0.9, initial_scores=0.92 * SCORES)
+    assert bool(checks.check_recall(ratios, 0.9)) == is_violation
+
+
 def test_low_vote_that_spans_two_windows_fails(records: np.ndarray) -> None:
     records["voter_count"][35_000:45_000] = 4
     records["score"][35_000:45_000] = 0.5

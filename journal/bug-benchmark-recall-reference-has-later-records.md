@@ -1,0 +1,31 @@
+# The recall check of a wave fails on a busy machine
+
+`wave_recovery.py --profile many-shards` reported a loss of recall that had not occurred.
+
+Status: fixed.
+
+## Found by
+
+The first runs of that profile since 0.2.0, where one busy run of six had failed at 88%.
+
+## How it showed
+
+On a busy machine, the lowest ratios were 89% in one run and 78% in another, against a limit of 90%. The window with 78% had 1,023 of 1,024 voters, and the
+windows before the wave had 82 to 89%. The window with the fewest voters, 833, had 82%. With `--ingest-rate 0`, the check passed.
+
+## Cause
+
+The reference was the ensemble after the wave's purge. In those 100 s, live ingest had added a sixth to shards of 290 records, and recall had risen by a fifth.
+A slower machine ingests for longer, so the check measured speed.
+
+## Fix
+
+Each window is compared with the lower recall of the settled ensembles before and after the wave. The limit, the windows and the workload are unchanged.
+
+## Cost
+
+A late window that loses only the recall that ingest has added is not reported.
+
+## Tests
+
+- `tests/benchmarks/test_checks.py::test_recall_is_not_measured_against_later_training`
