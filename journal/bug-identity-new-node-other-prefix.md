@@ -18,7 +18,7 @@ A node chose its prefix from its own configuration, and nothing compared its obj
 
 ## Fix
 
-A node with an empty directory asks the running supervisors for their prefix (`cluster/peer_storage.py`). After every start, a node also
+A node with an empty directory asks the running supervisors for their prefix (`services/peer_storage.py`). After every start, a node also
 compares its object store with that of the quorum's majority. If it had chosen a prefix while no peer ran, it changes to the cluster's and
 restarts its processes. If that prefix has objects, or the bucket or the kind of store differs, it exits with the reason.
 Until then its processes find no leader, because each probe names the caller's object store, so it can acknowledge nothing.
