@@ -353,6 +353,7 @@ iteration, individual erasure and ingest job.
 - [`audit --records` fails a correct plug-in, and `plan` approves a refused placement](bug-models-audit-threads-and-planned-placement.md)
 - [Nodes and workers check the plug-in of the wrong ensemble](bug-models-plug-in-of-wrong-ensemble.md)
 - [A restarted process uses another version of the founding plug-in](bug-models-restarted-process-other-version.md)
+- [Behind nginx, `predict` and `evaluate` could not reach a predictor](bug-nginx-commands-cannot-predict.md)
 - [Behind nginx, an import or a preview hangs for an hour on a frozen gateway](bug-nginx-frozen-gateway-holds-long-requests.md)
 - [Behind nginx, erasures hang on a frozen node, and one client's 503s fail the others](bug-nginx-frozen-node-and-503.md)
 - [Behind nginx, a queued erasure of many string ids timed out](bug-nginx-id-search-outlasts-read-timeout.md)

@@ -104,6 +104,26 @@ def test_ingest_adapts_to_the_default_body_limit(cluster, tmp_path):
             client.ingest_arrow(bytes(64 * 1024**2))
 
 
+def test_commands_predict_through_the_proxy_without_access_to_the_nodes(cluster, tmp_path):
+    port, path = find_free_port(), tmp_path / "records.jsonl"
+    url, proxy_certificates = f"https://127.0.0.1:{port}", tmp_path / "certificates" / "a"
+    # The commands trust only the proxy's certificate authority, so they cannot connect to a node.
+    arguments = ["--config", cluster.directory / "expunge.toml", "--output", proxy_certificates.parent]
+    get_json_output("init-certificates", *arguments)
+    config = create_server_config(cluster, port)
+    for file_name in ("certificate.pem", "key.pem"):
+        config = config.replace(str(cluster.ca_file.with_name(file_name)), str(proxy_certificates / file_name))
+    environment = dict.fromkeys(["EXPUNGE_GATEWAY_URLS", "EXPUNGE_PREDICTOR_URLS"], url)
+    environment |= {"EXPUNGE_TOKEN": cluster.secrets.token, "EXPUNGE_CA_FILE": str(proxy_certificates / "ca.pem")}
+    path.write_text("\n".join(map(json.dumps, create_large_records()[:10])))
+    with run_nginx(tmp_path, port, config), cluster.create_client() as client:
+        client.ingest(create_large_records())
+        client.wait_until_settled(WAIT_SECONDS)
+        expected_scores = list(client.predict(["word1"]).scores)
+        assert get_json_output("predict", "word1", environment=environment)["scores"] == expected_scores
+        assert get_json_output("evaluate", path, environment=environment)["record_count"] == 10
+
+
 def test_access_request_is_logged_with_the_address_that_the_proxy_saw(cluster, tmp_path):
     port = find_free_port()
     headers = {"Authorization": f"Bearer {cluster.secrets.token}", "Content-Type": "application/json"}

@@ -65,7 +65,9 @@ def find_cluster(options: ConnectionOptions) -> ClusterAddress:
         token = os.environ.get("EXPUNGE_TOKEN")
         if not token:
             raise InvalidInputError("EXPUNGE_GATEWAY_URLS is set, but EXPUNGE_TOKEN is not")
-        return ClusterAddress(gateway_urls, token, ca_file=os.environ.get("EXPUNGE_CA_FILE"))
+        url_text = os.environ.get("EXPUNGE_PREDICTOR_URLS")
+        predictor_urls = parse_urls(url_text, "EXPUNGE_PREDICTOR_URLS") if url_text else None
+        return ClusterAddress(gateway_urls, token, predictor_urls, os.environ.get("EXPUNGE_CA_FILE"))
     description = read_description(options.data_directory or DEFAULT_DATA_DIRECTORY)
     return ClusterAddress(description.gateway_urls, description.token, description.predictor_urls, description.ca_file)
 
