@@ -27,6 +27,7 @@ is derived from both. Purges then wait for the previous disk, as after any chang
 
 After the objects directory is deleted, or is copied without its hidden file, purges wait for `remove-node NAME@ID`. Four tests had deleted it to simulate lost objects, and
 now delete its groups. A directory that is unmounted at the first start of this release is not detected, because a new node or one with a bucket has no objects either.
+A copy of a data directory without hidden files lacks `objects/.directory_id`, and counts as another disk. The snapshots of three tests did so.
 
 ## Tests
 

@@ -40,6 +40,10 @@ def ingest_late_record(client, node_directory):
     wait_until(lambda: ["segment" in path.name for path in find_canary(node_directory, "late")] == [True])
 
 
+def list_temporary_names(directory, names):
+    return [name for name in names if name.startswith(".") and name != ".directory_id"]
+
+
 def count_segment_copies(directory):
     return Counter((path.parent.name, path.name) for path in directory.glob("*/*/objects/*/*-segment*"))
 
@@ -109,7 +113,7 @@ def test_node_that_was_not_rolled_back_keeps_its_later_records(start_cluster, tm
     try:
         wait_until(lambda: all(psutil.Process(pid).status() == psutil.STATUS_STOPPED for pid in pids))
         for name in rolled_back_names:
-            shutil.copytree(cluster.data_directory / name, tmp_path / name, ignore=shutil.ignore_patterns(".*"))
+            shutil.copytree(cluster.data_directory / name, tmp_path / name, ignore=list_temporary_names)
     finally:
         cluster.signal_processes(signal.SIGCONT)
     with cluster.create_client() as client:
@@ -144,7 +148,7 @@ def test_recovery_commits_the_batch_of_an_ingest_that_was_open_at_the_snapshot(s
         copy_metadata(cluster, tmp_path)
         stop_processes(cluster, "node-0")
         for name in rolled_back_names[:2]:
-            shutil.copytree(cluster.data_directory / name, tmp_path / name, ignore=shutil.ignore_patterns(".*"))
+            shutil.copytree(cluster.data_directory / name, tmp_path / name, ignore=list_temporary_names)
         for role in ("store", "controller", "gateway"):
             cluster.signal_processes(signal.SIGCONT, role=role)
         ingest.result()
