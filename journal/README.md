@@ -428,6 +428,7 @@ iteration, individual erasure and ingest job.
 - [A rollback undoes an expiry from an outage of the archive](bug-retention-rollback-undoes-expiry.md)
 - [One start without the data disk applied an unconfirmed retention limit](bug-retention-unmounted-start-confirms-limit.md)
 - [A rollback changes the times of an unpurged erasure](bug-rollback-changes-acknowledged-at.md)
+- [A rollback test starts its late node during the recovery](bug-rollback-test-starts-a-node-during-the-recovery.md)
 - [Another program's key in the S3 prefix stops ingest](bug-s3-foreign-key-fails-listings.md)
 - [A node with another bucket acknowledges records until its probe is answered](bug-s3-node-runs-before-its-probe.md)
 - [A node joins with another bucket of the same name](bug-s3-same-bucket-name-at-another-endpoint.md)

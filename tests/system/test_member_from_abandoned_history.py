@@ -111,7 +111,9 @@ def test_member_that_was_removed_after_the_snapshot_rejoins_the_recovered_quorum
     nodes.start_nodes("abcd", "abcd")
     change_quorum(nodes, "remove", "d")
     roll_back_nodes(nodes, "abcd", "abc")
-    nodes.start_nodes("abc", "abcd")
+    # A recovery waits for each listed node, and the later objects or ledger of d would then require a restore.
+    nodes.start_nodes("abc", "abc")
+    erase_user(nodes, "u3")
     check_returning_nodes(nodes, "d", "abcd", "abcd")
     erase_user(nodes, "u2")
     nodes.stop_nodes("a")
