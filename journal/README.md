@@ -397,6 +397,7 @@ iteration, individual erasure and ingest job.
 - [An interrupted restore into a new directory starts as an empty cluster](bug-restore-interrupted-new-directory.md)
 - [One interruption of a restore fills the disk](bug-restore-interruption-fills-disk.md)
 - [After a restore onto empty disks, an existing etcd imposes the lost members](bug-restore-keeps-stored-quorum.md)
+- [A restore that merges a late disk promotes a deleted ensemble](bug-restore-late-disk-reverts-promotion.md)
 - [An erasure loses `requested_at` with the metadata store](bug-restore-loses-requested-at.md)
 - [A restore could still merge the records of a lost ledger without the flag](bug-restore-lost-ledger-check-is-partial.md)
 - [A restore fails if a lost majority is replaced at new addresses](bug-restore-majority-at-new-addresses.md)

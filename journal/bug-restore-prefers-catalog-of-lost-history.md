@@ -21,14 +21,15 @@ keeps every catalog of the lost one.
 
 ## Fix
 
-Among the catalogs of the metadata, the disks and the bucket, the highest `last_id` decides before the revision. It never decreases within a history, and
-[follows the clock](bug-ensemble-reuses-id-of-unread-data.md), so the history that last created an ensemble wins. A backup still competes by its revision.
+A catalog of the disks or the bucket with a lower `last_id` than the metadata's cannot be the newest. That id never decreases within a history, and
+[follows the clock](bug-ensemble-reuses-id-of-unread-data.md). A backup still competes by its revision. Ordering all catalogs by `last_id`
+[undid promotions](bug-restore-late-disk-reverts-promotion.md).
 
 Always preferring the metadata was rejected: after a rollback without an archive, it would undo the promotions that only the bucket knows.
 
 ## Cost
 
-The lost history still wins if the new cluster has created no ensemble, or if the lost one had created one after a restore, because ids also contain the epoch.
+The lost history still wins if the new cluster has created no ensemble or has lost its metadata too, or if the lost one had created one after a restore, because ids also contain the epoch.
 The report names the change of the promoted ensemble.
 
 ## Tests

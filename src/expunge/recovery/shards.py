@@ -84,8 +84,9 @@ def plan_shards(evidence: Evidence, history: History) -> ShardPlan:
     catalogs = [old_state.shards.catalog, resolve_catalog(None, evidence.config)]
     # Any later catalog than the last commit's describes unread objects.
     catalogs += [] if consent.discards_unread_data and _is_metadata_current(evidence) else inventory.catalogs
-    # The revisions of two histories are not comparable. Ensemble ids follow the clock, and so show the later history.
-    newest = max(catalogs, key=lambda item: (item.last_id, item.get_precedence()))
+    # A cluster that was founded again has lower revisions than its lost history, but ensemble ids follow the clock.
+    last_id = old_state.shards.catalog.last_id
+    newest = max((item for item in catalogs if item.last_id >= last_id), key=Catalog.get_precedence)
     if evidence.backup:
         catalogs.append(evidence.backup.catalog)
         newest = max(newest, evidence.backup.catalog, key=Catalog.get_precedence)
