@@ -144,6 +144,7 @@ iteration, individual erasure and ingest job.
 - [The duration of CI](ci-duration.md)
 - [The benchmark harness and the peers](benchmark-harness.md)
 - [Synthetic data](synthetic-data.md)
+- [The checks of 0.6.0, and what its fixes cost](release-checks.md)
 
 ## Measurements of earlier versions
 
