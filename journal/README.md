@@ -164,6 +164,7 @@ iteration, individual erasure and ingest job.
 - [A compact date of ten digits is read as a Unix time](bug-import-ten-digit-date-is-misread.md)
 - [A single rounded id string in a request is accepted](bug-ingest-accepts-few-rounded-ids.md)
 - [A slow build that holds the GIL delays the promoted ensemble](bug-jobs-gil-blocks-other-ensembles.md)
+- [Erasures restart a trainer again and again during a slow warm-up](bug-jobs-slow-warm-up-restarts-trainer.md)
 - [Steady erasures starve the audit of an unpromoted ensemble](bug-jobs-steady-erasures-starve-unpromoted-audit.md)
 - [`erase --file` misreads a line that has exactly the form of another kind](bug-lists-line-has-the-form-of-another-kind.md)
 - [`erase --file` refuses a request with an unusual name as a total](bug-lists-unusual-name-is-refused.md)

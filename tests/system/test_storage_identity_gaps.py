@@ -138,3 +138,22 @@ def test_retired_alias_of_the_endpoint_does_not_advise_deleting_the_archive(star
         assert not [problem for problem in client.get_status().problems if "Otherwise delete it" in problem.message]
         (message,) = (item.message for item in client.get_status().problems if item.code == "archive_pointer_missing")
         assert "at http://localhost:" in message and "delete nothing" in message
+
+
+def test_unreadable_alias_of_the_endpoint_needs_the_flag_for_one_start(start_cluster, mock_s3):
+    table = format_s3_config(mock_s3.config).partition("[cluster.s3]")[2]
+    config_text = create_config(extra=f"[serving]\nlease_seconds = 1\n[cluster.ledger_archive]{table}")
+    cluster = start_cluster(config_text.replace("127.0.0.1", "localhost"), node_count=1)
+    purge_user_without_records(cluster, "u0")
+    cluster.stop()
+    mock_s3.intercept_request = lambda request: (
+        (403, "AccessDenied") if "localhost" in request.headers["Host"] else None
+    )
+    cluster.config_text = config_text
+    cluster.start()
+    assert get_startup_problems(cluster) == {"archive_unreadable"}
+    cluster.start("--skip-archive-check")
+    purge_user_without_records(cluster, "u1")
+    cluster.start()
+    assert get_startup_problems(cluster) == set()
+    assert [count_suppressed_records(cluster, user_id) for user_id in ("u0", "u1")] == [1, 1]
