@@ -170,6 +170,7 @@ iteration, individual erasure and ingest job.
 - [`erase --file` refuses a request with an unusual name as a total](bug-lists-unusual-name-is-refused.md)
 - [A recovery can drop a deadline miss from the report](bug-recovery-drops-late-acknowledgment.md)
 - [A merge of unread data takes the counts from an erasure that was already retrained](bug-restore-merge-drops-final-counts.md)
+- [`--discard-unread` promotes the ensemble of the discarded history](bug-restore-promotes-discarded-ensemble.md)
 - [A restore with a replaced member does not ask for `--allow-two-ledgers`](bug-restore-replacement-skips-consent.md)
 - [Without an archive, a second restore of one backup can lower the versions](bug-restore-twice-lowers-the-epoch.md)
 - [An old record that was corrected before retention was enabled never expires](bug-retention-earlier-undated-correction.md)

@@ -1,0 +1,33 @@
+"""Restores with a disk that has the catalog of a lost history."""
+
+import shutil
+
+import pytest
+
+from tests.cluster.test_restore_after_losses import restore_from_disks
+from tests.support.disks import create_canary
+from tests.support.restores import NO_ARCHIVE_CONFIG, RECORDS
+from tests.support.system import create_config
+from tests.support.waiting import WAIT_SECONDS, wait_until
+from tests.system.test_ledger_archive_recovery import list_problem_codes
+from tests.system.test_partial_rollbacks import replace_ensemble
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-restore-promotes-discarded-ensemble.md")
+def test_discard_unread_without_metadata_keeps_the_promotion(start_cluster, tmp_path):
+    cluster = start_cluster(create_config(extra=NO_ARCHIVE_CONFIG), node_count=3)
+    with cluster.create_client() as client:
+        client.ingest(RECORDS)
+        replace_ensemble(client, "default", "lost")
+        client.wait_until_settled(WAIT_SECONDS)
+    wait_until((cluster.data_directory / "node-2" / "deleted-ensembles.json").exists)
+    cluster.stop()
+    for name in ("node-0", "node-1", "node-2/ledger", "metadata"):
+        shutil.rmtree(cluster.data_directory / name)
+    cluster.start()
+    wait_until(lambda: "unread_data" in list_problem_codes(cluster))
+    with cluster.create_client() as client:
+        client.ingest([create_canary("new")])
+    cluster.stop()
+    shutil.rmtree(cluster.data_directory / "metadata")
+    assert restore_from_disks(cluster, "--discard-unread")["report"]["ensemble"] == "default"
