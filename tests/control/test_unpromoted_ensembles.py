@@ -242,7 +242,11 @@ def run_periodic_erasures(driver, duration_seconds, period_seconds, retrain_seco
             if (attempt := shard.attempt) is None or attempt.result:
                 continue
             job, train_seconds = attempt.job, retrain_seconds if shard.is_promoted else candidate_seconds
-            if job.kind != "train" or driver.now >= attempt.start_time + train_seconds:
+            if job.kind == "audit":
+                if driver.now >= attempt.start_time + train_seconds:
+                    outcome = protocol.AuditOutcome(b"digest", b"digest", 1, job.snapshot.model.erasure_sequence)
+                    driver.run_iteration(protocol.FinishAudit(job.attempt_id, job.snapshot.ledger_head, outcome))
+            elif job.kind != "train" or driver.now >= attempt.start_time + train_seconds:
                 driver.run_iteration((create_copy_result if job.kind == "copy" else driver.create_result)(job))
             elif not shard.is_promoted and driver.now >= attempt.start_time + train_seconds - 1:
                 driver.run_iteration(protocol.AnnounceJobEnd(job.attempt_id))
@@ -337,9 +341,6 @@ def test_shard_is_retrained_although_the_retries_of_others_could_fill_every_slot
     assert not driver.machine.shards.find_shard(6).untrained
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-jobs-steady-erasures-starve-unpromoted-audit.md"
-)
 def test_audit_of_an_unpromoted_shard_starts_under_a_steady_stream_of_erasures():
     driver = create_driver(trainer_count=16, training_seconds=4)
     run_erasure_stream(driver, 2)
@@ -349,6 +350,55 @@ def test_audit_of_an_unpromoted_shard_starts_under_a_steady_stream_of_erasures()
         run_erasure_stream(driver, 1)
     shard = driver.machine.shards.find_shard(MAX_SHARD_COUNT)
     assert shard.audited_attempt_id >= ticket or shard in driver.machine.trainers.audited_shards
+
+
+@pytest.mark.parametrize(
+    ("slot_count", "period_seconds", "retrain_seconds", "candidate_seconds"),
+    [(2, 5, 0, 7), (3, 5, 0, 7), (16, 1, 4, 4), (3, 20, 4, 30), (3, 30, 8, 20)],
+)
+def test_repeated_audits_and_a_purge_finish_under_periodic_erasures(
+    slot_count, period_seconds, retrain_seconds, candidate_seconds
+):
+    driver = create_driver(trainer_count=slot_count, training_seconds=max(0.1, retrain_seconds))
+    shard, erasure_id = driver.machine.shards.find_shard(MAX_SHARD_COUNT + 2), erase_user(driver, 5, 2)
+    tickets = [0]
+    for _ in range(600 // period_seconds):
+        if len(tickets) > 3 and driver.get_state(erasure_id) == "purged":
+            break
+        if shard.audited_attempt_id >= tickets[-1]:
+            tickets += driver.run_iteration(protocol.RequestAudit(shard.record.index))
+        run_periodic_erasures(driver, period_seconds, period_seconds, retrain_seconds, candidate_seconds)
+        driver.sweep_nodes()
+    assert len(tickets) > 3 and driver.get_state(erasure_id) == "purged"
+
+
+def start_audit_of_fenced_model(driver):
+    erase_user(driver, 5, 2)
+    shard = driver.machine.shards.find_shard(MAX_SHARD_COUNT + 2)
+    driver.run_iteration(protocol.RequestAudit(shard.record.index))
+    for _ in range(60):
+        if shard not in driver.machine.trainers.audited_shards:
+            run_periodic_erasures(driver, 1, 1, 4, 4)
+    assert shard.attempt.job.kind == "audit" and not shard.is_voting
+    return shard.attempt.job
+
+
+def test_audit_of_a_fenced_model_delays_no_acknowledgment_and_retains_the_model_until_it_ends():
+    def list_referenced_models():
+        driver.advance_time(1)
+        driver.sweep_nodes()
+        return [references.model for references in driver.machine.purge.view.shards]
+
+    driver = create_driver(trainer_count=16, training_seconds=4)
+    job = start_audit_of_fenced_model(driver)
+    erasure_id = erase_user(driver, 5, 2)
+    for _ in range(10):
+        finish_jobs(driver, ensemble_ids=[0])
+    assert driver.get_state(erasure_id) == "acknowledged"
+    assert job.snapshot.model.reference in list_referenced_models()
+    driver.run_iteration(protocol.FailJob(job.attempt_id, "the store is unavailable"))
+    assert job.snapshot.model.reference not in list_referenced_models()
+    assert driver.machine.shards.find_shard(job.snapshot.shard_index).attempt.job.kind == "train"
 
 
 def crash_candidate_trainers(driver, duration_seconds, crashing_count=SHARD_COUNT, run_step=lambda: None):

@@ -6,6 +6,7 @@
 3. A share of the slots is guaranteed, so that builds and purges finish under any load (P7, P8). Where that is less
    than one slot, it is a share of the time. Recurring waves let some jobs finish, however short each wave is.
 4. Within those slots, retrains go first. Audits and ingest jobs that they have starved get every second start.
+5. Under steady erasures a shard never votes, so an overdue audit checks its last model before its next retrain.
 """
 
 import dataclasses
@@ -44,6 +45,8 @@ MAX_BUILD_PURGE_DELAY_SECONDS = 120
 CRASH_RETRY_SECONDS = 30
 # An audit or ingest job is starved once it was queued this long before the first waiting retrain.
 MAX_QUEUE_TIME_GAP_SECONDS = 5
+# The audit of a retained model precedes the next retrain for this long, so that its preemptions stall no purge.
+MAX_RETAINED_MODEL_SECONDS = 300
 # Copy jobs wait from this many batches on, which leaves the rest of the capacity to ingest.
 MAX_COPY_BATCH_COUNT = MAX_UNCOMPACTED_BATCHES // 2
 
@@ -202,7 +205,8 @@ class BackgroundDispatcher:
     def _get_preemption_rank(self, shard: Shard, attempt: Attempt) -> tuple[bool, bool, float]:
         """The lowest is preempted last. By start time alone, the same shards could lose their jobs to every wave."""
         started_in_wave = self._wave_start_time is not None and attempt.start_time > self._wave_start_time
-        last_result_time = -math.inf if attempt.job.kind == "copy" else max(shard.last_training_time, shard.retry_time)
+        is_urgent = attempt.job.kind == "copy" or (attempt.job.kind == "audit" and shard.retained_model is not None)
+        last_result_time = -math.inf if is_urgent else max(shard.last_training_time, shard.retry_time)
         return attempt is not self._protected_attempt, started_in_wave, last_result_time
 
     def _count_protected_jobs(self, running: Iterable[Attempt]) -> int:
@@ -348,14 +352,19 @@ class BackgroundDispatcher:
         if self._may_start_starved_job and count < max_count and self._start_starved_job():
             self._may_start_starved_job = False
             count += 1
-        retrain_count = self._start_queued_jobs(
-            "train", self._erasure_jobs, self._is_erasure_job_due, max_count - count
+        retrain_count = self._erasure_jobs.start_jobs(
+            "train", self._is_erasure_job_due, self._start_audit_or_retrain, max_count - count, self._now
         )
         self._may_start_starved_job |= retrain_count > 0
         count += retrain_count
         count += self._start_queued_jobs("audit", self._audit_jobs, self._is_audit_due, max_count - count)
         count += self._start_queued_jobs("train", self._ingest_jobs, self._is_ingest_job_due, max_count - count)
         self._remaining_job_count += count * SLOT_RETURN_PER_JOB
+
+    def _start_audit_or_retrain(self, shard: Shard, kind: JobKind) -> None:
+        is_recent = self._now < shard.last_publication_time + MAX_RETAINED_MODEL_SECONDS
+        is_audit_due = is_recent and scheduler.can_audit_retained_model(shard) and self._is_audit_due(shard)
+        self._start_job(shard, "audit" if is_audit_due and self._trainers.count_free_slots("audit") else kind)
 
     def _start_starved_job(self) -> int:
         audit_time, ingest_time = self._audit_jobs.get_first_queue_time(), self._ingest_jobs.get_first_queue_time()

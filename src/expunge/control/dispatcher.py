@@ -9,6 +9,7 @@ promotion is pending. `background.py` has the other jobs.
 """
 
 import heapq
+import itertools
 import math
 from collections.abc import Callable
 from typing import NamedTuple
@@ -290,7 +291,7 @@ class Dispatcher:
 
     def _find_preemptible_audit(self) -> Shard | None:
         """Return the shard of the audit that started last, which loses the least work."""
-        shards = reversed(self._trainers.audited_shards)
+        shards = itertools.filterfalse(scheduler.can_audit_retained_model, reversed(self._trainers.audited_shards))
         return next((shard for shard in shards if shard.attempt is not self._protected_audit), None)
 
     def _start_ingest_jobs(self) -> None:

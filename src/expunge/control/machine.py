@@ -471,6 +471,7 @@ class ControlMachine:
         snapshots = [pin.snapshot for pin in self.purge.pins.values()]
         shard_references = [(shard.record.index, shard.record.manifest, shard.record.model) for shard in self.shards]
         shard_references += [(snapshot.shard_index, snapshot.manifest, snapshot.model) for snapshot in snapshots]
+        shard_references += [(item.record.index, None, model) for item in self.shards if (model := item.retained_model)]
         retained = [ShardReferences(index, None, model) for index, model in self.activation.list_retained_models()]
         batches = [batch.record.batch for batch in self.ingest.batches.values()]
         batches += [batch for snapshot in snapshots for batch in snapshot.batches]

@@ -351,11 +351,18 @@ def is_ingest_job_urgent(shard: Shard, bulk_end_time: float) -> bool:
 
 
 def is_audit_overdue(shard: Shard, now: float) -> bool:
-    return shard.is_promoted and now >= shard.audit_request_time + MAX_AUDIT_DELAY_SECONDS
+    return now >= shard.audit_request_time + MAX_AUDIT_DELAY_SECONDS
+
+
+def can_audit_retained_model(shard: Shard) -> bool:
+    """Such an audit is scheduled like the shard's next retrain, which it precedes. It delays no acknowledgment."""
+    return shard.retained_model is not None and not shard.has_priority
 
 
 def _may_audit_precede_retrain(shard: Shard, start_time: float) -> bool:
     """P4: before its deadline, a pending erasure must have time for an earlier retrain, the audit and its own."""
+    if not shard.is_promoted:
+        return can_audit_retained_model(shard)
     deadline_seconds = shard.untrained[0].record.status.deadline_seconds or 0
     has_time = 3 * shard.full_training_seconds <= get_fence_age_seconds(deadline_seconds)
     return has_time and is_audit_overdue(shard, start_time)
@@ -364,7 +371,8 @@ def _may_audit_precede_retrain(shard: Shard, start_time: float) -> bool:
 def is_audit_possible(shard: Shard, now: float) -> bool:
     if shard.untrained and not _may_audit_precede_retrain(shard, now):
         return False
-    return shard.is_voting and can_start_job(shard, now) and now >= shard.audit_retry_time
+    has_model = shard.is_voting or can_audit_retained_model(shard)
+    return has_model and can_start_job(shard, now) and now >= shard.audit_retry_time
 
 
 def is_audit_requested(shard: Shard) -> bool:

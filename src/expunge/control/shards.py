@@ -24,6 +24,7 @@ from expunge.control.scheduler import (
     get_job_timeout_seconds,
     get_restart_delay_seconds,
     get_train_attempt,
+    is_audit_overdue,
     is_restart_allowed,
     is_shorter_than_dispatch,
 )
@@ -72,7 +73,7 @@ def create_snapshot(shard: Shard, kind: JobKind, header: HeaderRecord) -> ShardS
         batch_number=record.compacted_batch_number if kind == "audit" else header.last_batch_number,
         erasure_sequence=header.ledger_head.sequence if applies_all_tombstones else record.trained_sequence,
         ledger_head=header.ledger_head,
-        model=record.model,
+        model=record.model or (shard.retained_model if kind == "audit" else None),
         ignores_checkpoints=record.needs_full_retrain or is_reset,
         cutoff_day=cutoff_days.get(kind, record.trained_cutoff_day),
         has_failed_audit=shard.awaits_audit_repair,
@@ -143,6 +144,8 @@ class ShardTransitions:
     # Attempts
 
     def open_attempt(self, shard: Shard, job: Job, now: float) -> None:
+        if job.kind == "train":
+            shard.retained_model = None
         if job.kind == "train" and shard.is_in_wave and is_shorter_than_dispatch(shard):
             job = replace(job, is_pipelined=True)
         trainer = self._trainers.select_trainer(shard, job, now)
@@ -314,6 +317,8 @@ class ShardTransitions:
         shard.last_training_time, shard.last_publication_time = attempt.start_time, now
         shard.has_backlog = bool(shard.unenforced) and not is_fence_allowed
         shard.is_copy_overdue = bool(record.copy_target_ids and shard.untrained)
+        if not shard.is_promoted and is_audit_overdue(shard, now):
+            shard.retained_model = result.model
         shard.is_model_lost = False
         shard.timeout_count = 0
 
@@ -403,7 +408,7 @@ class ShardTransitions:
     def record_audit(self, shard: Shard, attempt_id: int, outcome: AuditOutcome, unix_time: float) -> None:
         """A shard that fails is retrained from nothing. The dispatcher drops it from the vote meanwhile."""
         shard.audited_attempt_id = attempt_id
-        shard.audit_outcome = outcome
+        shard.audit_outcome, shard.retained_model = outcome, None
         shard.failed_audit_attempt_ids, shard.audit_request_time = (), math.inf
         shard.node_failure_counts.pop("audit", None)
         shard.error = None
@@ -424,6 +429,7 @@ class ShardTransitions:
                 shard.rewrite_retry_time = now + RETRY_DELAY_SECONDS
             case "audit":
                 shard.audit_retry_time, shard.audit_request_time = now + RETRY_DELAY_SECONDS, math.inf
+                shard.retained_model = None
                 attempt_ids = (*shard.failed_audit_attempt_ids, attempt.job.attempt_id)
                 shard.failed_audit_attempt_ids = attempt_ids[-MAX_FAILED_AUDIT_ATTEMPTS:]
             case "copy":

@@ -228,6 +228,8 @@ class Shard:
     audited_attempt_id: int = 0
     # Since when a request has waited without an audit attempt that finished or failed.
     audit_request_time: float = math.inf
+    # The last model of an unpromoted shard, which outlives its fence until its audit ends or a train job starts.
+    retained_model: ModelReference | None = None
     audit_outcome: AuditOutcome | None = None
     # The last audit attempts that ended with an error instead of an outcome, oldest first.
     failed_audit_attempt_ids: tuple[int, ...] = ()
