@@ -63,6 +63,8 @@ class ShardSnapshot(Message, frozen=True):
     cutoff_day: int = 0
     # The shard awaits the repair of a failed audit, so `model` and the checkpoints may be wrong.
     has_failed_audit: bool = False
+    # The shard loses its model with this rewrite, so the job also removes the expired and superseded records.
+    is_reset: bool = False
 
 
 class Job(Message, frozen=True):

@@ -13,6 +13,7 @@ from expunge.recovery.commit import create_recovery_commit
 from expunge.recovery.evidence import Inventory, LedgerContents
 from expunge.recovery.ledger_merge import compute_head, find_missing_sequence, merge_entries
 from tests.control.test_ensembles import SPECIFICATION, create_ensemble, finish_jobs
+from tests.control.test_unpromoted_ensembles import crash_candidate_trainers, create_driver, fail_candidate_training
 from tests.support.control import TICK_SECONDS, ControlDriver
 from tests.support.recovery import collect_evidence, create_archive, execute_plan, plan_restore
 
@@ -260,3 +261,20 @@ def test_acceptance_of_the_previous_release_keeps_its_step(driver):
     driver.run_iteration(protocol.PromoteEnsemble("default"))
     driver.advance_time(SECONDS_PER_DAY)
     assert record_cutoff(driver) == 901
+
+
+@pytest.mark.parametrize("fail_training", [fail_candidate_training, crash_candidate_trainers])
+def test_unpromoted_shard_whose_training_fails_applies_the_cutoff(fail_training):
+    driver = create_driver()
+    configure_retention(driver, 100)
+    driver.advance_time(1000 * SECONDS_PER_DAY)
+    driver.run_iteration(protocol.ConfirmRetention(100))
+    assert record_cutoff(driver) == 900
+    fail_training(driver, 90)
+    shards = driver.machine.shards.by_ensemble[1]
+    assert [(shard.record.trained_cutoff_day, shard.is_voting) for shard in shards] == [(900, False)] * len(shards)
+    assert driver.machine.retention.create_status(driver.machine.unix_time).pending_shards == 0
+    for _ in range(60):
+        finish_jobs(driver)
+        driver.advance_time(1)
+    assert all(shard.is_voting for shard in shards)

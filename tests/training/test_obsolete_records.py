@@ -144,3 +144,17 @@ def test_restore_reports_damaged_markers():
     (reference,) = shard.read_manifest().marker_runs
     shard.objects.data[reference.key] = bytes(reference.size)
     assert restore_shard(shard).damaged_keys == {reference.key}
+
+
+def test_reset_removes_expired_records_and_checkpoints():
+    shard, kept_record = InMemoryShard(), create_record("u1", 3, "r1")
+    shard.ingest([kept_record, create_record("u2", 0, "r1") | {"text": "expired-text"}])
+    shard.train()
+    assert b"expired-text" in b"".join(shard.objects.data.values())
+    shard.cutoff_day, shard.model = FIRST_DAY + 30, None
+    job = shard.create_job("rewrite")
+    job = replace(job, snapshot=replace(job.snapshot, ignores_checkpoints=True, is_reset=True))
+    shard.manifest = run_job(shard.create_context(job)).manifest
+    shard.sweep()
+    assert b"expired-text" not in b"".join(shard.objects.data.values()) and not shard.read_manifest().checkpoints
+    check_training(shard, [kept_record])

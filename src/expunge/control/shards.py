@@ -75,8 +75,9 @@ def create_snapshot(shard: Shard, kind: JobKind, header: HeaderRecord) -> ShardS
         ledger_head=header.ledger_head,
         model=record.model or (shard.retained_model if kind == "audit" else None),
         ignores_checkpoints=record.needs_full_retrain or is_reset,
-        cutoff_day=cutoff_days.get(kind, record.trained_cutoff_day),
+        cutoff_day=record.cutoff_day if is_reset else cutoff_days.get(kind, record.trained_cutoff_day),
         has_failed_audit=shard.awaits_audit_repair,
+        is_reset=is_reset,
     )
 
 
@@ -84,6 +85,11 @@ def fence_stored_shard(record: ShardRecord, sequence: int, cutoff_day: int = 0) 
     """Fence a shard outside a leader's term. The caller saves `record`, and starts a version without its model."""
     record.required_sequence, record.model = max(record.required_sequence, sequence), None
     record.cutoff_day = max(record.cutoff_day, cutoff_day)
+
+
+def _record_applied_cutoff(record: ShardRecord, cutoff_day: int) -> None:
+    record.has_unarchived_expiry |= record.trained_cutoff_day < cutoff_day
+    record.trained_cutoff_day = cutoff_day
 
 
 def _get_competing_attempt(shard: Shard, attempt: Attempt) -> Attempt | None:
@@ -124,8 +130,8 @@ class ShardTransitions:
         self._save_shard(shard)
 
     def request_reset(self, shard: Shard) -> None:
-        """Make a reset due for the pending erasures of the unpromoted `shard`, without another failed train job."""
-        shard.needs_reset = bool(shard.untrained)
+        """Make a reset due if the unpromoted `shard` has a pending erasure or expiry."""
+        shard.needs_reset = bool(shard.untrained) or shard.is_expiring
 
     def request_audit(self, shard: Shard, ticket: int, now: float) -> None:
         """Raise ConflictError if the audit has failed repeatedly since `ticket`, or waits for training that fails."""
@@ -292,8 +298,7 @@ class ShardTransitions:
         is_fence_allowed = not shard.untrained or is_restart_allowed(shard, sequence, now)
         record.required_sequence = max(record.required_sequence, sequence)
         record.trained_sequence = sequence
-        record.has_unarchived_expiry |= record.trained_cutoff_day < attempt.job.snapshot.cutoff_day
-        record.trained_cutoff_day = attempt.job.snapshot.cutoff_day
+        _record_applied_cutoff(record, attempt.job.snapshot.cutoff_day)
         record.untrained_batch_number = None
         record.slice_count = result.slice_count
         record.full_training_seconds = result.full_training_seconds or record.full_training_seconds
@@ -335,6 +340,9 @@ class ShardTransitions:
             self.abandon_results([shard])
             self.fence_shard(shard, sequence, unix_time)
             shard.record.trained_sequence = shard.record.reset_sequence = sequence
+        if attempt.job.snapshot.is_reset:
+            self._replace_model(shard, None)
+            _record_applied_cutoff(shard.record, attempt.job.snapshot.cutoff_day)
             shard.needs_reset = False
         self._commit_manifest(shard, attempt, result, now, unix_time)
 
@@ -451,7 +459,9 @@ class ShardTransitions:
         )
         if shard.record.has_failed_training:
             shard.retry_sequence = attempt.job.snapshot.erasure_sequence + 1
-        shard.needs_reset = shard.record.has_failed_training and not shard.is_promoted and bool(shard.untrained)
+        shard.needs_reset = False
+        if shard.record.has_failed_training and not shard.is_promoted:
+            self.request_reset(shard)
         shard.is_copy_overdue |= shard.record.has_failed_training and bool(shard.record.copy_target_ids)
 
     def fail_hung_jobs(self, now: float) -> None:

@@ -57,7 +57,7 @@ def run_job(context: JobContext) -> FinishShardJob | FinishAudit | FinishCopy:
 def _rewrite_shard(context: JobContext, manifest: ShardManifest) -> FinishShardJob:
     writes = DurableWrites(context, is_background=True)
     checkpoint_writer = CheckpointWriter(context)
-    update = ShardUpdate(context, manifest, writes, keeps_obsolete_records=True)
+    update = ShardUpdate(context, manifest, writes, keeps_obsolete_records=not context.job.snapshot.is_reset)
     # Checkpoints outside the current chain stay: an interrupted train job may have committed them.
     kept_entries = checkpoint_writer.copy_stale_entries(manifest.checkpoints)
     checkpoint_writer.migrate_entries(kept_entries)
