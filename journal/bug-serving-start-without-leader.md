@@ -3,7 +3,7 @@
 If every controller stops between the commit of a version and its activation, a predictor that restarts gives 503 until
 a leader returns. Running predictors continue.
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -16,23 +16,25 @@ version, it answered after 4 s.
 
 ## Cause
 
-The metadata store holds only the latest committed version. A predictor may not propose that before its activation, and
-cannot learn the voters of the active one.
+The metadata store held only the latest committed version. A predictor may not propose that before its activation, and
+could not learn the voters of the active one.
 
 ## Fix
 
-None was built. Letting the predictor propose the committed version is safe for P2 and P3, but it obliges every other
-predictor to load that version. If they cannot, one restart stops them all, and no leader is there to replace the
-version.
+Each version's transaction also writes `serving/earlier-versions`: the active version and those that may become active, as
+deltas from the committed one. A predictor loads the one that the grantors require. The rules of leases are unchanged.
 
-A sound fix keeps the active version's pages in the metadata store, or fetches them from another predictor. The first
-changes a stored format and enlarges each version's transaction, which has a size limit. The second needs an internal
-endpoint that predictors lack.
+Letting the predictor propose the committed version was rejected. It obliges every other predictor to load that version,
+so one restart could stop them all.
 
 ## Cost
 
-The predictor is not ready, so the proxy and the SDK use the others.
+A version's transaction grows by up to five headers and the voters that differ. The key is omitted if it and the changed
+pages exceed 1 MiB, which takes several thousand changed shards. A new leader does not know its predecessor's active
+version, so it retains none before its first activation. If every controller stops in either state, a starting predictor
+still waits for a leader, as `docs/guarantees.md` states.
 
 ## Tests
 
 - `tests/services/test_predictor_isolation.py::test_predictor_starts_without_a_leader_while_the_committed_version_is_inactive`
+- `tests/control/test_earlier_versions.py`

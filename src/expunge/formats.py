@@ -228,6 +228,8 @@ class ShardCopy(Message, frozen=True):
 VERSION_KEY = "serving/version"
 # The checksum of the value of VERSION_KEY. Releases before 0.5.0 did not write it.
 VERSION_CHECKSUM_KEY = "serving/version-checksum"
+# See `control/earlier_versions.py`. Releases before 0.6.0 did not write it.
+EARLIER_VERSIONS_KEY = "serving/earlier-versions"
 
 
 def get_voter_page_key(page_index: int) -> str:

@@ -233,7 +233,6 @@ async def test_predictions_continue_if_two_grantors_restart_without_a_leader(tmp
         assert (await running.predict_texts()).status == 200
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-serving-start-without-leader.md")
 async def test_predictor_starts_without_a_leader_while_the_committed_version_is_inactive(tmp_path):
     config = create_config()
     plane = FakeControlPlane(config)
@@ -244,7 +243,11 @@ async def test_predictor_starts_without_a_leader_while_the_committed_version_is_
         await wait_until_async(lambda: running.predictor._lease.loaded_versions or running.predictor.is_serving())
         round_count = len(plane.rounds)
         await wait_until_async(lambda: len(plane.rounds) > round_count + 20 or running.predictor.is_serving())
-        assert (await running.predict_texts()).status == 200
+        assert (response := await running.predict_texts()).status == 200
+        assert response.parse_json()["version"] == max(grantor.max_version for grantor in plane.grantors.values()) == 1
+        plane.activate_version(2, min_version=2)
+        prediction = (await running.predict_texts()).parse_json()
+        assert (prediction["version"], prediction["scores"]) == (2, plane.compute_scores(["free money"]))
 
 
 async def test_requests_are_refused_while_a_bisection_exceeds_the_burst_time(tmp_path, monkeypatch):

@@ -15,6 +15,8 @@ import numpy as np
 from expunge import formats, protocol
 from expunge.catalog import Catalog
 from expunge.config import ClusterConfig, Config, EnsembleConfig, NodeConfig, ProcessSettings, Secrets, ServingConfig
+from expunge.control.activation import VersionSnapshot
+from expunge.control.earlier_versions import encode_earlier_versions
 from expunge.control.grantor import Grantor, RenewLease
 from expunge.errors import ObjectUnavailableError, UnavailableError
 from expunge.formats import ObjectReference, VersionHeader, VoterPage
@@ -135,6 +137,9 @@ class FakeControlPlane:
         self.header = VersionHeader(version, page_versions, catalog=self.catalog)
         self.values[formats.VERSION_KEY] = msgspec.msgpack.encode(self.header)
         self._snapshots[version] = self.header, {index: self._get_page(index) for index in range(len(page_versions))}
+        earlier_snapshots = [self._snapshots[self.active_version]] if self.active_version else []
+        committed = VersionSnapshot(*self._snapshots[version])
+        self.values[formats.EARLIER_VERSIONS_KEY] = encode_earlier_versions(committed, earlier_snapshots)
         self.activate_version(version if is_active else self.active_version)
         return version
 

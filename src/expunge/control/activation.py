@@ -227,6 +227,11 @@ class VersionActivator:
             self._offer_seconds, self._offer_end_time = MIN_OFFER_SECONDS, -math.inf
             self._offer_committed_version(now)
 
+    def list_activatable_snapshots(self) -> list[VersionSnapshot]:
+        """Return the active version, and the committed ones that may still become active."""
+        snapshots = {item.version: item for item in (self._active, *self._open_offers, self._committed)}
+        return [snapshot for version, snapshot in snapshots.items() if version != NO_VERSION]
+
     def list_retained_models(self) -> list[tuple[int, ObjectReference]]:
         """Return, with their shards, the models that a predictor may still load, less the committed ones."""
         models = {

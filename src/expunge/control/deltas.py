@@ -72,10 +72,11 @@ def create_page_deltas(base: Pages, pages: Pages) -> dict[int, PageDelta]:
 
 def apply_page_deltas(base: Pages, update: VersionUpdate) -> dict[int, VoterPage]:
     """Return the changed pages of `update` in full. `base` holds the pages of its poll's `known_version`."""
-    pages = dict(update.pages)
-    for page_index, delta in update.page_deltas.items():
-        old_page, stale_indexes = base.get(page_index, _EMPTY_PAGE), delta.dropped_indexes | delta.changed.voters.keys()
-        voters = {index: model for index, model in old_page.voters.items() if index not in stale_indexes}
-        checksums = {index: checksum for index, checksum in old_page.checksums.items() if index not in stale_indexes}
-        pages[page_index] = VoterPage(voters | delta.changed.voters, checksums | delta.changed.checksums)
-    return pages
+    return update.pages | {index: apply_page_delta(base, index, delta) for index, delta in update.page_deltas.items()}
+
+
+def apply_page_delta(base: Pages, page_index: int, delta: PageDelta) -> VoterPage:
+    old_page, stale_indexes = base.get(page_index, _EMPTY_PAGE), delta.dropped_indexes | delta.changed.voters.keys()
+    voters = {index: model for index, model in old_page.voters.items() if index not in stale_indexes}
+    checksums = {index: checksum for index, checksum in old_page.checksums.items() if index not in stale_indexes}
+    return VoterPage(voters | delta.changed.voters, checksums | delta.changed.checksums)

@@ -375,7 +375,7 @@ class ControlMachine:
         if self.now >= self._timeout_check_time + TIMEOUT_CHECK_INTERVAL_SECONDS:
             self._handle_timeouts()
         self.dispatcher.schedule_iteration(self.now, self.unix_time)
-        self.versions.finish_iteration()
+        self.versions.finish_iteration(self.activation.list_activatable_snapshots())
         self.retention.record_archived_expiries(self.versions.header.version)
         self.erasures.finish_iteration(self.versions.header.version)
         self.erasures.record_activation(self.activation.served_version, self.unix_time)

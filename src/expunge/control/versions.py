@@ -1,17 +1,19 @@
 """Ensemble versions: the voter pages that predictors read, and the history of voters."""
 
 import math
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 
 import msgspec
 
 from expunge.catalog import get_ensemble_id, get_local_index
 from expunge.control.activation import VersionSnapshot
+from expunge.control.earlier_versions import encode_earlier_versions
 from expunge.control.shard_table import ShardTable
 from expunge.control.state import Shard
 from expunge.control.write_batch import WriteBatch, load_values
 from expunge.data.checksums import compute_checksum
 from expunge.formats import (
+    EARLIER_VERSIONS_KEY,
     VERSION_CHECKSUM_KEY,
     VERSION_KEY,
     Message,
@@ -28,6 +30,8 @@ from expunge.formats import (
 # therefore share the pages.
 MAX_PAGE_COUNT = 64
 MIN_PAGE_SIZE = 16
+# The earlier versions are omitted from that transaction if they and the changed pages exceed this size.
+MAX_BYTES_WITH_EARLIER_VERSIONS = 1024**2
 # The history moves to the ledger in parts of this many versions.
 HISTORY_PART_SIZE = 256
 VERSION_RECORD_KEY = "version"
@@ -81,7 +85,7 @@ class VersionTracker:
         if shard.is_promoted:
             self.voter_count += (new_model is not None) - (old_model is not None)
 
-    def finish_iteration(self) -> None:
+    def finish_iteration(self, earlier_snapshots: Sequence[VersionSnapshot] = ()) -> None:
         """Make one new version of all the changes of this iteration."""
         stored_revision = self.header.catalog.revision if self.header.catalog else 0
         if (
@@ -90,27 +94,34 @@ class VersionTracker:
             or self._shards.catalog.revision != stored_revision
         ):
             version = self.header.version + 1
-            self.start_version(version, self._changed_pages)
+            self.start_version(version, self._changed_pages, earlier_snapshots)
             self._steps[version], self._replaced = self._replaced, {}
             self._write_batch.save(f"step/{version}", VersionStep(version, self._steps[version]))
 
-    def start_version(self, version: int, changed_pages: set[int]) -> None:
+    def start_version(
+        self, version: int, changed_pages: set[int], earlier_snapshots: Sequence[VersionSnapshot] = ()
+    ) -> None:
+        page_bytes = 0
         for page_index in changed_pages:
             self._pages[page_index] = self._create_page(page_index)
-            page = compress_large_page(self._pages[page_index])
-            self._page_checksums[page_index] = self._publish_value(get_voter_page_key(page_index), page)
+            data = msgspec.msgpack.encode(compress_large_page(self._pages[page_index]))
+            self._page_checksums[page_index] = self._publish_value(get_voter_page_key(page_index), data)
+            page_bytes += len(data)
         page_versions = [
             version if index in changed_pages else self.header.page_versions[index] for index in self._pages
         ]
         self._changed_pages = set()
         catalog, checksums = self._shards.stored_catalog, dict(self._page_checksums)
         self.header = VersionHeader(version, page_versions, self._threshold, catalog=catalog, page_checksums=checksums)
-        self._write_batch.publish(VERSION_CHECKSUM_KEY, self._publish_value(VERSION_KEY, self.header))
+        header_checksum = self._publish_value(VERSION_KEY, msgspec.msgpack.encode(self.header))
+        self._write_batch.publish(VERSION_CHECKSUM_KEY, header_checksum)
         self._write_batch.save(VERSION_RECORD_KEY, self.header)
+        data = encode_earlier_versions(self.create_snapshot(), earlier_snapshots)
+        is_too_large = page_bytes + len(data) > MAX_BYTES_WITH_EARLIER_VERSIONS
+        self._write_batch.publish(EARLIER_VERSIONS_KEY, None if is_too_large else msgspec.Raw(data))
 
-    def _publish_value(self, key: str, value: object) -> bytes:
-        """Return the checksum of the stored form of `value`."""
-        data = msgspec.msgpack.encode(value)
+    def _publish_value(self, key: str, data: bytes) -> bytes:
+        """Return the checksum of `data`."""
         self._write_batch.publish(key, msgspec.Raw(data))
         return compute_checksum([data])
 

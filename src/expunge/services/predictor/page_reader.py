@@ -1,18 +1,21 @@
-"""Reads the committed version from the metadata store, when the grantors require one that no leader has sent."""
+"""Reads a committed version from the metadata store, when the grantors require one that no leader has sent."""
 
 import asyncio
 import logging
 
 import msgspec
 
+from expunge.control.activation import VersionSnapshot
+from expunge.control.deltas import Pages
+from expunge.control.earlier_versions import find_earlier_version
 from expunge.control.lease import Lease
 from expunge.data.checksums import compute_checksum
 from expunge.errors import UnavailableError
 from expunge.formats import (
+    EARLIER_VERSIONS_KEY,
     VERSION_CHECKSUM_KEY,
     VERSION_KEY,
     VersionHeader,
-    VoterPage,
     decode_voter_page,
     get_voter_page_key,
 )
@@ -23,7 +26,7 @@ from expunge.storage.metadata import MetadataReader
 
 logger = logging.getLogger(__name__)
 
-# A leader gets this long to send the version. The store has only the latest, which may never become active.
+# A leader gets this long to send the version.
 READ_DELAY_SECONDS = 0.1
 READ_TIMEOUT_SECONDS = 2
 
@@ -32,10 +35,15 @@ def decode_header(value: bytes | None) -> VersionHeader:
     return VersionHeader(0, []) if value is None else msgspec.msgpack.decode(value, type=VersionHeader)
 
 
-async def read_version_pages(store: MetadataReader, indexes: list[int]) -> tuple[VersionHeader, dict[int, VoterPage]]:
-    """Return the committed header and its pages of `indexes`. Neither etcd nor SQLite verifies what it reads."""
-    keys = [VERSION_CHECKSUM_KEY, VERSION_KEY, *map(get_voter_page_key, indexes)]
-    header_checksum, header_value, *page_values = await store.read(keys)
+async def read_version_pages(
+    store: MetadataReader, indexes: list[int], preferred_version: int | None = None
+) -> tuple[VersionHeader, Pages]:
+    """Return the committed header and its pages of `indexes`. Neither etcd nor SQLite verifies what it reads.
+
+    If `indexes` names every page and the store still has the earlier `preferred_version`, return that instead.
+    """
+    keys = [EARLIER_VERSIONS_KEY, VERSION_CHECKSUM_KEY, VERSION_KEY, *map(get_voter_page_key, indexes)]
+    earlier_value, header_checksum, header_value, *page_values = await store.read(keys)
     if header_checksum not in (None, msgspec.msgpack.encode(compute_checksum([header_value or b""]))):
         raise UnavailableError(f"{VERSION_KEY} does not match its checksum in the metadata store")
     header, pages = decode_header(header_value), {}
@@ -43,7 +51,10 @@ async def read_version_pages(store: MetadataReader, indexes: list[int]) -> tuple
         if header.page_checksums.get(index) not in (None, compute_checksum([value or b""])):
             raise UnavailableError(f"{get_voter_page_key(index)} does not match its checksum in the metadata store")
         pages[index] = EMPTY_PAGE if value is None else decode_voter_page(value)
-    return header, pages
+    committed = VersionSnapshot(header, pages)
+    if earlier_value and preferred_version is not None and len(pages) == len(header.page_versions):
+        return find_earlier_version(earlier_value, committed, preferred_version) or committed
+    return committed
 
 
 class PageReader:
@@ -87,12 +98,14 @@ class PageReader:
         self._request_read()
 
     async def _read_version(self) -> None:
-        header = await self._read_pages([])
-        if header is not None and (header := await self._read_pages(self._loader.list_changed_pages(header))):
-            # More pages changed between the two reads.
-            await self._read_pages(list(range(len(header.page_versions))))
-
-    async def _read_pages(self, page_indexes: list[int]) -> VersionHeader | None:
-        """Start to load the committed version, or return its header if it needs other pages than `page_indexes`."""
-        header, pages = await read_version_pages(self._store, page_indexes)
-        return None if self._loader.add_version(header, pages) else header
+        """Start to load the required version if the store has it, and otherwise the committed one."""
+        header, pages = await read_version_pages(self._store, [])
+        all_indexes, required_version = list(range(len(header.page_versions))), self._lease.required_version
+        if self._loader.get_known_version() < required_version < header.version:
+            header, pages = await read_version_pages(self._store, all_indexes, required_version)
+        # More pages may change between two reads.
+        for indexes in (self._loader.list_changed_pages(header), all_indexes):
+            if self._loader.add_version(header, pages):
+                return
+            header, pages = await read_version_pages(self._store, indexes)
+        self._loader.add_version(header, pages)
