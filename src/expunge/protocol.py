@@ -111,6 +111,14 @@ class JobAssignment(Message, frozen=True):
     requests_offers: bool = False
 
 
+class ReportBlockedTrainer(Request[bool], frozen=True):
+    """The plug-in of `ensemble_id` has held the trainer's GIL for `blocked_seconds`. Return whether to restart it."""
+
+    trainer_id: str
+    ensemble_id: int
+    blocked_seconds: float
+
+
 class AnnounceJobEnd(Request[None], frozen=True):
     """The job's computation ends soon, so the trainer can take its next job. Raises AttemptClosedError."""
 

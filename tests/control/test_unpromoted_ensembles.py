@@ -444,3 +444,19 @@ def test_repaired_shards_train_although_another_keeps_crashing(driver, has_erasu
     crash_candidate_trainers(driver, 100, 1, lambda: has_erasures and drop_all_voters(driver))
     shards = driver.machine.shards.by_ensemble[1]
     assert [shard.record.has_failed_training for shard in shards] == [True, False, False, False]
+
+
+def test_blocked_trainer_is_restarted_only_for_work_of_the_promoted_ensemble():
+    driver = create_driver(trainer_count=1)
+    erase_user(driver, 5, 2)
+    for _ in range(20):
+        finish_jobs(driver, ensemble_ids=[0])
+    (job,), trainer_id = driver.list_jobs(), driver.trainer_ids.pop()
+    for blocked_seconds in range(5, 60):
+        assert driver.run_iteration(protocol.ReportBlockedTrainer(trainer_id, 1, blocked_seconds)) == [False]
+        driver.advance_time(1)
+    assert driver.list_jobs() == [job]
+    erase_user(driver, 6, 3)
+    driver.advance_time(1)
+    assert driver.run_iteration(protocol.ReportBlockedTrainer(trainer_id, 0, 60)) == [False]
+    assert driver.run_iteration(protocol.ReportBlockedTrainer(trainer_id, 1, 60)) == [True]

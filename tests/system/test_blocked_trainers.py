@@ -3,6 +3,8 @@
 import contextlib
 import ctypes
 import os
+import signal
+import sys
 
 import pytest
 
@@ -11,10 +13,7 @@ from expunge.models.base import unpack_texts
 from tests.support.model_plugins import ByteModel
 from tests.support.system import create_config, create_records
 from tests.support.waiting import WAIT_SECONDS, wait_until
-
-GIL_FAILURE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-jobs-gil-blocks-other-ensembles.md"
-)
+from tests.support.workers import run_worker
 
 
 class BlockingModel(ByteModel):
@@ -31,13 +30,8 @@ class GilHoldingModel(BlockingModel):
     library_class = ctypes.PyDLL
 
 
-@pytest.mark.parametrize(
-    ("class_name", "timeout_seconds"),
-    [("BlockingModel", WAIT_SECONDS), pytest.param("GilHoldingModel", 20, marks=GIL_FAILURE)],
-)
-def test_promoted_plug_in_trains_after_a_blocked_build_is_deleted(
-    start_cluster, tmp_path, monkeypatch, class_name, timeout_seconds
-):
+@pytest.mark.parametrize("class_name", ["BlockingModel", "GilHoldingModel"])
+def test_promoted_plug_in_trains_after_a_blocked_build_is_deleted(start_cluster, tmp_path, monkeypatch, class_name):
     (block_directory := tmp_path / "block").mkdir()
     monkeypatch.setenv("BLOCK_DIRECTORY", str(block_directory))
     config = create_config(extra='[model]\nname = "tests.support.model_plugins:ByteModel"\n')
@@ -51,7 +45,36 @@ def test_promoted_plug_in_trains_after_a_blocked_build_is_deleted(
             client.delete_ensemble("next")
             batch_number = client.ingest([records[1]]).batch_number
             with contextlib.suppress(TimeoutError, ExpungeError):
-                client.wait_until_settled(timeout_seconds)
+                client.wait_until_settled(WAIT_SECONDS)
             assert client.get_status().trained_batch_number >= batch_number
         finally:
             (block_directory / "started").unlink()
+
+
+@pytest.mark.parametrize("is_on_worker", [False, True])
+def test_build_that_holds_the_gil_yields_to_an_erasure_and_then_finishes(
+    start_cluster, tmp_path, monkeypatch, is_on_worker
+):
+    (block_directory := tmp_path / "block").mkdir()
+    monkeypatch.setenv("BLOCK_DIRECTORY", str(block_directory))
+    cluster, records = start_cluster(create_config(), node_count=1), create_records(20)
+    with cluster.create_client() as client, contextlib.ExitStack() as resources:
+        client.ingest([records[0] | {"text": "blocking"}, *records[1:]])
+        client.wait_until_settled(WAIT_SECONDS)
+        client.create_ensemble("next", {"model": {"name": "tests.system.test_blocked_trainers:GilHoldingModel"}})
+        resources.callback((block_directory / "started").unlink, missing_ok=True)
+        wait_until((block_directory / "started").exists)
+        if is_on_worker:
+            description = cluster.read_description()
+            (pid,) = (process.pid for process in description.processes if process.role == "trainer")
+            os.kill(pid, signal.SIGSTOP)
+            resources.callback(os.kill, pid, signal.SIGCONT)
+            (block_directory / "started").unlink()
+            variables = {"EXPUNGE_GATEWAY_URLS": description.gateway_urls[0], "EXPUNGE_TOKEN": description.worker_token}
+            variables["PYTHONPATH"] = os.pathsep.join(sys.path)
+            resources.enter_context(run_worker(tmp_path / "worker", variables, "--slots", "1"))
+            wait_until((block_directory / "started").exists)
+        client.erase([records[-1]["user_id"]], wait="queued")
+        wait_until(lambda: sum(shard.record_count for shard in client.get_status().shards) < len(records))
+        (block_directory.rename(tmp_path / "unblocked") / "started").unlink()
+        wait_until(lambda: client.get_status().ensembles[1].state == "ready")

@@ -15,6 +15,7 @@ import msgspec
 from expunge.cluster.files import create_private_directory, open_private
 from expunge.cluster.ports import has_listening_socket, is_listening, list_services
 from expunge.config import ProcessSettings
+from expunge.services.trainer.heartbeats import DESCRIPTOR_VARIABLE
 
 logger = logging.getLogger(__name__)
 
@@ -34,7 +35,13 @@ class SupervisedProcess:
 
     stop_timeout_seconds = 10.0
 
-    def __init__(self, settings: ProcessSettings, group_id: int, on_pid_change: Callable[[], None]) -> None:
+    def __init__(
+        self,
+        settings: ProcessSettings,
+        group_id: int,
+        on_pid_change: Callable[[], None],
+        heartbeat_descriptor: int | None = None,
+    ) -> None:
         self.settings = settings
         has_replicas = settings.role in ("trainer", "predictor")
         file_stem = f"{settings.role}-{settings.process_index}" if has_replicas else settings.role
@@ -43,6 +50,7 @@ class SupervisedProcess:
         # Exits with an error status, as opposed to a signal.
         self.failure_count = 0
         self._group_id = group_id
+        self._heartbeat_descriptor = heartbeat_descriptor
         self._on_pid_change = on_pid_change
         self._process: asyncio.subprocess.Process | None = None
 
@@ -115,6 +123,8 @@ class SupervisedProcess:
             environment = _TRAINER_ALLOCATOR_VARIABLES | environment
         if self.settings.role in ("trainer", "store", "ledger", "reducer", "predictor"):
             environment = _ALLOCATOR_VARIABLES | environment
+        if self._heartbeat_descriptor is not None:
+            environment[DESCRIPTOR_VARIABLE] = str(self._heartbeat_descriptor)
         process = await self._spawn(command, environment)
         if self.settings.role == "trainer":
             # The process starts no thread before it has read its settings, so every thread inherits the priority.
@@ -136,6 +146,7 @@ class SupervisedProcess:
                 stdout=log_file,
                 stderr=log_file,
                 process_group=self._group_id,
+                pass_fds=() if self._heartbeat_descriptor is None else (self._heartbeat_descriptor,),
                 umask=0o077,
             )
         self._on_pid_change()

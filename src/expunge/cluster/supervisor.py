@@ -29,12 +29,14 @@ from expunge.cluster.validation import check_machine
 from expunge.config import NodeConfig, ProcessSettings, Role
 from expunge.errors import ExpungeError, InvalidInputError
 from expunge.services.identity import describe_object_store
+from expunge.services.leader_client import LeaderClient
 from expunge.services.peer_storage import (
     check_peer_archive,
     check_peer_bucket,
     wait_for_cluster_storage,
     wait_for_peer_bucket,
 )
+from expunge.services.trainer.heartbeats import MONITOR_INTERVAL_SECONDS, HeartbeatMonitor
 
 if TYPE_CHECKING:
     from expunge.cluster.managed_etcd import ManagedEtcd
@@ -66,10 +68,12 @@ class Supervisor:
         group, servers = ProcessGroup(), AsyncExitStack()
         try:
             servers.push_async_callback(self._keeper.pool.close)
+            self._heartbeats = HeartbeatMonitor(lambda pid: any(item.get_pid() == pid for item in self._processes))
+            servers.callback(self._heartbeats.close)
             for node in self._list_served_nodes():
                 server = serve_supervisor_port(self._deployment, node, self._keeper, self._etcd_members.get)
                 await servers.enter_async_context(server)
-            jobs = [self._rotate_logs()]
+            jobs = [self._rotate_logs(), self._restart_blocked_trainers()]
             if self._deployment.node_name is not None:
                 jobs.append(self._keeper.follow_peers())
             sqlite_path = self._deployment.get_sqlite_path()
@@ -173,7 +177,8 @@ class Supervisor:
 
     def _create_process(self, settings: ProcessSettings, group: ProcessGroup) -> SupervisedProcess:
         if settings.role != "etcd":
-            return SupervisedProcess(settings, group.id, self._pid_changed.set)
+            heartbeat_descriptor = self._heartbeats.write_descriptor if settings.role == "trainer" else None
+            return SupervisedProcess(settings, group.id, self._pid_changed.set, heartbeat_descriptor)
         from expunge.cluster.managed_etcd import ManagedEtcd  # gRPC takes about 0.3 s to import.
 
         self._etcd_members[settings.node] = ManagedEtcd(settings, group.id, self._pid_changed.set, self._keeper)
@@ -217,6 +222,13 @@ class Supervisor:
             await asyncio.sleep(1)
             for process in self._processes:
                 process.rotate_log()
+
+    async def _restart_blocked_trainers(self) -> None:
+        while True:
+            await asyncio.sleep(MONITOR_INTERVAL_SECONDS)
+            if reports := self._heartbeats.read_heartbeats():
+                settings = next(process.settings for process in self._processes if process.get_pid() in reports)
+                await self._heartbeats.restart_blocked_trainers(LeaderClient(self._keeper.pool, settings), reports)
 
     async def _kill_stuck_writers(self, sqlite_path: Path) -> None:
         lease_seconds = self._deployment.config.serving.lease_seconds

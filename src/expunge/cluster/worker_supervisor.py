@@ -30,6 +30,7 @@ from expunge.services.core_dumps import disable_core_dumps
 from expunge.services.ensemble_models import check_model_version
 from expunge.services.identity import create_identity
 from expunge.services.main import run_service
+from expunge.services.trainer.heartbeats import DESCRIPTOR_VARIABLE, MONITOR_INTERVAL_SECONDS, HeartbeatMonitor
 from expunge.services.worker.protocol import Enrollment
 from expunge.services.worker.server import WorkerServices
 from expunge.training.compilation import compile_kernels
@@ -79,6 +80,7 @@ class WorkerSupervisor:
         self._processes: dict[int, ProcessSettings] = {}
         # The children's standard input. It closes when this process ends, even by SIGKILL, and they then exit.
         self._read_descriptor, self._write_descriptor = os.pipe()
+        self._heartbeats = HeartbeatMonitor(lambda pid: pid in self._processes)
 
     def run_until_stopped(
         self, slot_count: int, predictor_count: int, timeout_seconds: float, on_start: Callable[[], None]
@@ -117,6 +119,7 @@ class WorkerSupervisor:
             os.dup2(self._read_descriptor, 0)
             if settings.role == "predictor":
                 run_service(settings, self._services.run_predictor)
+            os.environ[DESCRIPTOR_VARIABLE] = str(self._heartbeats.write_descriptor)
             os.nice(TRAINER_NICENESS)
             run_service(settings, self._services.run_trainer)
         finally:
@@ -124,7 +127,7 @@ class WorkerSupervisor:
 
     def _restart_killed_processes(self) -> None:
         while True:
-            pid, wait_status = os.wait()
+            pid, wait_status = self._wait_for_exit()
             if (settings := self._processes.pop(pid, None)) is None:
                 continue
             name, exit_status = f"{settings.role}-{settings.process_index}", os.waitstatus_to_exitcode(wait_status)
@@ -133,6 +136,17 @@ class WorkerSupervisor:
             logger.warning("%s ended with status %d and will restart", name, exit_status)
             time.sleep(RESTART_DELAY_SECONDS)
             self._start_process(settings)
+
+    def _wait_for_exit(self) -> tuple[int, int]:
+        """Like `os.wait`, and meanwhile restart the blocked trainers."""
+        check_time = time.monotonic() + MONITOR_INTERVAL_SECONDS
+        while (result := os.waitpid(-1, os.WNOHANG))[0] == 0:
+            time.sleep(EXIT_POLL_SECONDS)
+            if time.monotonic() >= check_time:
+                if reports := self._heartbeats.read_heartbeats():
+                    asyncio.run(self._services.restart_blocked_trainers(self._settings, self._heartbeats, reports))
+                check_time = time.monotonic() + MONITOR_INTERVAL_SECONDS
+        return result
 
     def _stop_processes(self) -> None:
         for signal_number in (signal.SIGTERM, signal.SIGINT):

@@ -28,7 +28,7 @@ from expunge.control.shards import ShardTransitions
 from expunge.control.state import Attempt, Shard
 from expunge.control.trainers import TrainerPool
 from expunge.control.versions import VersionTracker
-from expunge.protocol import Job, JobKind
+from expunge.protocol import Job, JobKind, ReportBlockedTrainer
 
 # The work that depends on the whole cluster is done at this interval.
 REVIEW_INTERVAL_SECONDS = 0.05
@@ -144,6 +144,21 @@ class Dispatcher:
 
     def get_next_retry_time(self) -> float:
         return self._delayed_jobs[0].retry_time if self._delayed_jobs else math.inf
+
+    def review_blocked_trainer(self, report: ReportBlockedTrainer) -> bool:
+        """Return whether the job is cancelled, and its ensemble is deleted or the promoted one needs the trainer."""
+        catalog, trainers = self._table.catalog, self._trainers
+        if catalog.find_ensemble(report.ensemble_id) is None:
+            return True
+        if report.ensemble_id == catalog.promoted_id:
+            return False
+        trainers.record_blocked_time(report.ensemble_id, report.blocked_seconds)
+        needs_slot = (self._erasure_jobs or self._ingest_jobs or self._audit_jobs) and not trainers.count_free_slots(
+            "train"
+        )
+        has_rewrites = self._urgent_rewrite_jobs or self._wave_rewrite_jobs
+        is_needed = needs_slot or (has_rewrites and not trainers.count_free_slots("rewrite"))
+        return bool(is_needed) and not trainers.has_training_job(report.trainer_id, report.ensemble_id)
 
     def _select_priority_shards(self, shards: dict[Shard, None]) -> dict[Shard, None]:
         return {shard: None for shard in shards if shard.has_priority}

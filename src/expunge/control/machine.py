@@ -194,6 +194,8 @@ class ControlMachine:
                     self.adopter.end_period()
             case protocol.ReleasePredictor():
                 self.predictors.release_predictor(request.predictor_id)
+            case protocol.ReportBlockedTrainer():
+                return self.dispatcher.review_blocked_trainer(request)
             case protocol.AnnounceJobEnd():
                 self.trainers.release_slot_early(*self.trainers.get_attempt(request.attempt_id))
             case protocol.CommitCheckpoints():

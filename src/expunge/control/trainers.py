@@ -93,6 +93,8 @@ class TrainerPool:
         # None if `_job_durations` has changed since it was computed.
         self._median_job_seconds: float | None = 0
         self._outcomes = JobOutcomes()
+        # By ensemble id, the longest `blocked_seconds`. A trainer that is restarted never reports its own delay.
+        self._blocked_seconds: dict[int, float] = {}
         self._node_penalty_end_times: dict[str, float] = {}
         self.slow_node_names: frozenset[str] = frozenset()
 
@@ -107,6 +109,13 @@ class TrainerPool:
         self.trainers[request.trainer_id].contact_time = now
         self.trainers[request.trainer_id].poll_delays = request.poll_delays or {}
 
+    def record_blocked_time(self, ensemble_id: int, seconds: float) -> None:
+        self._blocked_seconds[ensemble_id] = max(self._blocked_seconds.get(ensemble_id, 0), seconds)
+
+    def has_training_job(self, trainer_id: str, ensemble_id: int) -> bool:
+        jobs = self.trainers[trainer_id].list_jobs() if trainer_id in self.trainers else []
+        return any(job.kind != "rewrite" and get_ensemble_id(job.snapshot.shard_index) == ensemble_id for job in jobs)
+
     def list_timed_out_trainers(self, now: float) -> list[Trainer]:
         return [
             trainer
@@ -117,7 +126,8 @@ class TrainerPool:
 
     def _may_delay_poll(self, job: Job, delay_seconds: float) -> bool:
         ensemble_id = get_ensemble_id(job.snapshot.shard_index)
-        delays = (trainer.poll_delays.get(ensemble_id, 0) for trainer in self.trainers.values())
+        reports = chain([self._blocked_seconds], (trainer.poll_delays for trainer in self.trainers.values()))
+        delays = (report.get(ensemble_id, 0) for report in reports)
         return job.kind in ("train", "audit") and any(delay_seconds <= POLL_DELAY_FACTOR * delay for delay in delays)
 
     def remove_trainer(self, trainer: Trainer) -> None:

@@ -100,7 +100,7 @@ class Trainer:
         self._training_executor = ThreadPoolExecutor(1 + MAX_ENDING_JOBS, "training")
         # By ensemble id, so that no job waits for the cancelled job of a slower ensemble.
         self._training_locks: dict[int, threading.Lock] = defaultdict(threading.Lock)
-        self._watchdog = JobWatchdog()
+        self._watchdog = JobWatchdog(self._id)
         self._compute_lock = threading.Lock()
         self._rewrite_executor = ThreadPoolExecutor(1, "rewrite")
         self._file_executor = ThreadPoolExecutor(_FILE_THREAD_COUNT, "files")
@@ -237,7 +237,8 @@ class Trainer:
         def run_in_thread() -> Request[None]:
             while futures.wait(conflicting_threads, _RETRY_SECONDS).not_done:
                 context.check_cancellation()
-            if calls_plug_in(ensemble, job) and ensemble.id in self._uncompiled_ids:
+            if calls_plug_in(ensemble, job):
+                self._watchdog.write_heartbeat(ensemble.id)
                 self._warm_up_plug_in(ensemble)
             with objects.hold_compute_lock(self._compute_lock) if job.is_pipelined else contextlib.nullcontext():
                 return run_job(context)

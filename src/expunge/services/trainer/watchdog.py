@@ -1,7 +1,8 @@
 """Monitors a trainer's job threads, which Python cannot interrupt.
 
 - A thread that outlives the cancellation of its job ends only with its process, which the supervisor then restarts.
-- A plug-in that holds the GIL delays the trainer's polls. The leader must not take that for a lost machine.
+- A plug-in that holds the GIL delays the trainer's polls. The leader must not take that for a lost machine. Only
+  the supervisor can end such a call (`heartbeats.py`).
 """
 
 import asyncio
@@ -14,6 +15,7 @@ from typing import Any
 
 from expunge.catalog import EnsembleDefinition
 from expunge.protocol import Job
+from expunge.services.trainer.heartbeats import HeartbeatWriter
 from expunge.training.context import JobContext
 
 logger = logging.getLogger(__name__)
@@ -44,7 +46,8 @@ class _JobThread:
 
 
 class JobWatchdog:
-    def __init__(self) -> None:
+    def __init__(self, trainer_id: str) -> None:
+        self._heartbeats = HeartbeatWriter(trainer_id)
         # A finished thread stays until the next poll, whose delay it may have caused.
         self._threads: list[_JobThread] = []
         self._check_time = time.monotonic()
@@ -54,6 +57,11 @@ class JobWatchdog:
 
     def add_thread(self, future: Future[Any], ensemble: EnsembleDefinition, context: JobContext) -> None:
         self._threads.append(_JobThread(future, ensemble, context))
+
+    def write_heartbeat(self, starting_ensemble_id: int | None = None) -> None:
+        """Name the ensemble of the oldest plug-in thread, since those of other ensembles wait for it."""
+        threads = (item for item in self._list_running_threads() if calls_plug_in(item.ensemble, item.context.job))
+        self._heartbeats.write_heartbeat(next((thread.ensemble.id for thread in threads), starting_ensemble_id))
 
     def list_conflicting_threads(self, ensemble: EnsembleDefinition, job: Job) -> list[Future[Any]]:
         """Return the threads that must end before `job` starts.
@@ -85,6 +93,7 @@ class JobWatchdog:
         while not stop.is_set():
             await asyncio.sleep(CHECK_INTERVAL_SECONDS)
             self._add_blocked_time()
+            self.write_heartbeat()
             for thread in self._list_running_threads():
                 thread.cancelled_seconds += CHECK_INTERVAL_SECONDS * thread.context.cancellation.is_set()
                 if thread.cancelled_seconds > (timeout_seconds := self._get_timeout_seconds(thread)):

@@ -33,6 +33,7 @@ from expunge.transport.rpc import Handler, RpcPool
 LEADER_REQUEST_TYPES: tuple[type[Request[Any]], ...] = (
     protocol.GetLedgerHead,
     protocol.PollJobs,
+    protocol.ReportBlockedTrainer,
     protocol.AnnounceJobEnd,
     protocol.CommitCheckpoints,
     protocol.FinishShardJob,
