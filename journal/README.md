@@ -163,9 +163,7 @@ iteration, individual erasure and ingest job.
 - [A data file that was copied out of a Delta table imports with its deleted rows](bug-import-copied-delta-file.md)
 - [A compact date of ten digits is read as a Unix time](bug-import-ten-digit-date-is-misread.md)
 - [A single rounded id string in a request is accepted](bug-ingest-accepts-few-rounded-ids.md)
-- [A slow build that holds the GIL delays the promoted ensemble](bug-jobs-gil-blocks-other-ensembles.md)
 - [Erasures restart a trainer again and again during a slow warm-up](bug-jobs-slow-warm-up-restarts-trainer.md)
-- [Steady erasures starve the audit of an unpromoted ensemble](bug-jobs-steady-erasures-starve-unpromoted-audit.md)
 - [`erase --file` misreads a line that has exactly the form of another kind](bug-lists-line-has-the-form-of-another-kind.md)
 - [`erase --file` refuses a request with an unusual name as a total](bug-lists-unusual-name-is-refused.md)
 - [A recovery can drop a deadline miss from the report](bug-recovery-drops-late-acknowledgment.md)
@@ -175,7 +173,6 @@ iteration, individual erasure and ingest job.
 - [Without an archive, a second restore of one backup can lower the versions](bug-restore-twice-lowers-the-epoch.md)
 - [An old record that was corrected before retention was enabled never expires](bug-retention-earlier-undated-correction.md)
 - [Predictions stop if grantors restart while no leader can commit](bug-serving-restarted-grantors.md)
-- [Without a leader, a restarted predictor may not start serving](bug-serving-start-without-leader.md)
 
 ## Fixed bugs
 
@@ -315,6 +312,7 @@ iteration, individual erasure and ingest job.
 - [A failing node with many slots gets every retry](bug-jobs-failing-node-gets-every-retry.md)
 - [Retrains that keep failing can take every slot](bug-jobs-failing-retrains-take-every-slot.md)
 - [On a disk that ingest has filled, erasures do not finish](bug-jobs-full-disk-blocks-erasures.md)
+- [A slow build that holds the GIL delays the promoted ensemble](bug-jobs-gil-blocks-other-ensembles.md)
 - [New records took over 10 s to reach the vote of a large ensemble](bug-jobs-ingest-to-vote.md)
 - [With a second ensemble and live ingest, no erasure is purged](bug-jobs-live-ingest-blocks-unpromoted-purge.md)
 - [Under live ingest, a wave is never purged](bug-jobs-live-ingest-blocks-wave-purge.md)
@@ -324,6 +322,7 @@ iteration, individual erasure and ingest job.
 - [A plug-in's warm-up trains beside another plug-in](bug-jobs-plug-in-warm-up-trains-at-once.md)
 - [A slow build stops the training of the promoted ensemble](bug-jobs-slow-build-blocks-training.md)
 - [Small Arrow requests keep all new records out of the vote](bug-jobs-small-arrow-bodies-pause-training.md)
+- [Steady erasures starve the audit of an unpromoted ensemble](bug-jobs-steady-erasures-starve-unpromoted-audit.md)
 - [A plug-in's second warm-up trains beside its first job](bug-jobs-warm-ups-of-one-plug-in-overlap.md)
 - [A leader that accepts no new connections keeps leading](bug-leader-accepts-no-new-connections.md)
 - [Two controllers that cannot do the work alternate as leader](bug-leader-alternates-across-cut-link.md)
@@ -360,6 +359,7 @@ iteration, individual erasure and ingest job.
 - [Behind nginx, an import or a preview hangs for an hour on a frozen gateway](bug-nginx-frozen-gateway-holds-long-requests.md)
 - [Behind nginx, erasures hang on a frozen node, and one client's 503s fail the others](bug-nginx-frozen-node-and-503.md)
 - [Behind nginx, a queued erasure of many string ids timed out](bug-nginx-id-search-outlasts-read-timeout.md)
+- [nginx does not repeat an ingest whose gateway dies](bug-nginx-ingest-is-not-repeated.md)
 - [Behind nginx, `erase` times out while its erasure is queued](bug-nginx-long-poll-times-out.md)
 - [nginx keeps trying a silent node](bug-nginx-silent-node-not-avoided.md)
 - [Behind nginx, the status page blames the gateway when there is no leader](bug-nginx-status-page-hides-no-leader.md)
@@ -427,6 +427,7 @@ iteration, individual erasure and ingest job.
 - [A clock that jumps ahead expires records early](bug-retention-clock-jump.md)
 - [Enabling retention deletes records with an unset date](bug-retention-earlier-unset-date.md)
 - [An export directly after `confirm-retention` has expired records](bug-retention-export-after-confirmation.md)
+- [A failing shard of an unpromoted ensemble keeps expired records](bug-retention-failing-unpromoted-shard.md)
 - [Paused retention raises no alert](bug-retention-pause-raises-no-alert.md)
 - [A new retention limit expires records without a confirmation](bug-retention-removed-limit-stays-accepted.md)
 - [A rollback undoes an expiry from an outage of the archive](bug-retention-rollback-undoes-expiry.md)
@@ -435,6 +436,7 @@ iteration, individual erasure and ingest job.
 - [A rollback test starts its late node during the recovery](bug-rollback-test-starts-a-node-during-the-recovery.md)
 - [Another program's key in the S3 prefix stops ingest](bug-s3-foreign-key-fails-listings.md)
 - [A node with another bucket acknowledges records until its probe is answered](bug-s3-node-runs-before-its-probe.md)
+- [The bucket probe can ask the members of an abandoned history](bug-s3-probe-asks-abandoned-quorum.md)
 - [A node joins with another bucket of the same name](bug-s3-same-bucket-name-at-another-endpoint.md)
 - [Thousands of concurrent `erase` calls deliver no erasure](bug-sdk-concurrent-erasures.md)
 - [`Client.erase` of a data frame erased its column labels](bug-sdk-data-frame-erases-column-labels.md)
@@ -465,6 +467,7 @@ iteration, individual erasure and ingest job.
 - [A NaN logit counted as a vote for the label 0](bug-serving-nan-vote.md)
 - [A model that omitted a score shifted the scores of other requests](bug-serving-omitted-score.md)
 - [A plug-in's exception on one input failed other clients' requests](bug-serving-shared-model-error.md)
+- [Without a leader, a restarted predictor may not start serving](bug-serving-start-without-leader.md)
 - [Without a leader, a worker skipped the only working relay](bug-serving-worker-skips-relay.md)
 - [The status identifies a purged user to `monitor_token`](bug-status-identifies-purged-user.md)
 - [The status page stays green with a frozen gateway, and its estimates ignore other ensembles](bug-status-page-green-and-wrong-estimates.md)

@@ -92,7 +92,7 @@ async def check_peer_bucket(settings: ProcessSettings) -> bool:
 
     if not (reports := await fetch_storage_reports(cluster, settings.secrets, set(cluster.nodes) - {settings.node})):
         return False
-    members = max((report.quorum for report in reports), key=lambda quorum: quorum.generation).members
+    members = max((report.quorum for report in reports), key=Quorum.get_rank).members
     peers, majority_size = set(members) - {settings.node}, compute_majority_size(len(members))
     try:
         async with (
