@@ -110,7 +110,7 @@ DEFER_ID_SEARCH_HEADER = "Expunge-Defer-Id-Search"
 
 
 class DeferredIdSearch(Struct, frozen=True):
-    """The field that such a reply has in addition to those of ErasureInfo, if the request needs a search."""
+    """The field that a reply has in addition to those of ErasureInfo, if its search was deferred or did not finish."""
 
     needs_id_search: bool = False
 

@@ -99,6 +99,14 @@ class DamagedIdError(ExpungeError):
     code = "damaged_id"
     http_status = 409
 
+    @classmethod
+    def from_record_count(cls, erasure_id: str, record_count: int) -> Self:
+        return cls(
+            f"erasure {erasure_id} is durable and proceeds, but {record_count:,} records remain under a damaged"
+            " spelling of its ids, which POST /v1/damaged-id-searches lists. Erase those spellings with"
+            " verbatim_ids, or repeat this request with verbatim_ids if they are other users"
+        )
+
 
 class RequestTooLargeError(InvalidInputError):
     """The request body exceeds a stated limit."""

@@ -75,10 +75,13 @@ class DamagedIdCheck:
         has_spellings = id_type == "string" or len(user_ids) > MAX_SHORT_LIST_IDS or _list_spellings(user_ids, id_type)
         return user_ids if has_spellings else []
 
-    async def check_erasure(self, erasure_id: str, targets: ErasureTargets, max_seconds: float = math.inf) -> None:
-        """Raise DamagedIdError if the search finds records that the durable erasure of `targets` leaves."""
+    async def check_erasure(self, erasure_id: str, targets: ErasureTargets, max_seconds: float = math.inf) -> bool:
+        """Raise DamagedIdError if the search finds records that the durable erasure of `targets` leaves.
+
+        Return False if the search did not finish.
+        """
         if not (user_ids := self.list_searched_ids(targets)):
-            return
+            return True
         queue = self._long_list_queue if len(user_ids) > MAX_SHORT_LIST_IDS else self._short_list_queue
         timeout_seconds = SEARCH_TIMEOUT_SECONDS + LONGEST_LIST_TIMEOUT_SECONDS * len(user_ids) / MAX_ERASURE_IDS
         timeout_seconds = min(timeout_seconds, max_seconds)
@@ -87,13 +90,10 @@ class DamagedIdCheck:
         except (ExpungeError, TimeoutError) as error:
             fields = {"erasure_id": erasure_id, "error": type(error).__name__}
             logger.warning("answered an erasure without the search for damaged spellings", extra=fields)
-            return
+            return False
         if record_count:
-            raise DamagedIdError(
-                f"erasure {erasure_id} is durable and proceeds, but {record_count:,} records remain under a damaged"
-                " spelling of its ids, which POST /v1/damaged-id-searches lists. Erase those spellings with"
-                " verbatim_ids, or repeat this request with verbatim_ids if they are other users"
-            )
+            raise DamagedIdError.from_record_count(erasure_id, record_count)
+        return True
 
     async def _search_group(self, group: list[list[str]]) -> list[int]:
         """Return the number of remaining records for each list of user ids in `group`."""

@@ -179,8 +179,10 @@ class CoreRoutes:
         if api.DEFER_ID_SEARCH_HEADER not in request.headers:
             reply_time = math.inf if timeout_seconds is None else received_time + ASYNC_REPLY_SECONDS
             max_seconds = max(reply_time - time.monotonic(), MIN_ID_SEARCH_SECONDS)
-            await self.damaged_ids.check_erasure(status.id, targets, max_seconds)
-        elif self.damaged_ids.list_searched_ids(targets):
+            needs_id_search = not await self.damaged_ids.check_erasure(status.id, targets, max_seconds)
+        else:
+            needs_id_search = bool(self.damaged_ids.list_searched_ids(targets))
+        if needs_id_search:
             reply = asdict(info) | asdict(api.DeferredIdSearch(needs_id_search=True))
         response = create_json_response(reply, 202 if info.state == "queued" else 200)
         response.headers["Location"] = f"/v1/erasures/{info.id}"
