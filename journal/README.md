@@ -159,11 +159,13 @@ iteration, individual erasure and ingest job.
 - [An empty volume in a new container applies the erasures of a rehearsal at its path](bug-archive-empty-volume-applies-rehearsal.md)
 - [A replaced cluster that starts with its last state misses the erasures of its replacement](bug-archive-snapshot-misses-replacement.md)
 - [The checkpoints in a backup can identify a purged user](bug-backup-checkpoints-identify-purged-user.md)
+- [`erase` takes a flag with a typographic dash for a user id](bug-cli-flag-with-typographic-dash.md)
 - [The search for damaged spellings of an erased id is partial](bug-ids-damaged-spelling-search-is-partial.md)
 - [A data file that was copied out of a Delta table imports with its deleted rows](bug-import-copied-delta-file.md)
 - [A compact date of ten digits is read as a Unix time](bug-import-ten-digit-date-is-misread.md)
 - [A single rounded id string in a request is accepted](bug-ingest-accepts-few-rounded-ids.md)
 - [Erasures restart a trainer again and again during a slow warm-up](bug-jobs-slow-warm-up-restarts-trainer.md)
+- [`erase --file` misses an id that is joined to a lower-case heading](bug-lists-joined-lower-case-heading.md)
 - [`erase --file` misreads a line that has exactly the form of another kind](bug-lists-line-has-the-form-of-another-kind.md)
 - [`erase --file` refuses a request with an unusual name as a total](bug-lists-unusual-name-is-refused.md)
 - [A recovery can drop a deadline miss from the report](bug-recovery-drops-late-acknowledgment.md)
