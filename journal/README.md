@@ -241,6 +241,7 @@ iteration, individual erasure and ingest job.
 - [A promotion succeeds although no predictor serves it](bug-ensembles-promotion-returns-unserved-version.md)
 - [After a promotion, a changed file for an existing ensemble counted as a repeat](bug-ensembles-repeat-after-promotion.md)
 - [Steady erasures block a rollback and a build](bug-ensembles-steady-erasures-block-rollback.md)
+- [An erasure request that repeats `user_ids` erases only the last list](bug-erasure-body-repeats-a-key.md)
 - [An erasure started although part of its request was invalid](bug-erasure-starts-before-request-is-checked.md)
 - [Long node names corrupt the start counters](bug-etcd-counter-file-padding.md)
 - [One flipped bit of the commit number in one etcd member gives two leaders](bug-etcd-damaged-commit-number-splits-cluster.md)

@@ -1,6 +1,7 @@
 """Decodes JSON whose strings hold half of a surrogate pair, as when JavaScript or Java truncates a text in an emoji."""
 
 import codecs
+import json
 import re
 from collections.abc import Callable
 from typing import TypeVar
@@ -31,3 +32,10 @@ def decode_replacing_surrogates(decode: Callable[[bytes | bytearray], Value], da
     except msgspec.DecodeError:
         data = data.removeprefix(codecs.BOM_UTF8)
         return decode(_SURROGATE_ESCAPE.sub(lambda match: match[0] if match[1] else rb"\ufffd", data, _MAX_MATCH_COUNT))
+
+
+def has_repeated_key(document: str | bytes) -> bool:
+    """Return whether an object of the valid JSON `document` repeats a key. msgspec keeps only its last value."""
+    results: set[bool] = set()
+    json.loads(document, parse_int=str, object_pairs_hook=lambda pairs: results.add(len(dict(pairs)) < len(pairs)))
+    return any(results)

@@ -3,7 +3,6 @@
 import hashlib
 import json
 import re
-from typing import Any
 
 import msgspec
 from cryptography.exceptions import InvalidSignature, UnsupportedAlgorithm
@@ -11,6 +10,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey,
 from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat, load_pem_public_key
 
 from expunge.config import Secrets
+from expunge.data.json_strings import has_repeated_key
 from expunge.errors import InvalidInputError
 from expunge.privacy.bodies import RECEIPT_FORMAT_VERSIONS, Receipt, ReceiptKey, SignedReceipt
 
@@ -53,7 +53,9 @@ def verify_json(document: str, public_key_pem: bytes) -> SignedReceipt:
     """Return the receipt in `document`, or raise InvalidReceiptError unless a key in `public_key_pem` signed it."""
     public_keys = _load_public_keys(public_key_pem)
     try:
-        content = json.loads(document, object_pairs_hook=_create_object)
+        content = json.loads(document)
+        if has_repeated_key(document):  # A person would read its first value, and the signature would cover its last.
+            raise InvalidReceiptError("the receipt repeats a key, so it was changed after signing")
         if (format_version := content["receipt"]["format_version"]) not in RECEIPT_FORMAT_VERSIONS:
             raise InvalidReceiptError(f"this release cannot verify a receipt with {format_version=}")
         signed = msgspec.convert(content, SignedReceipt)
@@ -83,11 +85,3 @@ def _load_public_key(pem: bytes) -> Ed25519PublicKey:
     if not isinstance(public_key, Ed25519PublicKey):
         raise InvalidInputError("the public key must be an Ed25519 key in PEM, as `expunge receipt-key` prints it")
     return public_key
-
-
-def _create_object(pairs: list[tuple[str, Any]]) -> dict[str, Any]:
-    """Refuse a repeated key: a person would read its first value, and the signature would cover its last."""
-    content = dict(pairs)
-    if len(content) < len(pairs):
-        raise InvalidReceiptError("the receipt repeats a key, so it was changed after signing")
-    return content

@@ -21,6 +21,7 @@ from starlette.routing import Route
 
 from expunge.api import ARROW_CONTENT_TYPE, MAX_ERASURE_IDS, ErrorBody
 from expunge.data.json_limits import check_value_count
+from expunge.data.json_strings import has_repeated_key
 from expunge.errors import (
     ExpungeError,
     ForeignNodeError,
@@ -108,10 +109,14 @@ def describe_exception(error: Exception) -> dict[str, str]:
 
 def decode_body(body: bytes, body_type: type[Body]) -> Body:
     check_value_count(body, MAX_BODY_VALUE_COUNT)
+    body = body.removeprefix(codecs.BOM_UTF8)
     try:
-        return msgspec.json.decode(body.removeprefix(codecs.BOM_UTF8), type=body_type)
+        content = msgspec.json.decode(body, type=body_type)
+        if has_repeated_key(body):
+            raise msgspec.DecodeError("an object repeats a key; give all values of a list under one key")
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise InvalidInputError(f"invalid request body: {error}") from None
+    return content
 
 
 def decode_query(request: Request, query_type: type[Body]) -> Body:
