@@ -23,7 +23,7 @@ from faults.cluster import Cluster, Node, read_prefix_name
 from faults.damage_faults import ARCHIVE_KINDS, DAMAGE_FAULT_KINDS
 from faults.disk_search import DiskSearcher
 from faults.ensemble_faults import ENSEMBLE_KINDS
-from faults.history import BUCKET_NAME, Fault, History, Round
+from faults.history import BUCKET_NAME, DiskDeclaration, Fault, History, Round
 from faults.injection import FAULT_KINDS, FaultMissedError, Target
 from faults.namespaces import DISK_BYTES
 from faults.operator_actions import OPERATOR_KINDS
@@ -160,6 +160,7 @@ class Campaign:
             options.has_ensembles,
             options.has_revisions,
             options.has_corrections,
+            options.has_shipped_defaults,
         )
         self._workload.clients.predictor_urls += [
             self._cluster.config.cluster.get_url(worker.config, "predictor") for worker in self._cluster.workers
@@ -330,7 +331,11 @@ class Campaign:
                     with contextlib.suppress(ExpungeError):
                         messages = " ".join(problem.message for problem in (await client.get_status()).problems)
                         for directory_id in filter(messages.__contains__, directory_ids):
-                            await client.remove_node(directory_id)
+                            try:
+                                await client.remove_node(directory_id)
+                            finally:  # A call without a reply may have been applied.
+                                event = DiskDeclaration(directory_id=directory_id, ended_at=time.monotonic())
+                                self._history.add_event(event)
                             logger.info("declared %s destroyed", directory_id)
 
     async def _wait_until_ready(self) -> None:

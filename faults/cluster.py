@@ -152,11 +152,13 @@ class Node:
         path = self.node_directory / "logs" / "store.log"
         return path.exists() and b"was removed from the cluster" in path.read_bytes()
 
+    def list_directory_ids(self) -> list[str]:
+        """Return each NAME@ID of the current disk. A restore records a disk without its `directory`."""
+        disk_id, directories = self.read_disk_id(), (str(self.node_directory.resolve()), "")
+        return [MemberRecord(self.config, disk_id, item).get_directory_id() for item in directories] if disk_id else []
+
     def record_destroyed_disk(self) -> None:
-        if disk_id := self.read_disk_id():
-            # A restore records a disk without its `directory`.
-            for directory in (str(self.node_directory.resolve()), ""):
-                self.destroyed_directory_ids.add(MemberRecord(self.config, disk_id, directory).get_directory_id())
+        self.destroyed_directory_ids.update(self.list_directory_ids())
 
     def wipe_disk(self) -> None:
         self.record_destroyed_disk()

@@ -37,6 +37,7 @@ class Setup(Event):
     # Unix time less the harness's time.
     unix_time_offset: float
     has_ensembles: bool = False
+    has_shipped_defaults: bool = False
 
 
 class PublicKey(Event):
@@ -201,10 +202,19 @@ class Restore(Event):
     disks_rolled_back_to: float | None = None
     # The recovery lacked the metadata and a disk, so the epoch's erasures from before this time may lack their counts.
     unread_disk_until: float = 0
+    # The NAME@ID of each disk with records that was lost. Counts may be null until the last DiskDeclaration of these.
+    lost_directory_ids: list[str] = []
     # A disk held these, so they must return even if an earlier recovery lacked them.
     recovered_texts: list[str] = []
     # No node ran from this time until the recovery.
     stopped_at: float = 0
+
+
+class DiskDeclaration(Event):
+    """A `remove-node` that declared a disk destroyed."""
+
+    directory_id: str
+    ended_at: float
 
 
 class RecoveryFailure(Event):
@@ -230,6 +240,7 @@ AnyEvent = (
     | Round
     | Outage
     | Restore
+    | DiskDeclaration
     | RecoveryFailure
 )
 EventType = TypeVar("EventType", bound=Event)

@@ -126,6 +126,8 @@ async def lose_disks(survivor_count: int, target: Target) -> AsyncIterator[str]:
         records_lost_since=None if cluster.bucket else backup.started_at,
     )
     async with stop_cluster(target, restore):
+        if not cluster.bucket:
+            restore.lost_directory_ids = [item for node in lost_nodes for item in node.list_directory_ids()]
         await replace_directories(cluster, dict.fromkeys(directories))
         restore.surviving_texts = await asyncio.to_thread(list_surviving_texts, cluster)
         detail = await run_restore(target, "--backup", backup.directory, "--allow-lost-ledger")

@@ -64,10 +64,15 @@ class Workload:
         has_ensembles: bool = False,
         has_revisions: bool = False,
         has_corrections: bool = False,
+        has_shipped_defaults: bool = False,
     ) -> None:
         history.add_event(
             Setup(
-                seed=seed, config=config, unix_time_offset=time.time() - time.monotonic(), has_ensembles=has_ensembles
+                seed=seed,
+                config=config,
+                unix_time_offset=time.time() - time.monotonic(),
+                has_ensembles=has_ensembles,
+                has_shipped_defaults=has_shipped_defaults,
             )
         )
         self._history = history

@@ -57,7 +57,7 @@ def can_lack_counts(facts: Facts, erasure_id: str, replied_at: float) -> bool:
     # A repeated request is the same erasure as the first.
     number = min(facts.erasure_numbers[erasure_id])
     sent_at = facts.get_send_time(number)
-    if (epoch := facts.get_epoch_at(sent_at)) and sent_at < facts.restores[epoch - 1].unread_disk_until:
+    if (epoch := facts.get_epoch_at(sent_at)) and sent_at < facts.unread_disk_until[epoch - 1]:
         return True
     for restore in facts.list_restores(sent_at, replied_at):
         states = {item.info.state for item in facts.erasure_reports[number] if item.replied_at < restore.restored_at}

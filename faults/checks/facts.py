@@ -14,6 +14,7 @@ from expunge.api import ErasureInfo
 from expunge.data.placement import compute_shard_indexes
 from expunge.privacy.bodies import SignedReceipt
 from faults.history import (
+    DiskDeclaration,
     Erasure,
     ErasureCall,
     History,
@@ -64,7 +65,7 @@ class Facts:
             for call in history.select_events(ReceiptCall)
             if call.status == 200
         ]
-        self.has_ensembles = setup.has_ensembles
+        self.has_ensembles, self.has_shipped_defaults = setup.has_ensembles, setup.has_shipped_defaults
         # The shard index of each record, by the name of an ensemble.
         self.get_shard_indexes = functools.cache(
             functools.partial(self.compute_shard_indexes, [record.user_id for record in self.records])
@@ -79,6 +80,12 @@ class Facts:
             self.user_record_indexes[record.user_id].append(record.index)
             self._revision_indexes[record.record_id].append(record.index)
         self.restores = list(history.select_events(Restore))
+        # For each restore, the time until which the cluster could not exclude that a disk holds unread records.
+        declared_at = {item.directory_id: item.ended_at for item in history.select_events(DiskDeclaration)}
+        self.unread_disk_until = [
+            max([restore.unread_disk_until, *(declared_at.get(item, 0) for item in restore.lost_directory_ids)])
+            for restore in self.restores
+        ]
         self.outages = list(history.select_events(Outage))
         # By digest, the record indexes of each model that `check_versions` has trained.
         self.model_record_indexes: dict[str, np.ndarray] = {}

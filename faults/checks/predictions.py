@@ -6,9 +6,10 @@ from collections.abc import Iterator
 
 import numpy as np
 
+from expunge.control.activation import MAX_UNREADABLE_SECONDS
 from faults.checks.erasures import get_failover_seconds
 from faults.checks.facts import CLOCK_TOLERANCE_SECONDS, Facts, Violation
-from faults.history import OUTAGE_KINDS, Fault, PredictCall
+from faults.history import OUTAGE_KINDS, Fault, Outage, PredictCall
 from faults.layouts import get_specification
 
 _EMPTY_VOTE_EXPRESSION = re.compile(r"no shard votes in version (\d+)")
@@ -76,8 +77,7 @@ def check_availability(facts: Facts) -> Iterator[Violation]:
     def is_exempt(version: int) -> bool:
         return any(start <= version < end for start, end in exempt_ranges)
 
-    outages = [fault for fault in facts.history.select_events(Fault) if fault.kind in OUTAGE_KINDS]
-    outages += [outage for outage in facts.outages if outage.stops_predictions]
+    outages = _list_outages(facts)
     for call in _list_promoted_calls(facts):
         if (match := _EMPTY_VOTE_EXPRESSION.search(call.error)) and is_exempt(int(match[1])):
             continue
@@ -91,6 +91,26 @@ def check_availability(facts: Facts) -> Iterator[Violation]:
             yield Violation("P4", f"only {call.voting_shards} shards vote in {describe_prediction(call)}")
 
 
+def _list_outages(facts: Facts) -> list[Fault | Outage]:
+    faults = [fault for fault in facts.history.select_events(Fault) if fault.kind in OUTAGE_KINDS]
+    return [*faults, *(outage for outage in facts.outages if outage.stops_predictions)]
+
+
+def _find_versions_after_lost_models(facts: Facts) -> Iterator[int]:
+    """Yield the first version after each kill of every node, if no node answered for MAX_UNREADABLE_SECONDS.
+
+    The shipped write delay keeps models in memory, and only after that time may the leader drop the lost ones.
+    """
+    urls = set(facts.config.cluster.list_urls("predictor"))
+    for outage in _list_outages(facts) if facts.has_shipped_defaults else ():
+        # An Outage ends with the election, and a Fault with the start of the processes.
+        calls = [call for call in facts.predictions if call.sent_at > outage.ended_at]
+        drop_time = outage.ended_at + MAX_UNREADABLE_SECONDS
+        versions = [call.version for call in facts.predictions if call.replied_at >= drop_time]
+        if versions and not any(call.url in urls and call.replied_at < drop_time for call in calls):
+            yield min(versions)
+
+
 def _list_promoted_calls(facts: Facts) -> list[PredictCall]:
     """An unpromoted ensemble is fenced at once, so it has no floor."""
     return [call for call in facts.history.select_events(PredictCall) if not call.is_shadow]
@@ -102,11 +122,11 @@ def _is_below_floor(facts: Facts, call: PredictCall) -> bool:
 
 
 def _find_versions_without_floor(facts: Facts) -> set[tuple[int, float]]:
-    """A restore and a near deadline drop shards regardless of the floor. It holds again once it has been reached."""
+    """A restore, a near deadline and lost models override the floor. It holds again once it has been reached."""
     full_versions = np.unique(
         [call.version for call in facts.predictions if not call.is_shadow and not _is_below_floor(facts, call)]
     )
-    first_versions = {restore.version for restore in facts.restores}
+    first_versions = {restore.version for restore in facts.restores} | set(_find_versions_after_lost_models(facts))
     fence_seconds = facts.config.erasure.deadline_seconds - get_failover_seconds(facts)
     for reports in facts.erasure_reports.values():
         for info in {report.info for report in reports if report.info.acknowledged_at}:
