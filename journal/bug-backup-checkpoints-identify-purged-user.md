@@ -3,7 +3,7 @@
 If a slice trains in under 0.25 s and a retrain takes over 2 s, only the shards of a purged user may have a durable checkpoint. In a backup of
 several ensembles, taken after a single purge, those shards can identify the user among candidate ids.
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -21,16 +21,21 @@ keeps each checkpoint's `is_full` and `is_durable` (`CheckpointWriter.copy_check
 
 ## Fix
 
-None was built. Omitting fast checkpoints from backups would hide the difference, but a restored shard would then retrain from nothing, which the
-manual excludes. Clearing the flags is not enough, because a full checkpoint has another size than a delta. A sound fix decodes each chain and
-encodes it again, with full checkpoints at positions that depend only on the records.
+A backup decodes each chain and encodes it again (`CanonicalCheckpointChain`), so the positions of full checkpoints depend only on the states.
+A shard's copies are all durable if most of the originals are, as with slow slices, and otherwise none is.
+
+Omitting fast checkpoints was rejected, because a restored shard would retrain from nothing. Clearing the flags is not enough, because a full
+checkpoint has another size than a delta.
+
+Two differences remain, which were reasoned and not seen. A shard that has lost checkpoints has fewer than one that was retrained since. And a state of
+over 13 MB needs slices of over 2 s to count as slow, so a retrain of slices just below that limit makes most checkpoints durable.
 
 ## Cost
 
-None.
+The gateway holds about three training states for each shard that it copies. For 36 checkpoints of a built-in model it took 7 to 13 ms of CPU
+instead of 1 to 2 ms, and wrote the same number of bytes. After a restore onto empty disks, a shard with mostly fast slices has one copy of each checkpoint.
 
 ## Tests
 
-Expected to fail:
-
-- tests/cluster/test_backup_checkpoint_privacy.py::test_checkpoints_in_a_backup_do_not_identify_the_shard_of_a_purged_user
+- `tests/cluster/test_backup_checkpoint_privacy.py::test_checkpoints_in_a_backup_do_not_identify_the_shard_of_a_purged_user`
+- `tests/training/test_backup_layout.py::test_checkpoints_do_not_show_the_progress_commits_of_a_retrain`

@@ -1,7 +1,5 @@
 """What the checkpoints in a backup reveal about purged users to a reader without the secrets."""
 
-import pytest
-
 from expunge.cluster.backup.directory import Backup
 from tests.cluster.test_backup_privacy import read_shard_manifest
 from tests.support.in_memory_shard import create_record
@@ -10,9 +8,7 @@ from tests.support.system import create_config
 from tests.support.waiting import WAIT_SECONDS
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="journal/bug-backup-checkpoints-identify-purged-user.md")
 def test_checkpoints_in_a_backup_do_not_identify_the_shard_of_a_purged_user(start_cluster, tmp_path):
-    """Not strict: the duration of each train job decides which of its checkpoints are durable."""
     cluster = start_cluster(create_config(min_slice_seconds=0.2), node_count=1)
     with cluster.create_client() as client:
         for start in (0, 4, 8):

@@ -4,8 +4,10 @@ import random
 
 import pytest
 
-from expunge.models.registry import load_model
+from expunge.config import ModelConfig, TrainingSpecification
+from expunge.models.registry import BUILT_IN_MODELS, load_model
 from expunge.training import segment_writer
+from expunge.training.checkpoints import CheckpointChain
 from expunge.training.shard_copy import ShardCopier
 from tests.support.in_memory_shard import (
     ONE_SHARD,
@@ -20,7 +22,13 @@ def copy_for_backup(shard):
     """Replace the objects of `shard` with their copy, and return its layout."""
     destination = InMemoryObjects()
     copier = ShardCopier(
-        ONE_SHARD, load_model(ONE_SHARD), shard.tombstones, shard.objects, destination, 10_000, hides_last_job=True
+        shard.specification,
+        load_model(shard.specification),
+        shard.tombstones,
+        shard.objects,
+        destination,
+        10_000,
+        hides_last_job=True,
     )
     copy = copier.copy_shard(shard.create_snapshot())
     shard.objects, shard.manifest, shard.model, shard.batches = destination, copy.manifest, copy.model, []
@@ -55,3 +63,53 @@ def test_layout_does_not_show_whether_the_shard_was_purged(monkeypatch, seed):
     purged.ingest(records[-1:])
     purged.erase(second=["u2", "u3"])
     assert purged.train().model.weights_digest == compute_expected_digest(records[4:])
+
+
+RECORDS = [create_record(f"u{offset}-{index}", offset) for offset in range(12) for index in range(5)]
+
+
+def train_with_durable_positions(monkeypatch, specification, durable_positions):
+    append_checkpoint = CheckpointChain.append_checkpoint
+    with monkeypatch.context() as patch:
+        patch.setattr(
+            CheckpointChain,
+            "append_checkpoint",
+            lambda chain, state, is_durable: append_checkpoint(
+                chain, state, is_durable=chain.position in durable_positions
+            ),
+        )
+        shard = InMemoryShard(specification)
+        shard.ingest(RECORDS)
+        shard.train()
+    return shard
+
+
+@pytest.mark.parametrize("model_name", BUILT_IN_MODELS)
+def test_checkpoints_do_not_show_the_progress_commits_of_a_retrain(monkeypatch, model_name):
+    specification = TrainingSpecification(ONE_SHARD.ensemble, ModelConfig(model_name))
+    retrained, untouched = (train_with_durable_positions(monkeypatch, specification, item) for item in ((0, 4, 9), ()))
+    assert copy_for_backup(retrained) == copy_for_backup(untouched)
+    assert retrained.objects.data == untouched.objects.data
+    for offset in reversed(range(12)):
+        retrained.erase(**{f"e{offset}": [f"u{offset}-0"]})
+        report = retrained.train()
+        remaining = [item for item in RECORDS if item["user_id"] not in {f"u{later}-0" for later in range(offset, 12)}]
+        assert report.trained_slice_count == 12 - offset
+        assert report.model.weights_digest == compute_expected_digest(remaining, specification)
+
+
+def test_checkpoints_of_slow_slices_stay_durable(monkeypatch):
+    shard = train_with_durable_positions(monkeypatch, ONE_SHARD, range(11))
+    copy_for_backup(shard)
+    assert [entry.is_durable for entry in shard.read_manifest().checkpoints] == [True] * 12
+
+
+def test_copy_omits_the_deltas_that_follow_an_unreadable_checkpoint(monkeypatch):
+    shard = train_with_durable_positions(monkeypatch, ONE_SHARD, (4, 9))
+    entries = shard.read_manifest().checkpoints
+    del shard.objects.data[entries[4].reference.key]
+    *_, checkpoints = copy_for_backup(shard)
+    assert checkpoints == [(entries[position].chain_key, position == 9) for position in (0, 1, 2, 3, 9, 10, 11)]
+    shard.erase(last=[RECORDS[-1]["user_id"]])
+    report = shard.train()
+    assert (report.trained_slice_count, report.model.weights_digest) == (1, compute_expected_digest(RECORDS[:-1]))

@@ -119,12 +119,7 @@ class CheckpointChain:
         for loaded_count, (entry, data) in enumerate(read_checkpoints(self._context.objects, entries)):
             if data is None:
                 return state, entries[:loaded_count]
-            if entry.is_full:
-                state = copy_state(decode_weights(data))
-            elif data[: len(DELTA_MAGIC)] == DELTA_MAGIC:
-                apply_delta(state, data)
-            else:
-                apply_delta_v1(state, data)
+            state = _apply_checkpoint(state, entry, data)
         return state, entries
 
     def _create_writable_state(self) -> State:
@@ -150,3 +145,39 @@ class CheckpointChain:
             or len(self._delta_sizes) >= _MAX_DELTA_COUNT
         )
         return None if len(delta) >= full_size or is_costly_to_load else delta
+
+
+class CanonicalCheckpointChain(CheckpointChain):
+    """Copies checkpoints in an encoding that depends on their states, and not on the jobs that wrote them."""
+
+    def copy_checkpoints(self) -> None:
+        entries, self._entries = self._list_entries(), {}
+        # Slow slices make most checkpoints durable. The progress commits of a long retrain make only a few so.
+        is_durable = 2 * sum(entry.is_durable for entry in entries) > len(entries)
+        positions = {key: position for position, key in enumerate(self._keys)}
+        # Decoding changes the order of the arrays, which is part of an encoder's layout.
+        state = dict(sorted(self._create_writable_state().items())) if entries else {}
+        self._encoder = self._create_encoder(state)
+        for entry, data in read_checkpoints(self._context.objects, entries):
+            follows_gap = positions[entry.chain_key] != self.position
+            if data is None or (follows_gap and not entry.is_full):
+                continue
+            if follows_gap:  # An encoder with another layout gives a full checkpoint.
+                self.position, self._encoder = positions[entry.chain_key], DeltaEncoder({})
+            state = dict(sorted(_apply_checkpoint(state, entry, data).items()))
+            self.append_checkpoint(state, is_durable=is_durable)
+
+    def _create_encoder(self, state: State) -> DeltaEncoder:
+        """No model marks the changed rows of a decoded state, so the encoder compares every array."""
+        return DeltaEncoder(state)
+
+
+def _apply_checkpoint(state: State, entry: CheckpointEntry, data: Data) -> State:
+    """Return the writable state of `entry`. A delta is applied in place to `state`, that of its predecessor."""
+    if entry.is_full:
+        return copy_state(decode_weights(data))
+    if data[: len(DELTA_MAGIC)] == DELTA_MAGIC:
+        apply_delta(state, data)
+    else:
+        apply_delta_v1(state, data)
+    return state

@@ -20,7 +20,7 @@ from expunge.formats import ByteRange, ModelReference, ObjectReference, ShardCop
 from expunge.models.base import Model
 from expunge.protocol import Job, ShardSnapshot
 from expunge.training.checkpoint_packs import CheckpointWriter
-from expunge.training.checkpoints import CheckpointChain
+from expunge.training.checkpoints import CanonicalCheckpointChain, CheckpointChain
 from expunge.training.context import JobContext
 from expunge.training.durable_writes import DurableWrites
 from expunge.training.manifests import count_undated_records, read_manifest
@@ -55,7 +55,7 @@ class ShardCopier(ObjectAccess):
     attempt_id: int
     # A backup is read without the secrets. If it showed which shards, of several layouts, had their last job at the
     # same sequence or batch, their indexes would identify the user whose erasure caused those jobs. So would the
-    # layout of the segments, which a purge changes.
+    # layout of the segments and the checkpoints, which a purge changes.
     hides_last_job: bool = False
 
     def start_get(self, reference: ObjectReference) -> Future[Data]:
@@ -107,7 +107,8 @@ class ShardCopier(ObjectAccess):
             model = replace(model, reference=writes.add_object("model", model_data))
 
         slices, new_manifest = update.manifest.slices, self._copy_records(writes, update.manifest)
-        chain = CheckpointChain(context, update.manifest, CheckpointWriter(context))
+        chain_type = CanonicalCheckpointChain if self.hides_last_job else CheckpointChain
+        chain = chain_type(context, update.manifest, CheckpointWriter(context))
         chain.copy_checkpoints()
         results = self.tombstones.create_results(
             snapshot.shard_index, manifest.erasure_sequence, snapshot.erasure_sequence, update.matches, b""
