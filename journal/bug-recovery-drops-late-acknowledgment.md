@@ -3,7 +3,7 @@
 If an outage of the archive between the two writes of an acknowledgment causes a deadline miss, a restore or a rollback before the erasure's
 next state can drop it from `report`. The erasure is enforced from the stated time on.
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -20,16 +20,21 @@ The archive's record is `acknowledged` and lacks `late_acknowledged_at`. A resto
 
 ## Fix
 
-The report's worst time now includes the delay. For the miss, a second copy of the record was tried and removed. It has the same rank in the
-ledger as the first, so either could win, which the simulation showed with seed 103. Another rank would change the ledger's format. It would not
-help a restore during the outage: that cannot tell a record that was never reported from one whose report a rollback has lost.
+The leader commits `late_acknowledged_at` and copies the record again before it reports the acknowledgment. A restore from current metadata
+sets that time for an acknowledgment that is overdue and was not yet reported, as a new leader would. The report's worst time includes the delay.
+
+A first attempt at the second copy failed in the simulation with seed 103: it has the same rank in the ledger as the first, so either could win. It
+now also has a key of its own there, and every reader of a recovery prefers it.
+
+If the metadata is lost or rolled back during the outage itself, nothing that survives shows the delay. The erasure then has the time of its
+enforcement and no miss.
 
 ## Cost
 
-None.
+An acknowledgment that is already late takes one more commit and one more copy. The ledger has a new key for each such erasure.
 
 ## Tests
 
-Expected to fail:
-
-- tests/system/test_late_acknowledgments.py::test_restore_keeps_the_miss_of_an_erasure_whose_record_was_not_confirmed
+- `tests/system/test_late_acknowledgments.py`
+- `tests/recovery/test_deadline_misses.py`
+- The simulation no longer excuses a reported `late_acknowledged_at` that only the metadata has.

@@ -2,14 +2,13 @@
 
 from collections import deque
 
-from msgspec.structs import replace
-
 from expunge.control import events
 from expunge.control.machine import ControlMachine
 from expunge.formats import LedgerHead
 from expunge.recovery.commit import create_recovery_commit
 from expunge.recovery.evidence import ArchiveContents, Evidence, Inventory, LedgerContents, OldState
 from expunge.recovery.plan import plan_recovery
+from expunge.storage.ledger import get_record_order
 from tests.simulation.checker import ViolationError
 from tests.simulation.kernel import Process
 
@@ -33,7 +32,7 @@ class ArchiveServer(Process):
             for details in command.erasures:  # A deposed leader may write an earlier state late.
                 self._stored_statuses.add(details.status)
                 stored = self.finished_erasures.get(details.status.id, details)
-                if details.status.get_precedence() >= stored.status.get_precedence():
+                if get_record_order(details.status) >= get_record_order(stored.status):
                     self.finished_erasures[details.status.id] = details
         else:
             self.version = max(self.version, command.version)
@@ -51,9 +50,7 @@ class ArchiveServer(Process):
     def check_status_is_durable(self, status):
         """`status` reports a new state, which must survive the loss of the metadata store."""
         stored_statuses = self._stored_statuses if self.is_enabled else self._cluster.ledger.stored_statuses
-        # The time at which a copy has ended cannot be in that copy. Only the purge is always a later one.
-        copied_status = status if status.purged_at else replace(status, late_acknowledged_at=None)
-        if status not in stored_statuses and copied_status not in stored_statuses:
+        if status not in stored_statuses:
             raise ViolationError("archive" if self.is_enabled else "ledger", f"only the metadata store has {status}")
 
     def take_snapshot(self):

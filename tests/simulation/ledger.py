@@ -157,7 +157,7 @@ class LedgerState:
                 continue
             if item.key.startswith(ledger.ENTRY_PREFIX):
                 self._record_entry(ledger.get_entry_head(item), ledger.decode_entry(item))
-            elif item.key.startswith(ledger.FINISHED_ERASURE_PREFIX):
+            elif item.key.startswith((ledger.FINISHED_ERASURE_PREFIX, ledger.LATE_ERASURE_PREFIX)):
                 status = msgpack.decode(item.value, type=ErasureDetails).status
                 self.stored_statuses.add(status)
                 if status.purged_at is not None:

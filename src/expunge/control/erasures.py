@@ -4,6 +4,8 @@ A reported state must survive the loss of the metadata store, with its time and 
 1. Its time is committed in `ErasureRecord.pending_times`. Every leader therefore writes the same time.
 2. The leader copies the resulting record to the ledger archive or, without one, to the ledger.
 3. The next commit moves the time into the status, which clients see.
+
+If the deadline passes during step 2 of an acknowledgment, steps 1 and 2 are repeated for `late_acknowledged_at`.
 """
 
 import itertools
@@ -403,6 +405,8 @@ class ErasureTracker:
                 self._add_pending_time(erasure, "acknowledged_at", archived.acknowledged_at)
             if archived.retrained_at is not None and not erasure.untrained_count:
                 self._add_pending_time(erasure, "retrained_at", archived.retrained_at)
+            if archived.late_acknowledged_at is not None and erasure.record.status.acknowledged_at is None:
+                self._set_pending_time(erasure, "late_acknowledged_at", archived.late_acknowledged_at)
 
     def list_uncopied_records(self, max_count: int, includes_purged: bool = True) -> list[ErasureDetails]:
         """Step 2. Call this only while the state equals the committed one."""
@@ -426,13 +430,17 @@ class ErasureTracker:
                 self.uncopied[copied.id] = erasure
                 continue
             self.uncopied.pop(copied.id, None)
-            changes, erasure.record.pending_times = _compute_pending_changes(erasure), None
+            changes = _compute_pending_changes(erasure)
+            deadline_at = copied.received_at + (copied.deadline_seconds or self._deadline_seconds)
+            is_late = unix_time > deadline_at and copied.id not in self._reacknowledged_ids
+            if is_late and changes.get("acknowledged_at", math.inf) <= deadline_at and not copied.late_acknowledged_at:
+                self._set_pending_time(erasure, "late_acknowledged_at", unix_time)
+                continue
+            erasure.record.pending_times = None
             if "acknowledged_at" in changes:  # The feed gets one status for each state.
-                deadline_at = copied.received_at + (copied.deadline_seconds or self._deadline_seconds)
-                is_late = unix_time > deadline_at and copied.id not in self._reacknowledged_ids
                 self._reacknowledged_ids.discard(copied.id)
                 acknowledged_at = changes.pop("acknowledged_at")
-                late_acknowledged_at = unix_time if is_late and acknowledged_at <= deadline_at else None
+                late_acknowledged_at = changes.pop("late_acknowledged_at", None)
                 self._update_status(erasure, acknowledged_at=acknowledged_at, late_acknowledged_at=late_acknowledged_at)
                 if is_late:
                     self.last_deadline_miss_at = unix_time
@@ -474,11 +482,16 @@ class ErasureTracker:
         return self._feed[cursor - self._feed_start :] if cursor >= self._feed_start else None
 
     def _add_pending_time(self, erasure: Erasure, field_name: str, unix_time: float) -> None:
-        """Step 1, unless `field_name` already has a time. No time precedes that of an earlier state."""
+        """Like `_set_pending_time`, but no time precedes that of an earlier state."""
+        status, times = erasure.record.status, erasure.record.pending_times or {}
+        last_time = status.retrained_at or status.acknowledged_at or status.received_at
+        self._set_pending_time(erasure, field_name, max(unix_time, last_time, *times.values()))
+
+    def _set_pending_time(self, erasure: Erasure, field_name: str, unix_time: float) -> None:
+        """Step 1, unless `field_name` already has a time."""
         status, times = erasure.record.status, erasure.record.pending_times or {}
         if getattr(status, field_name) is None and field_name not in times:
-            last_time = status.retrained_at or status.acknowledged_at or status.received_at
-            erasure.record.pending_times = times | {field_name: max(unix_time, last_time, *times.values())}
+            erasure.record.pending_times = times | {field_name: unix_time}
             self._write_batch.save(get_erasure_key(status.id), erasure.record)
             self.uncopied[status.id] = erasure
 

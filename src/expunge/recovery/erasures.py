@@ -5,10 +5,12 @@
 | A version after the acknowledgment may have lacked the entry | Revoked: `queued` again                        |
 | The disks may hold data of a purged erasure                  | Reopened: `retrained` until the next sweep     |
 | Records were removed that no surviving result counts         | `has_partial_counts`                           |
+| A copied acknowledgment was not reported by its deadline     | `late_acknowledged_at`                         |
 
 A recovery acknowledges nothing. Its commit enforces every erasure, and the next leader acknowledges the queued ones.
 """
 
+import math
 from collections import Counter
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
@@ -20,6 +22,7 @@ from expunge.formats import EPOCH_SHIFT, ErasureDetails, ErasureStatus, LedgerEn
 from expunge.recovery.evidence import Evidence, LedgerContents
 from expunge.recovery.history import History
 from expunge.recovery.shards import ShardPlan
+from expunge.storage.ledger import get_record_order
 
 
 @dataclass(frozen=True)
@@ -51,6 +54,8 @@ def plan_erasures(evidence: Evidence, history: History, shards: ShardPlan) -> Er
         status, results = details.status, new_results.get(details.status.id, [])
         if status.id in revoked_ids or status.acknowledged_at is None:
             status = _reset_status(status)
+        elif evidence.consent.is_restore and shards.is_metadata_current and _is_newly_late(evidence, status):
+            status = replace(status, late_acknowledged_at=evidence.unix_time)
         if status.retrained_at is None:
             is_uncounted = shards.has_lost_results or status.id not in old_state.erasure_records
             # A result that has survived is the original one, and replaces the restore's.
@@ -98,13 +103,21 @@ def _reset_status(status: ErasureStatus) -> ErasureStatus:
     )
 
 
+def _is_newly_late(evidence: Evidence, status: ErasureStatus) -> bool:
+    """Return whether the last commit had yet to report the timely acknowledgment in `status`, which is now overdue."""
+    record = evidence.metadata.erasure_records.get(status.id)
+    if record is None or not record.pending_times or status.late_acknowledged_at or status.purged_at:
+        return False
+    deadline_at = status.received_at + (status.deadline_seconds or evidence.config.erasure.deadline_seconds)
+    return record.pending_times.get("acknowledged_at", math.inf) <= deadline_at < evidence.unix_time
+
+
 def _select_latest_erasures(copies: list[LedgerContents]) -> dict[str, ErasureDetails]:
     """Within an epoch an erasure's state only advances, so a status from an old copy is a valid lower bound."""
     revocation_epochs = dict(sorted(item for copy in copies for item in copy.revocation_epochs.items()))
 
-    def get_progress(details: ErasureDetails) -> tuple[int, int, float, int]:
-        status = details.status
-        return *status.get_precedence(), status.purged_at or 0, len(details.results)
+    def get_progress(details: ErasureDetails) -> tuple[int, float, float, int]:
+        return *get_record_order(details.status), len(details.results)
 
     erasures: dict[str, ErasureDetails] = {}
     for details in sorted((details for copy in copies for details in copy.erasures), key=get_progress):

@@ -13,6 +13,7 @@ from expunge.storage.ledger import (
     CHANGE_NUMBER_KEY,
     ENTRY_PREFIX,
     FINISHED_ERASURE_PREFIX,
+    LATE_ERASURE_PREFIX,
     LOST_MAJORITY_KEY,
     WATERMARK_KEY,
     Ledger,
@@ -67,7 +68,7 @@ class LedgerCopies:
                 contents.entries[head], self._entry_items[head] = entry, item
             elif item.key == WATERMARK_KEY:
                 contents.commit_number, contents.head = item.rank, msgpack.decode(item.value, type=LedgerHead)
-            elif item.key.startswith(FINISHED_ERASURE_PREFIX) and item.value:
+            elif item.key.startswith((FINISHED_ERASURE_PREFIX, LATE_ERASURE_PREFIX)) and item.value:
                 contents.erasures.append(msgpack.decode(item.value, type=ErasureDetails))
             elif item.key.startswith(FINISHED_ERASURE_PREFIX):
                 contents.revocation_epochs[item.key.removeprefix(FINISHED_ERASURE_PREFIX)] = get_revocation_epoch(item)

@@ -58,6 +58,8 @@ LOST_MAJORITY_KEY = "lost-majority"
 ENTRY_PREFIX = "entry/"
 # The record of a finished erasure. An empty value means that a restore revoked the record.
 FINISHED_ERASURE_PREFIX = "erasure/"
+# A copy of an unpurged record with `late_acknowledged_at`, because the record without it has the same rank.
+LATE_ERASURE_PREFIX = "late-erasure/"
 # An append can wait behind one page of finished erasures, so these pages are small.
 _ERASURES_PER_WRITE = 128
 _MAX_TIME_SECONDS = 1e12
@@ -116,6 +118,11 @@ def compute_erasure_rank(status: ErasureStatus) -> int:
     return epoch * len(ERASURE_STATES) + state_index
 
 
+def get_record_order(status: ErasureStatus) -> tuple[int, float, float]:
+    """Return the sort key of an erasure's records. A repeated purge or a late acknowledgment keeps the rank."""
+    return compute_erasure_rank(status), status.purged_at or 0, status.late_acknowledged_at or 0
+
+
 def create_revocation_items(status: ErasureStatus, epoch: int) -> list[LedgerItem]:
     """Return items that replace the erasure's record from before `epoch`. Its next record replaces them in turn."""
     keys = [_get_erasure_key(status.id), _get_status_prefix(status.received_at) + status.id]
@@ -141,6 +148,9 @@ def paginate_erasures(erasures: Sequence[ErasureDetails]) -> Iterator[list[Ledge
         page.append(create_item(_get_erasure_key(status.id), rank, msgpack.encode(details)))
         page_bytes += len(page[-1].value)
         page.append(create_item(_get_status_prefix(status.received_at) + status.id, rank, msgpack.encode(status)))
+        if status.late_acknowledged_at is not None and status.purged_at is None:
+            page.append(create_item(LATE_ERASURE_PREFIX + status.id, rank, msgpack.encode(details)))
+            page_bytes += len(page[-1].value)
         if index == len(erasures) or len(page) >= 2 * _ERASURES_PER_WRITE or page_bytes >= MAX_PAGE_BYTES:
             yield page
             page, page_bytes = [], 0

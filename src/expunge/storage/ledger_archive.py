@@ -41,7 +41,7 @@ from expunge.errors import InvariantError, UnavailableError
 from expunge.format_versions import LEDGER_ARCHIVE_FORMAT
 from expunge.formats import ErasureDetails, LedgerHead, Message
 from expunge.storage.archive_files import ArchiveFiles
-from expunge.storage.ledger import get_entry_head, get_parent_head, paginate_erasures
+from expunge.storage.ledger import get_entry_head, get_parent_head, get_record_order, paginate_erasures
 from expunge.storage.ledger_protocol import LedgerItem
 from expunge.storage.objects import compute_digest
 from expunge.storage.owner import Owner
@@ -253,7 +253,7 @@ class LedgerArchive:
             directory = self._get_directory("erasures", block_index)
             erasures, _ = await self._read_values(directory, await self._files.list_names(directory), ErasureDetails)
             # A failover or a rollback repeats a purge, and the last record is the one that the cluster has reported.
-            erasures.sort(key=lambda details: (details.status.get_precedence(), details.status.purged_at or 0))
+            erasures.sort(key=lambda details: get_record_order(details.status))
             latest = {details.status.id: details for details in erasures}.values()
             yield [details for details in latest if first_sequence <= details.status.sequence <= last_sequence]
 
