@@ -3,7 +3,7 @@
 An erasure is `retrained` but not yet purged, and the cluster is then restored from a rollback without one disk. The restore that later merges that disk
 turns the erasure's counts to null, and its receipts lose their model digests.
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -21,13 +21,16 @@ stayed, and no erased record returned.
 
 ## Fix
 
-None yet. The epoch of `first_clean_version` does not separate the two cases: an erasure can be acknowledged before the first restore and retrained after it.
-The first restore would have to store which erasures were already retrained, or mark the others as partial so that the merge needs no such rule. Neither was built.
+A recovery marks its unfinished erasures with `precedes_unread_data`, unless the old state already knew of a disk that may hold unread records.
+Later recoveries keep the mark. A merge treats a marked erasure like a purged one: it keeps its counts unless the merge removes more records than
+it has counted, in total or in one shard.
+
+The epoch of `first_clean_version` would not do: an erasure can be acknowledged before the first restore and retrained after it.
 
 ## Cost
 
-The fault `start_late_after_rollback` fails whenever such an erasure exists. The checker does not excuse it.
+One more field of an unfinished erasure in the control state.
 
 ## Tests
 
-`tests/recovery/test_merged_counts.py`, expected to fail.
+`tests/recovery/test_merged_counts.py`

@@ -106,6 +106,8 @@ class ErasureRecord(Struct, array_like=True, gc=False):
     sealed_routes: bytes = b""
     # By field of `status`, the times of the states that are reached and not yet reported (`control/erasures.py`).
     pending_times: dict[str, float] | None = None
+    # It was admitted before a recovery until which no disk could hold unread records.
+    precedes_unread_data: bool = False
 
 
 class BatchRecord(Struct, array_like=True):

@@ -29,7 +29,13 @@ from expunge.control.state import (
     get_result_key,
     get_shard_key,
 )
-from expunge.control.unread_disks import FINDING_PREFIX, load_findings, may_hold_unread_data, save_finding
+from expunge.control.unread_disks import (
+    FINDING_PREFIX,
+    UnreadDiskTracker,
+    load_findings,
+    may_hold_unread_data,
+    save_finding,
+)
 from expunge.control.versions import VersionTracker
 from expunge.control.write_batch import Changes, WriteBatch
 from expunge.formats import ShardCopy
@@ -130,13 +136,22 @@ def _create_erasure_records(evidence: Evidence, plan: RecoveryPlan) -> list[Eras
     """Return the unfinished erasures, in the order of the chain."""
     # The shards of a restore have no history that routes could refer to.
     old_records = {} if evidence.consent.is_restore else evidence.metadata.erasure_records
-    records = []
+    records, had_unread_data = [], _may_have_had_unread_data(evidence)
     for entry in plan.history.ledger.chain.values():
         for erasure in entry.erasures:
             if (status := plan.erasures.erasures[erasure.id].status).purged_at is None:
                 record = old_records.get(erasure.id) or create_erasure_record(erasure, entry.sequence)
-                records.append(replace(record, status=status, pending_times=None))
+                is_earlier = not had_unread_data or evidence.metadata.precedes_unread_data(erasure.id)
+                records.append(replace(record, status=status, pending_times=None, precedes_unread_data=is_earlier))
     return records
+
+
+def _may_have_had_unread_data(evidence: Evidence) -> bool:
+    """Return whether the old state knew of a disk that may hold unread records."""
+    old_state, cluster = evidence.metadata, evidence.config.cluster
+    membership = Membership(WriteBatch(), old_state.stored, cluster, 0)
+    unread = None if cluster.s3 else old_state.unread_data
+    return UnreadDiskTracker(WriteBatch(), old_state.stored, membership, unread).may_have_unread_data()
 
 
 def _fence_old_shards(evidence: Evidence, plan: RecoveryPlan, records: list[ErasureRecord]) -> ShardTable:

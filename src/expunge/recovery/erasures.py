@@ -19,7 +19,7 @@ from msgspec.structs import replace
 
 from expunge.control.state import create_erasure_record
 from expunge.formats import EPOCH_SHIFT, ErasureDetails, ErasureStatus, LedgerEntry, ShardResult
-from expunge.recovery.evidence import Evidence, LedgerContents
+from expunge.recovery.evidence import Evidence, LedgerContents, OldState
 from expunge.recovery.history import History
 from expunge.recovery.shards import ShardPlan
 from expunge.storage.ledger import get_record_order
@@ -61,7 +61,7 @@ def plan_erasures(evidence: Evidence, history: History, shards: ShardPlan) -> Er
             # A result that has survived is the original one, and replaces the restore's.
             results = list({result.shard_index: result for result in (*results, *details.results)}.values())
         else:
-            is_uncounted = _has_uncounted_records(details, results, shards)
+            is_uncounted = _has_uncounted_records(details, results, shards, old_state)
             results = details.results
         is_newly_partial = is_uncounted and not status.has_partial_counts
         if is_newly_partial:
@@ -204,11 +204,14 @@ def _group_results(evidence: Evidence, shards: ShardPlan) -> dict[str, list[Shar
     return {erasure_id: list(by_shard.values()) for erasure_id, by_shard in results.items()}
 
 
-def _has_uncounted_records(details: ErasureDetails, results: list[ShardResult], shards: ShardPlan) -> bool:
+def _has_uncounted_records(
+    details: ErasureDetails, results: list[ShardResult], shards: ShardPlan, old_state: OldState
+) -> bool:
     """Return whether the restore's `results` may count records that the cluster lacked when it retrained `details`."""
     if shards.is_backup_covered and not shards.has_unread_objects:
         return False
-    if shards.has_unread_objects and details.status.purged_at is None:
+    may_have_lacked_disk = shards.has_unread_objects and not old_state.precedes_unread_data(details.status.id)
+    if may_have_lacked_disk and details.status.purged_at is None:
         # Its purge has waited for the unread records. Those that it counted may already be gone from the disks.
         return _count_records(results) > 0
     counts = {(result.ensemble_id, result.shard_index): result.matched_records for result in details.results}

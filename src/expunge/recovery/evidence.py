@@ -96,6 +96,9 @@ class OldState:
             erasures[result.erasure_id].results.append(result)
         return LedgerContents({}, self.commit_number, self.header.ledger_head, list(erasures.values()))
 
+    def precedes_unread_data(self, erasure_id: str) -> bool:
+        return erasure_id in self.erasure_records and self.erasure_records[erasure_id].precedes_unread_data
+
     def list_root_keys(self) -> list[str]:
         """Return the keys of the manifests and batches, through which the state reaches every record."""
         keys = [shard.record.manifest.key for shard in self.shards if shard.record.manifest]
