@@ -21,6 +21,10 @@ Nothing of the cluster survives but the backup, so the last restore cannot know 
 
 An epoch from the date was rejected. There are 8,191 in all, so one would have to last for days, and restores within it would still collide.
 
+No fix exists while every restore starts a new epoch. The last restore's epoch is a function of the backup and the clock alone, and must
+exceed that of any series of restores in between, each of which takes a few seconds. Such a function uses up the 8,191 epochs within a day. A note in the
+backup's directory would not help, because the restore in between need not read it.
+
 ## Cost
 
 P3 does not hold across the last restore, and a client with a token from epoch 34 gets 503. An archive, which is the default, prevents it.

@@ -16,7 +16,7 @@ Each is an option or a new group, so existing seeds draw the same faults.
 | `--corrections` | No version may have a weight for a superseded canary once its correction has voted. Markers can now be damaged. |
 | `--kinds recovery` | Two machines are replaced in turn, all nodes but one are rolled back, or a node starts late. |
 
-In the group `recovery` alone, an erasure may lack counts if it is sent after a recovery that could not read a disk, as docs/backup.md says.
+In the group `recovery`, and until lost disks are declared destroyed, an erasure may lack counts if it is sent after a recovery that could not read a disk, as docs/backup.md says.
 
 Two fixed bugs are now planted ones. [The unreachable leader](bug-leader-unreachable.md) had escaped because a random partition is lifted after
 a few leases, long before any timeout; its scenario holds the partition until the acknowledgment. [The deadlock](bug-trainers-deadlock-after-corrections.md)
@@ -78,9 +78,8 @@ Each of the three planted bugs that run by hand was reported in its one run. The
 
 1. **Timeouts under load.** Seed 2004 ran beside another campaign and the simulation. Its median purge took 38 s, so `damage_archive`, which waits for
    several, exceeded 180 s. With less load, that fault took about a minute. In seed 4001, all five predictors timed out within the same 3 s, in which the harness's own replies came in bursts.
-2. **Open: the checker rejects null counts that the manual now allows.** After `lose_most_disks`, 24 erasures had none. All arrived in the 3 s before the harness
-   declared the two lost disks destroyed, as [the fix for absent disks](bug-receipts-absent-disks.md) intends. The earlier check rejects them too. It was not loosened, so the seed fails.
-   A replacement would excuse exactly the erasures that arrive before those declarations, and needs a review by someone else.
-3. **Open: [a merge drops final counts](bug-restore-merge-drops-final-counts.md).**
-4. **Open: the checker demands the floor after every node was killed.** With the default write delay, `kill_cluster` lost five of six voters' models, and one shard of eight voted for 8 s.
-   [The product now prefers that to 503](bug-serving-floor-after-power-loss.md), and the manual says so. The check was not loosened, so `--shipped-defaults` can fail on that fault.
+2. **The checker rejected null counts that the manual allows.** After `lose_most_disks`, 24 erasures had none. All arrived in the 3 s before the harness
+   declared the two lost disks destroyed, as [the fix for absent disks](bug-receipts-absent-disks.md) intends. [The check was replaced](bug-harness-rejects-counts-of-lost-disks.md).
+3. **[A merge dropped final counts](bug-restore-merge-drops-final-counts.md).**
+4. **The checker demanded the floor after every node was killed.** With the default write delay, `kill_cluster` lost five of six voters' models, and one shard of eight voted for 8 s.
+   [The product now prefers that to 503](bug-serving-floor-after-power-loss.md), and the manual says so. [The check was replaced](bug-harness-demands-floor-after-lost-models.md).

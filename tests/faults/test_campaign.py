@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from faults.checks import check_history
 from faults.checks.facts import Facts
+from faults.checks.predictions import check_availability
 from faults.checks.receipts import ReceiptChecker
 from faults.checks.versions import check_versions
 from faults.history import (
@@ -323,3 +324,29 @@ def test_checker_finds_each_false_statement_of_a_receipt(run: Run) -> None:
     assert list(ReceiptChecker(facts).find_false_statements(call, replace(receipt, version_check=check))) == [
         "version_check"
     ]
+
+
+@pytest.mark.parametrize(
+    ("has_shipped_defaults", "kind", "delay_seconds", "expected_count"),
+    [
+        (True, "kill_cluster", 11, 1),
+        (True, "kill_cluster", 9, 3),
+        (False, "kill_cluster", 11, 3),
+        (True, "kill_node", 11, 3),
+    ],
+)
+def test_floor_is_excused_only_after_lost_models_have_stopped_every_node(
+    run: Run, has_shipped_defaults: bool, kind: str, delay_seconds: float, expected_count: int
+) -> None:
+    """Two versions below the floor precede one that reaches it, and a third follows it."""
+    facts = Facts(read_history(run.history_path))
+    call = next(item for item in facts.predictions if item.url)
+    call = replace(call, sent_at=1 + delay_seconds, replied_at=1 + delay_seconds)
+    facts.predictions = [
+        replace(call, version=version, voting_shards=count) for version, count in enumerate([1, 2, 8, 1], 1)
+    ]
+    fault = Fault(kind=kind, detail="", round_index=0, started_at=0, ended_at=1, unix_time=0)
+    facts.history, facts.erasure_reports = History([fault, *facts.predictions]), {}
+    facts.erasure_received_at.fill(np.inf)
+    facts.has_shipped_defaults = has_shipped_defaults
+    assert len(list(check_availability(facts))) == expected_count

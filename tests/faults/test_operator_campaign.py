@@ -9,8 +9,9 @@ import numpy as np
 import pytest
 
 from faults.checks import check_history
+from faults.checks.erasures import can_lack_counts
 from faults.checks.facts import Facts
-from faults.history import DiskSearch, ErasureCall, History, ReceiptCall, RecordListing, read_history
+from faults.history import DiskDeclaration, DiskSearch, ErasureCall, History, ReceiptCall, RecordListing, read_history
 from tests.support.fault_runs import run_harness
 
 pytestmark = pytest.mark.xdist_group("operator-faults")
@@ -138,3 +139,18 @@ def test_checker_rejects_modified_history(history_path: Path, modify_history: Ca
     modify_history(history, Facts(history))
     messages = [violation.message for violation in check_history(history).violations]
     assert any(EXPECTED_MESSAGES[modify_history] in message for message in messages), messages[:5]
+
+
+@pytest.mark.parametrize(
+    ("directory_id", "delay_seconds", "is_excused"),
+    [("lost", 0.001, True), ("lost", -0.001, False), ("other", 1, False)],
+)
+def test_counts_may_be_null_only_until_the_lost_disks_are_declared_destroyed(
+    history_path: Path, directory_id: str, delay_seconds: float, is_excused: bool
+) -> None:
+    history = read_history(history_path)
+    facts = Facts(history)
+    sent_at, erasure_id = max((facts.get_send_time(min(items)), key) for key, items in facts.erasure_numbers.items())
+    facts.restores[-1].lost_directory_ids = ["lost"]
+    history.add_event(DiskDeclaration(directory_id=directory_id, ended_at=sent_at + delay_seconds))
+    assert can_lack_counts(Facts(history), erasure_id, np.inf) == is_excused
