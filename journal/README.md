@@ -158,7 +158,6 @@ iteration, individual erasure and ingest job.
 - [A cloned disk at the same path writes its original's archive](bug-archive-cloned-disk.md)
 - [An empty volume in a new container applies the erasures of a rehearsal at its path](bug-archive-empty-volume-applies-rehearsal.md)
 - [A replaced cluster that starts with its last state misses the erasures of its replacement](bug-archive-snapshot-misses-replacement.md)
-- [The checkpoints in a backup can identify a purged user](bug-backup-checkpoints-identify-purged-user.md)
 - [`erase` takes a flag with a typographic dash for a user id](bug-cli-flag-with-typographic-dash.md)
 - [The search for damaged spellings of an erased id is partial](bug-ids-damaged-spelling-search-is-partial.md)
 - [A data file that was copied out of a Delta table imports with its deleted rows](bug-import-copied-delta-file.md)
@@ -168,8 +167,6 @@ iteration, individual erasure and ingest job.
 - [`erase --file` misses an id that is joined to a lower-case heading](bug-lists-joined-lower-case-heading.md)
 - [`erase --file` misreads a line that has exactly the form of another kind](bug-lists-line-has-the-form-of-another-kind.md)
 - [`erase --file` refuses a request with an unusual name as a total](bug-lists-unusual-name-is-refused.md)
-- [A recovery can drop a deadline miss from the report](bug-recovery-drops-late-acknowledgment.md)
-- [A merge of unread data takes the counts from an erasure that was already retrained](bug-restore-merge-drops-final-counts.md)
 - [`--discard-unread` promotes the ensemble of the discarded history](bug-restore-promotes-discarded-ensemble.md)
 - [A restore with a replaced member does not ask for `--allow-two-ledgers`](bug-restore-replacement-skips-consent.md)
 - [Without an archive, a second restore of one backup can lower the versions](bug-restore-twice-lowers-the-epoch.md)
@@ -183,6 +180,7 @@ iteration, individual erasure and ingest job.
 - [After a change of its endpoint, the status advises deleting the current archive](bug-archive-alias-advises-deletion.md)
 - [An original's backup missed the erasures of its replacement](bug-archive-backup-misses-replacement.md)
 - [The archive's `changes/` leaks files, and a versioned bucket is checked six times a second](bug-archive-change-files-and-bucket-checks.md)
+- [The compaction of an archive block hides its damage](bug-archive-compaction-hides-damage.md)
 - [An archive that moves to the same bucket name at another endpoint leaves no pointer](bug-archive-copied-bucket-gets-no-pointer.md)
 - [A copied directory at the same path on another machine wrote its original's archive](bug-archive-copy-at-same-path.md)
 - [A lagging replica of the bucket stands for an unreachable archive](bug-archive-lagging-replica-is-trusted.md)
@@ -201,6 +199,7 @@ iteration, individual erasure and ingest job.
 - [An archive that 0.3.0 wrote last stops an automatic recovery](bug-archive-without-host-name-is-forked.md)
 - [The last voter keeps voting after a failed audit](bug-audit-failed-last-voter.md)
 - [A shard that has failed its audit keeps voting at the floor](bug-audit-failed-shard-keeps-voting.md)
+- [The checkpoints in a backup can identify a purged user](bug-backup-checkpoints-identify-purged-user.md)
 - [The segments in a backup can identify a purged user](bug-backup-delta-segments-identify-purged-user.md)
 - [A backup soon after a restore lacks acknowledged records](bug-backup-during-copy-jobs.md)
 - [After a change of leader, `backup` succeeded without known unread records](bug-backup-forgets-unread-disk.md)
@@ -253,6 +252,8 @@ iteration, individual erasure and ingest job.
 - [A slow upload or stalled downloads block a gateway's ingests or backups](bug-gateway-slow-clients.md)
 - [Slow large uploads refuse each other on every retry](bug-gateway-uploads-refuse-each-other.md)
 - [Waiting erasures fill a gateway, even after their clients have left](bug-gateway-waiting-erasures.md)
+- [The fault harness demands the vote floor after a loss of most models](bug-harness-demands-floor-after-lost-models.md)
+- [The fault harness rejects null counts while lost disks are undeclared](bug-harness-rejects-counts-of-lost-disks.md)
 - [The fault harness gives no report if the first erasure times out](bug-harness-timeout-before-the-first-fault.md)
 - [The fault harness plants no bug in a worker](bug-harness-workers-lack-planted-bugs.md)
 - [A failed backup counts as recent, a corrected clock stops audits, and a failed audit raises no alert](bug-health-backups-audits-and-clock-errors.md)
@@ -390,6 +391,7 @@ iteration, individual erasure and ingest job.
 - [Concurrent erasures count one record several times](bug-receipts-records-counted-twice.md)
 - [A receipt says "No records matched" after the promotion of an ensemble whose training had failed](bug-receipts-reset-ensemble-counts-zero.md)
 - [A receipt signs 0 matched records for a user whose records were unread](bug-receipts-unread-records.md)
+- [A recovery can drop a deadline miss from the report](bug-recovery-drops-late-acknowledgment.md)
 - [A recovery drops the counts of an erasure whose acknowledgment was being archived](bug-recovery-drops-results-of-pending-state.md)
 - [The report omits a deadline miss if the archive fails during an acknowledgment](bug-report-omits-miss-of-pending-state.md)
 - [A restore changes the cluster's plug-in version](bug-restore-changes-plug-in-version.md)
@@ -407,6 +409,7 @@ iteration, individual erasure and ingest job.
 - [An erasure loses `requested_at` with the metadata store](bug-restore-loses-requested-at.md)
 - [A restore could still merge the records of a lost ledger without the flag](bug-restore-lost-ledger-check-is-partial.md)
 - [A restore fails if a lost majority is replaced at new addresses](bug-restore-majority-at-new-addresses.md)
+- [A merge of unread data takes the counts from an erasure that was already retrained](bug-restore-merge-drops-final-counts.md)
 - [A restore without the metadata needed the plug-in of a deleted ensemble](bug-restore-needs-unswept-plug-in.md)
 - [An interrupted restore of an upgraded cluster cannot be repeated on new machines](bug-restore-not-repeatable-on-new-machines.md)
 - [An erasure directly after a restore never gets its counts](bug-restore-null-counts.md)

@@ -362,20 +362,28 @@ class LedgerArchive:
         for block_index, block_erasures in erasures_by_block.items():
             await self._write_erasure_file(self._get_directory("erasures", block_index), block_erasures)
 
-    async def compact_block(self, block_index: int) -> None:
-        """Replace the files of a full block, up to one for each entry and each erasure, with two."""
+    async def compact_block(self, block_index: int) -> bool:
+        """Replace the files of a full block, up to one for each entry and each erasure, with two.
+
+        Stop and return False at a missing entry or a damaged file, which the compacted file would hide.
+        """
         directory, files = self._get_directory("entries", block_index), await self._list_entry_files(block_index)
         if len(files) >= _MIN_COMPACTED_FILE_COUNT:
-            items, _ = await self._read_values(directory, [file.name for file in files], LedgerItem)
+            items, damaged_keys = await self._read_values(directory, [file.name for file in files], LedgerItem)
+            if damaged_keys or len({get_entry_head(item).sequence for item in items}) < SEQUENCES_PER_BLOCK:
+                return False
             last_file = max(files, key=lambda file: (file.head.sequence, file.version))
             name = f"{min(file.first_sequence for file in files):012d}_{last_file.name.partition('_')[2]}"
             await self._files.write_file(f"{directory}/{name}", _encode_file(list(dict.fromkeys(items))))
             await self.delete_files(f"{directory}/{file.name}" for file in files if file.name != name)
         directory = self._get_directory("erasures", block_index)
         if len(names := await self._files.list_names(directory)) >= _MIN_COMPACTED_FILE_COUNT:
-            erasures, _ = await self._read_values(directory, names, ErasureDetails)
+            erasures, damaged_keys = await self._read_values(directory, names, ErasureDetails)
+            if damaged_keys:
+                return False
             name = await self._write_erasure_file(directory, erasures)
             await self.delete_files(f"{directory}/{old_name}" for old_name in names if old_name != name)
+        return True
 
     def create_generation(self, branch_digest: bytes) -> "LedgerArchive":
         """Return an empty generation for another chain. Its first `write_watermark` makes it replace this one.

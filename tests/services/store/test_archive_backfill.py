@@ -1,17 +1,21 @@
 """Copies between a real ledger and its archive that span several pages and blocks."""
 
+import asyncio
 import dataclasses
 import shutil
 from pathlib import Path
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
+from expunge.config import Config
 from expunge.formats import ErasureDetails, ErasureStatus, LedgerHead
 from expunge.recovery.evidence import Consent, LedgerContents
 from expunge.recovery.ledger_copies import LedgerCopies
 from expunge.recovery.plan import plan_recovery
+from expunge.services.controller import archive_monitor
 from expunge.services.controller.archive_client import backfill_archive, is_archive_on_chain
-from expunge.services.controller.archive_monitor import scrub_block
+from expunge.services.controller.archive_monitor import ArchiveMonitor, scrub_block
 from expunge.storage.archive_files import open_archive_files
 from expunge.storage.ledger import get_entry_head
 from expunge.storage.ledger_archive import SEQUENCES_PER_BLOCK
@@ -106,3 +110,28 @@ async def test_scrub_repairs_the_later_record_of_an_erasure_that_was_purged_twic
         await ledger.put_erasures([second])
         assert [(await scrub_block(ledger, archive, archive.head)).repaired_count for _ in range(2)] == [1, 0]
     assert await anext(archive.iterate_erasures(1, 1)) == [second]
+
+
+@pytest.mark.parametrize("damage", [Path.unlink, lambda path: path.write_bytes(b"")])
+async def test_block_is_repaired_before_its_compaction(tmp_path, monkeypatch, damage):
+    monkeypatch.setattr(archive_monitor, "CHECK_INTERVAL_SECONDS", 0.01)
+    items, files = create_chain(SEQUENCES_PER_BLOCK + 1), open_archive_files(str(tmp_path), "archive")
+    earlier_archive = await write_archive(files, items[:10])
+    archive = await reopen_archive(files)
+    await archive.append_entries(items[10:], 11)
+    archive.repair_identity = AsyncMock(return_value=0)
+    (directory,) = tmp_path.glob("archive/*/*_entries_000000000")
+    damage(sorted(directory.iterdir())[5])
+    async with run_store_cluster(tmp_path / "nodes", 3) as cluster:
+        session = Mock(archive=earlier_archive)
+        session.client.ledger, session.client.settings.config = cluster.open_ledger(), Config()
+        await session.client.ledger.merge_items(items)
+        task = asyncio.create_task(ArchiveMonitor(session)._maintain_blocks())
+        await asyncio.sleep(0)  # The task reads the index of the open block in its first step.
+        session.archive = archive
+        async with asyncio.timeout(120):
+            while len(list(directory.iterdir())) > 1:
+                await asyncio.sleep(0.01)
+        task.cancel()
+        await asyncio.wait([task])
+    assert await read_chain(files) == items

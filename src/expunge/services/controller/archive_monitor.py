@@ -302,7 +302,7 @@ class ArchiveMonitor:
             try:
                 while open_block_index < get_block_index(archive.head.sequence):
                     await archive.write_watermark(archive.version)  # The search for the head now skips the block.
-                    await archive.compact_block(open_block_index)
+                    await self._compact_block(archive, open_block_index)
                     open_block_index += 1
                 await self._scrub_archive(archive)
                 self._scrub_error = None
@@ -310,16 +310,27 @@ class ArchiveMonitor:
                 # During an outage, the health has `archive_lagging`.
                 self._scrub_error = str(error) if self._session.archive else None
 
+    async def _compact_block(self, archive: LedgerArchive, block_index: int) -> None:
+        if not await archive.compact_block(block_index):
+            head = archive.head  # Each block names the last entry of the previous one.
+            while head.sequence > block_index * SEQUENCES_PER_BLOCK:
+                head = (await self._repair_block(archive, head)).next_head
+            await archive.compact_block(block_index)
+
     async def _scrub_archive(self, archive: LedgerArchive) -> None:
         if await archive.has_gap_in_last_block():
             self._scrub_head = LedgerHead()
         elif time.monotonic() < self._scrub_time:
             return
+        head = self._scrub_head if self._scrub_head.sequence else archive.head
+        result = await self._repair_block(archive, head)
+        self._scrub_head, self._scrub_time = result.next_head, time.monotonic() + result.pause_seconds
+
+    async def _repair_block(self, archive: LedgerArchive, head: LedgerHead) -> ScrubResult:
         # This also proves that the location is still the archive, before anything is written to it.
         repaired_count = await archive.repair_identity(self._session.record, get_id_rules(self._settings.config))
-        head = self._scrub_head if self._scrub_head.sequence else archive.head
         result = await scrub_block(self._client.ledger, archive, head)
-        self._scrub_head, self._scrub_time = result.next_head, time.monotonic() + result.pause_seconds
         if repaired_count := repaired_count + result.repaired_count:
             logger.warning("the ledger archive had lost %d item(s), and was repaired from the ledger", repaired_count)
             self._repaired_count, self._repair_time = self._repaired_count + repaired_count, time.monotonic()
+        return result
