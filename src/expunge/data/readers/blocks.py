@@ -40,6 +40,7 @@ class ParsedBlock:
     malformed_rows: list[RejectedRow] = field(default_factory=list)
     ignored_columns: Sequence[str] = ()
     position_unit: str = "line"
+    has_partition_fields: bool = False
     # Of a delimited file: see `escapes.py`.
     has_export_columns: bool = False
     has_export_dialect: bool = False

@@ -14,7 +14,7 @@ def is_user_export(block: ParsedBlock, table: pa.Table) -> bool:
     """Return whether `block`, converted to `table`, has one user, every record field and no other column."""
     return (
         {"revision", *table.column_names} == block.columns.keys()
-        and not block.ignored_columns
+        and not (block.ignored_columns or block.has_partition_fields)
         and table["revision"].null_count == 0
         and is_string_column(table["user_id"])
         and len(table["user_id"].cast(pa.large_binary()).unique()) == 1

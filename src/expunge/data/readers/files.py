@@ -160,6 +160,7 @@ def _add_partitions(block: ParsedBlock, finder: ColumnFinder, values: dict[str, 
     markers = {get_marker_key(name): name for name in values.keys() - used_names.values() if finder.is_marker(name)}
     for field, name in (used_names | markers).items():
         block.columns[field] = [pa.repeat(pa.scalar(values[name], pa.large_string()), len(block.positions))]
+    block.has_partition_fields = bool(used_names)
     block.ignored_columns = [*block.ignored_columns, *(name for name in values if name not in used_names.values())]
     return block
 
@@ -204,10 +205,13 @@ def _validate_block(
     is_undated = _pop_undated_marker(block)
     errors, position_unit = _apply_markers(block), block.position_unit
     table = _convert_columns(block, get_record_schema(ensemble), mapping, labels, file_checks, errors)
-    checks = checks._replace(is_export=checks.is_export or is_user_export(block, table))
+    checked_fields = [] if mapping.verbatim_ids or checks.is_export else list(ID_FIELDS)
+    if checked_fields and is_user_export(block, table):
+        # Any input can have a file or block of one user, so its user id is still compared with the others.
+        checks, checked_fields = checks._replace(is_export=True), ["user_id"]
     if not (mapping.verbatim_ids or checks.is_export or ensemble.feature_count) and _ends_with_total(table):
         errors[len(table) - 1] = ("user_id", _TOTAL_REASON)
-    for field in () if mapping.verbatim_ids or checks.is_export else ID_FIELDS:
+    for field in checked_fields:
         errors |= dict.fromkeys(null_words.find_rows(table[field], field), (field, NULL_WORD_REASON))
     records, valid_indexes = None, np.arange(len(table))
     if not errors:
@@ -222,8 +226,7 @@ def _validate_block(
         valid_indexes = np.delete(valid_indexes, list(errors))
         # These ids have passed as part of the whole block.
         records = validate_records(table.take(valid_indexes), ensemble, checks=checks._replace(verbatim_ids=True))
-    if not (mapping.verbatim_ids or checks.is_export):
-        file_checks.add_ids(records)
+    file_checks.add_ids(records.select(checked_fields))
     undated_records = None if is_undated is None else records.filter(is_undated[valid_indexes])
     if refusals := check_rows(records):
         errors |= {int(valid_indexes[index]): error for index, error in refusals.items()}

@@ -33,9 +33,9 @@ class FileChecks:
         with self._lock:
             self.dates.add_evidence(dates)
 
-    def add_ids(self, records: pa.Table) -> None:
-        for name in ID_FIELDS:
-            padded_ids = ZeroPaddedIds.from_ids(records[name].combine_chunks())
+    def add_ids(self, id_columns: pa.Table) -> None:
+        for name in id_columns.column_names:
+            padded_ids = ZeroPaddedIds.from_ids(id_columns[name].combine_chunks())
             with self._lock:
                 self.padded_ids[name].add_evidence(padded_ids)
 
