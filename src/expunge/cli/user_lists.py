@@ -26,6 +26,9 @@ class UserFileOptions(UserIdMapping):
 
 
 DEFAULT_USER_FILE_OPTIONS = UserFileOptions()
+# Word processors replace the hyphens of a flag with these.
+_TYPOGRAPHIC_DASHES = "\u2010-\u2015\u2212\ufe58\ufe63\uff0d"
+_TYPOGRAPHIC_FLAG = re.compile(f"[{_TYPOGRAPHIC_DASHES}][-{_TYPOGRAPHIC_DASHES}]*[A-Za-z]")
 _LIST_FILE_NAME = re.compile(r"-|.*\.(?:csv|tsv|txt|jsonl?|xlsx?|parquet)(?:\.gz)?", re.IGNORECASE)
 
 
@@ -64,6 +67,12 @@ def _read_arguments(arguments: Sequence[str], mapping: UserIdMapping) -> list[Us
     """Return the ids of `arguments`, after the checks of a file's ids."""
     user_ids = map(trim_id, arguments) if mapping.trim_ids else arguments
     entries = [UserIdEntry(user_id, position) for position, user_id in enumerate(user_ids, start=1)]
+    for user_id, position in entries:
+        if _TYPOGRAPHIC_FLAG.match(user_id):
+            raise InvalidInputError(
+                f"user id {position} looks like a flag, but starts with a typographic dash; type two hyphens instead,"
+                " or list it in a --file if it is an id"
+            )
     if mapping.verbatim_ids:
         return entries
     for user_id, position in entries:
