@@ -1,9 +1,8 @@
-# `erase --file` misses an id that is joined to a lower-case heading
+# `erase --file` missed a user whose id was joined to a lower-case heading
 
-If `cat` joins lists without a final line break under a lower-case heading such as `email`, and the last id does not end in a digit,
-`erase --file` erases `bob@example.comemail` and that user stays. Check the ids without a match.
+After `cat` of two lists without a final line break, `erase --file` erased `bob@x.comemail` as one id, so `bob@x.com` kept all records.
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -11,22 +10,22 @@ The independent test of the clients.
 
 ## How it showed
 
-`erase` exited with 0 and reported one id without a match. The user's record remained. Under the heading `Email`, the list is refused.
+The command exited with 0, and reported one id without a match. Under the heading `Email`, the list was refused.
 
 ## Cause
 
-`_check_no_joined_heading` requires a digit before a lower-case heading, even if the line is no user and its start is one.
+`_check_no_joined_heading` required a digit before a lower-case heading, because such a heading can end a user name.
 
 ## Fix
 
-None was attempted.
+Without that digit, the line is refused if the text before the heading is a known user and the whole line is not. If neither is known,
+the line [has two valid readings](bug-lists-line-has-the-form-of-another-kind.md).
 
 ## Cost
 
-None.
+Under `id`, an unknown user `david` must be given as an argument if `dav` is a user.
 
 ## Tests
 
-Expected to fail:
-
-- tests/cli/test_erase_input_checks.py::test_address_with_a_joined_heading_is_refused
+- tests/cli/test_list_regressions.py::test_stored_id_with_a_joined_lower_case_heading_is_refused
+- tests/cli/test_list_regressions.py::test_user_name_that_ends_like_a_lower_case_heading_is_erased

@@ -57,3 +57,37 @@ def test_heading_with_a_space_is_accepted_above_ids_with_a_vertical_bar(erase_li
     user_ids = ["auth0|b8c277610c9e", "auth0|dc82a73ab851"]
     lines = [f"Login Name{other_cell}", *(user_id + other_cell.replace("reason", "gdpr") for user_id in user_ids)]
     assert erase_list(lines, user_ids, user_id_column="1", delimiter=delimiter) == set(user_ids)
+
+
+def test_stored_id_with_a_joined_lower_case_heading_is_refused(erase_list):
+    lines = ["email", "ann@x.com", "bob@x.comemail", "cy@x.com"]
+    assert erase_list(lines, ["bob@x.com"], user_id_column="email") == set()
+
+
+@pytest.mark.parametrize("stored_ids", [[], ["dav", "david"]])
+def test_user_name_that_ends_like_a_lower_case_heading_is_erased(erase_list, stored_ids):
+    assert erase_list(["id", "ann", "david"], stored_ids, user_id_column="id") == {"ann", "david"}
+
+
+@pytest.mark.parametrize(
+    "requests",
+    [
+        {"ann": "user_id", "bob": "user_id"},
+        {"a7Kd": "user_id", "b@x.io": "email", "c@x.io": "email", "ZqLm": "user_id"},
+    ],
+)
+def test_column_may_have_the_id_heading_as_a_value(erase_list, requests):
+    assert erase_list(["user_id,identifier_type", *map(",".join, requests.items())], requests) == set(requests)
+
+
+@pytest.mark.parametrize(
+    "lines", [["name,user_id", "Bo,bob"], ["ann,gdpr", "name,user_id", "Bo,bob", "agent,user_id", "Di,cy"]]
+)
+def test_second_header_with_the_id_heading_in_another_column_is_refused(erase_list, lines):
+    assert erase_list(["user_id,reason", *lines], []) == set()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-lists-unusual-name-is-refused.md")
+def test_last_request_whose_user_name_alone_has_no_digit_is_erased(erase_list):
+    requests = {"4711": "ann92", "5120": "bob_7", "6033": "carol"}
+    assert erase_list(["user_id,username", *map(",".join, requests.items())], requests) == set(requests)

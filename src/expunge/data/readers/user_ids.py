@@ -6,6 +6,7 @@ spreadsheet may have changed, stop the whole file. No error quotes an id.
 
 import codecs
 import csv
+import functools
 import io
 import re
 import sys
@@ -255,6 +256,13 @@ def _check_no_second_header(names: list[str], requests: list[Row], id_index: int
     headings = [normalize_name(name) for name in names]
     id_headings = {"userid", *headings[id_index : id_index + 1]} - {""}
     sorted_names, ambiguities = sorted(names), []
+
+    @functools.cache
+    def is_column_value(column_index: int, cell: str) -> bool:
+        """Return whether requests have `cell` in that column, as they have `user_id` in a column of id types."""
+        user_ids = {row.cells[id_index] for row in requests if row.cells[column_index] == cell}
+        return len(user_ids) > max(1, len(requests) / 2) or any(map(STRUCTURED_TEXT.search, user_ids))
+
     for index, (cells, line_number) in enumerate(requests):
         user_id = cells[id_index].strip()
         if STRUCTURED_TEXT.search(user_id) and user_id not in names:
@@ -268,8 +276,10 @@ def _check_no_second_header(names: list[str], requests: list[Row], id_index: int
             is_header = sorted(cells) == sorted_names
         else:
             # With --no-header, the first id is no heading.
-            row_names = map(normalize_name, cells if names or index else other_cells.values())
-            is_header = normalize_name(user_id) in headings or not id_headings.isdisjoint(row_names)
+            is_header = normalize_name(user_id) in (*headings, *(id_headings if names or index else ())) or any(
+                normalize_name(cell) in id_headings and not is_column_value(column_index, cell)
+                for column_index, cell in other_cells.items()
+            )
         if is_header:
             raise InvalidInputError(message)
         next_ids = [
@@ -304,9 +314,13 @@ def _check_no_joined_heading(entries: list[UserIdEntry], heading: str) -> list[A
     has_fixed_length = len(entries) > 1 and len({len(entry.user_id) for entry in entries}) == 1
     if has_fixed_length or not heading[:1].isalpha():
         return []
-    # A heading in lower case, such as `id` or `user`, can end a user name.
-    matches = find_matches((r"\d" if heading.islower() else ".") + re.escape(heading))
-    return [Ambiguity(describe_match(entry), None, [entry.user_id]) for entry in matches]
+    ambiguities = []
+    for entry in find_matches(f".{re.escape(heading)}"):
+        prefix = entry.user_id.removesuffix(heading)
+        # A heading in lower case, such as `id` or `user`, can end a user name, so `prefix` must be a known user.
+        other_ids = [prefix] if heading.islower() and not prefix[-1:].isdecimal() else None
+        ambiguities.append(Ambiguity(describe_match(entry), other_ids, [entry.user_id]))
+    return ambiguities
 
 
 def _check_no_joined_rows(text: str, rows: list[Row], first_request: int, id_index: int, delimiter: str) -> None:
