@@ -158,13 +158,11 @@ iteration, individual erasure and ingest job.
 - [A cloned disk at the same path writes its original's archive](bug-archive-cloned-disk.md)
 - [An empty volume in a new container applies the erasures of a rehearsal at its path](bug-archive-empty-volume-applies-rehearsal.md)
 - [A replaced cluster that starts with its last state misses the erasures of its replacement](bug-archive-snapshot-misses-replacement.md)
-- [`erase` takes a flag with a typographic dash for a user id](bug-cli-flag-with-typographic-dash.md)
 - [The search for damaged spellings of an erased id is partial](bug-ids-damaged-spelling-search-is-partial.md)
 - [A data file that was copied out of a Delta table imports with its deleted rows](bug-import-copied-delta-file.md)
 - [A compact date of ten digits is read as a Unix time](bug-import-ten-digit-date-is-misread.md)
 - [A single rounded id string in a request is accepted](bug-ingest-accepts-few-rounded-ids.md)
 - [Erasures restart a trainer again and again during a slow warm-up](bug-jobs-slow-warm-up-restarts-trainer.md)
-- [`erase --file` misses an id that is joined to a lower-case heading](bug-lists-joined-lower-case-heading.md)
 - [`erase --file` misreads a line that has exactly the form of another kind](bug-lists-line-has-the-form-of-another-kind.md)
 - [`erase --file` refuses a request with an unusual name as a total](bug-lists-unusual-name-is-refused.md)
 - [`--discard-unread` promotes the ensemble of the discarded history](bug-restore-promotes-discarded-ensemble.md)
@@ -211,6 +209,7 @@ iteration, individual erasure and ingest job.
 - [A copy of a 0.1.0 directory on the same ports takes the original's bucket prefix](bug-bucket-released-copy-on-same-ports.md)
 - [`init-certificates` keeps a certificate after its node's host has changed](bug-certificates-kept-after-host-change.md)
 - [`init-certificates` creates a second authority if `ca.secret` is absent](bug-certificates-renewal-creates-another-authority.md)
+- [`erase` took a flag with a typographic dash for a user id](bug-cli-flag-with-typographic-dash.md)
 - [Most integer flags rounded a fraction](bug-cli-other-flags-round.md)
 - [The SDK refuses the rows of SQLAlchemy as a table](bug-client-refuses-sqlalchemy-results.md)
 - [Text stayed below the mount points after every node had run without its disk](bug-disks-every-node-ran-unmounted.md)
@@ -278,6 +277,7 @@ iteration, individual erasure and ingest job.
 - [UUID bytes in the order of .NET were stored as another id](bug-ids-dotnet-uuid-bytes-are-misread.md)
 - [An erasure over HTTP did not report records under a damaged spelling of its id](bug-ids-http-erasure-misses-damaged-spelling.md)
 - [A byte order mark in a cell merges several users' rows](bug-import-byte-order-mark-merges-rows.md)
+- [`import` took the files of single users for exports](bug-import-files-of-one-user-skip-id-checks.md)
 - [`import job/*` loads the output of an unfinished job](bug-import-glob-of-unfinished-job.md)
 - [`import job/*` read a directory that `import job` skips](bug-import-glob-reads-marker-directory.md)
 - [`import` ignores a partition above a plain subdirectory](bug-import-ignores-partition-above-subdirectory.md)
@@ -338,11 +338,13 @@ iteration, individual erasure and ingest job.
 - [`erase --file` refused a title that starts with a year](bug-lists-ambiguous-ordinary-list-is-refused.md)
 - [An argument with two ids erased neither](bug-lists-argument-with-two-ids.md)
 - [`erase --file` failed on a bzip2 list, and misnamed gzip on standard input](bug-lists-bzip2-list-fails.md)
+- [`erase --file` refused a list with `user_id` as a value](bug-lists-column-of-id-types-is-refused.md)
 - [`erase --file` erased the number of a footer below full names](bug-lists-footer-below-full-names-is-erased.md)
 - [`erase --file` took a header for an id](bug-lists-header-is-erased-as-an-id.md)
 - [`erase --file` took a heading with a space above `auth0|` ids for a title](bug-lists-heading-with-a-space-above-bar-ids.md)
 - [`erase --file` refused a list because one id ended like its heading](bug-lists-id-that-ends-like-the-heading.md)
 - [`erase --file` skipped an id that is joined to another word](bug-lists-joined-id-is-skipped.md)
+- [`erase --file` missed a user whose id was joined to a lower-case heading](bug-lists-joined-lower-case-heading.md)
 - [`erase --file` misreads joined tables of user names, punctuated ids and some footers](bug-lists-joined-names-and-footers-are-misread.md)
 - [`erase --file` misread a number with an unknown label](bug-lists-labeled-number-is-misread.md)
 - [`erase --file` skipped listed users](bug-lists-listed-users-are-skipped.md)

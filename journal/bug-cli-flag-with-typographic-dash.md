@@ -1,9 +1,8 @@
-# `erase` takes a flag with a typographic dash for a user id
+# `erase` took a flag with a typographic dash for a user id
 
-If an editor has replaced the hyphens of `--dry-run` or `--record-id` with an en or em dash, `erase` takes the flag for an id and erases the
-whole users. Only a terminal without `--yes` asks first.
+`erase 16 —dry-run`, pasted from a word processor, really erased user 16. `–record-id m1` erased the whole user, and the user `m1`.
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -11,22 +10,21 @@ The independent test of the clients.
 
 ## How it showed
 
-Without a terminal, `erase 16` with such a `dry-run` erased user 16 and exited with 0. `-dry-run` is refused.
+Without a terminal, or with `--yes`, the command exited with 0 and the records were gone.
 
 ## Cause
 
-The parser recognizes only ASCII hyphens, and `_read_arguments` accepts an id that starts with another dash.
+The parser recognizes a flag only by ASCII hyphens, and every other argument is an id.
 
 ## Fix
 
-None was attempted.
+An argument that starts with a typographic dash and a letter is refused, with `--verbatim-ids` too.
 
 ## Cost
 
-None.
+A real id of that form must be listed in a `--file`.
 
 ## Tests
 
-Expected to fail:
-
+- tests/cli/test_erase_typographic_dashes.py
 - tests/cli/test_erase_input_checks.py::test_flag_with_a_typographic_dash_erases_no_user

@@ -8,11 +8,6 @@ from expunge.cli.commands import erase
 from expunge.cli.main import run_command
 from tests.cli.test_erasure_lists import InMemoryClient
 
-JOINED_HEADING_BUG = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-lists-joined-lower-case-heading.md"
-)
-DASH_BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-cli-flag-with-typographic-dash.md")
-
 
 @pytest.fixture
 def run_erase(monkeypatch, tmp_path):
@@ -30,14 +25,13 @@ def run_erase(monkeypatch, tmp_path):
     return run_erase
 
 
-@pytest.mark.parametrize("heading", ["Email", pytest.param("email", marks=JOINED_HEADING_BUG)])
+@pytest.mark.parametrize("heading", ["Email", "email"])
 def test_address_with_a_joined_heading_is_refused(run_erase, heading):
     user_ids = ["ann@example.com", "bob@example.com", "cy@example.com"]
     lines = [heading, user_ids[0], user_ids[1] + heading, user_ids[2]]
     assert run_erase(user_ids, "--user-id-column", heading, lines=lines) == set()
 
 
-@DASH_BUG
 @pytest.mark.parametrize("flag", ["\N{EM DASH}dry-run", "\N{EN DASH}record-id m1"])
 def test_flag_with_a_typographic_dash_erases_no_user(run_erase, flag):
     assert run_erase(["16"], "16", *flag.split()) == set()
