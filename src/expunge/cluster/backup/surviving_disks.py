@@ -10,7 +10,7 @@ from typing import Any, TypeVar
 
 import pyarrow as pa
 
-from expunge.catalog import Catalog, get_ensemble_id
+from expunge.catalog import FOUNDING_ENSEMBLE_ID, Catalog, get_ensemble_id
 from expunge.config import NodeConfig
 from expunge.data.batches import decode_listed_ranges, list_ranges
 from expunge.data.checksums import matches_digest
@@ -188,7 +188,7 @@ class SurvivingDisks:
             disk_ids=frozenset(description.disk_id for description in self.descriptions.values()),
             written_disk_ids={node: description.disk_id for node, description in self.descriptions.items()},
             manifests=manifests,
-            catalogs=self.catalogs,
+            catalogs=self._select_catalogs(),
             deleted_ensembles=[item for disk in self.descriptions.values() for item in disk.deleted_ensembles],
             unread_data_copies=[disk.unread_data for disk in self.descriptions.values() if disk.unread_data],
         )
@@ -262,6 +262,22 @@ class SurvivingDisks:
             group, _ = parse_object_key(key)
             is_omitted = omitted_data and all(unread.covers_key(key, disk_id) for unread in omitted_data)
             (self._omitted_holders if is_omitted else self._holders)[group].setdefault(key, []).append(holder)
+
+    def _select_catalogs(self) -> list[Catalog]:
+        """Omit the catalogs that describe only omitted objects, and the earlier ones that describe none.
+
+        A store replaces the catalog of a lost history only once the cluster changes its ensembles.
+        """
+        stored_ids = set(map(get_ensemble_id, self.manifests))
+        omitted_indexes = filter(None, map(parse_shard_group, self._omitted_holders))
+        # Ensemble ids follow the clock, so the cluster's later ensembles have higher ones.
+        last_omitted_id = max(set(map(get_ensemble_id, omitted_indexes)) - stored_ids, default=FOUNDING_ENSEMBLE_ID)
+
+        def is_omitted(catalog: Catalog) -> bool:
+            created_ids = {ensemble.id for ensemble in catalog.ensembles} - {FOUNDING_ENSEMBLE_ID}
+            return bool(created_ids) and min(created_ids) <= last_omitted_id and created_ids.isdisjoint(stored_ids)
+
+        return list(itertools.filterfalse(is_omitted, self.catalogs))
 
     def _collect_omitted_keys(self) -> set[str]:
         return {key for holders in self._omitted_holders.values() for key in holders}
