@@ -33,3 +33,4 @@ A copy of a data directory without hidden files lacks `objects/.directory_id`, a
 
 - `tests/system/test_storage_identity_gaps.py::test_purge_waits_for_an_unmounted_objects_directory`
 - `tests/services/store/test_node_directory.py`
+- `tests/cluster/test_objects_directory_faults.py::test_purges_finish_after_a_restore_of_lost_objects_directories`

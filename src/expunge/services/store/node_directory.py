@@ -23,13 +23,22 @@ def load_disk_id(node_directory: Path) -> str:
 
     The objects directory may be a mount of its own, so any other than the node's first counts as another disk.
     """
-    disk_path, objects_path, first_objects_path = _list_id_paths(node_directory)
-    for path in (disk_path, objects_path, first_objects_path):
-        if not path.exists():
-            create_directory(path.parent)
-            data = objects_path.read_bytes() if path == first_objects_path else secrets.token_hex(16).encode()
-            replace_file(str(path), data, should_sync=True)
+    _create_missing_ids(node_directory)
     return _read_disk_id(node_directory)
+
+
+def _create_missing_ids(node_directory: Path) -> None:
+    disk_path, objects_path, first_objects_path = _list_id_paths(node_directory)
+    try:
+        for path in (disk_path, objects_path, first_objects_path):
+            if not path.exists():
+                create_directory(path.parent)
+                data = objects_path.read_bytes() if path == first_objects_path else secrets.token_hex(16).encode()
+                replace_file(str(path), data, should_sync=True)
+    except OSError:
+        # Releases before 0.6.0 wrote only `disk_path`. Such a node must start on a full disk, which its sweep frees.
+        if first_objects_path.exists() or not disk_path.exists():
+            raise
 
 
 def _list_id_paths(node_directory: Path) -> tuple[Path, Path, Path]:
@@ -39,9 +48,13 @@ def _list_id_paths(node_directory: Path) -> tuple[Path, Path, Path]:
 
 
 def _read_disk_id(node_directory: Path) -> str:
-    disk_id, objects_id, first_id = (
-        path.read_text(errors="replace").strip() for path in _list_id_paths(node_directory)
-    )
+    def read_id(path: Path) -> str:
+        return path.read_text(errors="replace").strip()
+
+    disk_path, objects_path, first_objects_path = _list_id_paths(node_directory)
+    if not first_objects_path.exists():
+        return read_id(disk_path)
+    disk_id, objects_id, first_id = map(read_id, (disk_path, objects_path, first_objects_path))
     return disk_id if objects_id == first_id else hashlib.sha256(f"{disk_id}:{objects_id}".encode()).hexdigest()[:32]
 
 
@@ -68,6 +81,7 @@ class DirectoryWatcher:
         with contextlib.suppress(FileNotFoundError):
             is_same_directory = os.path.samestat(os.fstat(self._descriptor), os.stat(self._objects_directory))
             if is_same_directory and _read_disk_id(self._node_directory) == self._disk_id:
+                _create_missing_ids(self._node_directory)  # The disk may have been full at the start.
                 return
         raise DirectoryReplacedError(f"{self._node_directory} is no longer that of disk_id={self._disk_id}")
 
