@@ -34,7 +34,7 @@ Ignoring them everywhere was rejected, because a node that was down while every 
 ## Cost
 
 After a rollback to snapshots that share no member with the abandoned quorum, the later members must be emptied: they look like an original beside its rehearsal.
-A node that reaches none of its members still adopts the record of a listed copy whose generation is higher than its own.
+A node that reaches none of its members still adopted the record of a listed copy with a higher generation, until [a later fix](bug-quorum-adopts-changed-rehearsal.md).
 
 ## Tests
 

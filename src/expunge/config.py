@@ -170,6 +170,13 @@ class Quorum(Struct, frozen=True):
     # Orders the histories that a rollback creates, whose generations are unrelated. Only a commit to the metadata store
     # raises it: to the Unix time in milliseconds at each start of a managed etcd member, or else to the epoch.
     history_number: int = 0
+    # The members of the first generation, which distinguish the cluster from a copy at other addresses. Empty in that
+    # generation, and if a release before 0.6.0 made the first change.
+    founding_members: tuple[NodeConfig, ...] = ()
+
+    def create_next_generation(self, members: tuple[NodeConfig, ...], change: QuorumChange | None) -> "Quorum":
+        founding_members = self.members if self.generation == FIRST_QUORUM_GENERATION else self.founding_members
+        return Quorum(self.generation + 1, members, change, self.history_number, founding_members)
 
     def get_rank(self) -> tuple[int, int]:
         """Return the key by which a newer record is greater."""

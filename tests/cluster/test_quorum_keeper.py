@@ -166,6 +166,21 @@ async def test_record_without_a_common_node_needs_a_higher_generation(tmp_path, 
     assert keeper.quorum == expected_quorum
 
 
+def test_stale_node_adopts_the_descendants_of_its_record_and_no_copy():
+    nodes = tuple(map(NodeConfig, "abcdefghij"))
+    records = [Quorum(1, nodes[:3])]
+    for index in range(1, 6):
+        records.append(records[-1].create_next_generation(nodes[index : index + 3], None))
+    for quorum in (Quorum(0, nodes[8:]), *records):
+        assert select_newest_quorum(quorum, [records[-1]]) == records[-1]
+    # The copy runs on a founding member that has since left the original.
+    copy_quorum = Quorum(1, (nodes[0], *nodes[8:]), history_number=7)
+    for _ in records:
+        copy_quorum = copy_quorum.create_next_generation(copy_quorum.members, None)
+    for quorum in (*records[1:], replace(records[-1], founding_members=())):
+        assert select_newest_quorum(quorum, [copy_quorum]) == quorum
+
+
 def test_empty_node_prefers_the_record_of_its_proposed_members():
     nodes = tuple(map(NodeConfig, "abcdef"))
     original_quorum, copy_quorum = Quorum(1, nodes[:3], history_number=5), Quorum(1, nodes[3:], history_number=7)

@@ -4,6 +4,7 @@ from contextlib import ExitStack
 
 import pytest
 
+from expunge.cluster.ports import reserve_ports
 from expunge.storage.quorum_view import QUORUM_FILE_NAME, read_quorum_file
 from tests.support.waiting import wait_until
 from tests.system.test_cluster_identity import NodeSet
@@ -29,3 +30,22 @@ def test_restarted_member_keeps_its_quorum_if_a_copy_runs_at_a_listed_address(no
     nodes.launch_nodes("a", "abcd")
     wait_until(lambda: read_quorum(nodes, "a").history_number > history_number)
     assert read_quorum(nodes, "a").members == members, "a has adopted the quorum of the copy"
+
+
+def test_member_that_starts_alone_ignores_a_copy_with_a_higher_generation(nodes):
+    nodes.start_nodes("abc", "abcd")
+    members = read_quorum(nodes, "a").members
+    nodes.stop_nodes("abc")
+    original_keys, nodes.cluster_keys, nodes.client_name = nodes.cluster_keys, 'ledger_archive = "none"\n', "d"
+    with ExitStack() as resources:
+        nodes.ports["f"] = reserve_ports(1, resources)
+        nodes.start_nodes("dexf", "dexf")
+        with nodes.create_client() as client:
+            wait_until(lambda: client.get_status().health == "healthy")
+        nodes.run_command("quorum", "add", "f")
+        nodes.cluster_keys, nodes.client_name = original_keys, "c"
+        nodes.launch_nodes("a", "abcd")
+        wait_until(lambda: "is waiting" in nodes.read_log("a") or read_quorum(nodes, "a").members != members)
+        assert read_quorum(nodes, "a").members == members, "a has adopted the quorum of the copy"
+        nodes.start_nodes("bc", "abcd")
+        assert [read_quorum(nodes, name).members for name in "abc"] == [members] * 3

@@ -154,7 +154,7 @@ class Deployment:
         moved = replace(quorum, members=tuple(edited_nodes.get(node.name, node) for node in quorum.members))
         if change := quorum.change:
             moved = replace(moved, change=replace(change, node=edited_nodes.get(change.node.name, change.node)))
-        return moved if moved == quorum else replace(moved, generation=quorum.generation + 1)
+        return moved if moved == quorum else quorum.create_next_generation(moved.members, moved.change)
 
     def list_processes(self, quorum: Quorum | None = None) -> list[ProcessSettings]:
         quorum = quorum or self.read_quorum()

@@ -192,12 +192,21 @@ class QuorumKeeper:
 
 
 def select_newest_quorum(quorum: Quorum, records: Collection[Quorum]) -> Quorum:
-    """Return the newest of `quorum` and `records`. A record that shares no node with it needs a higher generation too.
+    """Return the newest of `quorum` and `records`. A record that shares no node with it must descend from it.
 
     A copy of the cluster at other addresses has its secrets, and a higher history number if it has started later.
     """
     newest = _select_overlapping_quorum(quorum, records)
-    return max([newest, *(record for record in records if record.generation > newest.generation)], key=Quorum.get_rank)
+    return max([newest, *(record for record in records if _may_descend_from(record, newest))], key=Quorum.get_rank)
+
+
+def _may_descend_from(record: Quorum, quorum: Quorum) -> bool:
+    founding_members = set(record.founding_members)
+    return record.generation > quorum.generation and (
+        not (founding_members and quorum.is_founded())
+        or founding_members == set(quorum.founding_members)
+        or not founding_members.isdisjoint(quorum.list_nodes())
+    )
 
 
 def _select_overlapping_quorum(quorum: Quorum, records: Iterable[Quorum]) -> Quorum:

@@ -15,8 +15,6 @@ The Applied stage cannot be reverted, so it waits only for the members that the 
 
 from collections.abc import Collection, Iterable, Mapping, Set
 
-from msgspec.structs import replace
-
 from expunge.api import QuorumStatus
 from expunge.config import NodeConfig, Quorum, QuorumAction, QuorumChange, Service
 from expunge.errors import InvalidInputError, NotFoundError
@@ -127,7 +125,7 @@ def advance_change(quorum: Quorum) -> Quorum:
     if is_change_applied(quorum):
         return _create_next_record(quorum, None)
     members = tuple(node for node in quorum.list_nodes() if quorum.change.action == "add" or node != quorum.change.node)
-    return replace(_create_next_record(quorum, quorum.change), members=members)
+    return quorum.create_next_generation(members, quorum.change)
 
 
 def create_quorum_status(progress: QuorumProgress) -> QuorumStatus:
@@ -138,7 +136,7 @@ def create_quorum_status(progress: QuorumProgress) -> QuorumStatus:
 
 
 def _create_next_record(quorum: Quorum, change: QuorumChange | None) -> Quorum:
-    return replace(quorum, generation=quorum.generation + 1, change=change)
+    return quorum.create_next_generation(quorum.members, change)
 
 
 def _check_node_answers(node: NodeConfig, reachable_nodes: Collection[NodeConfig]) -> None:
