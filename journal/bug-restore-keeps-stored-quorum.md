@@ -23,11 +23,11 @@ quorum with `history_number` 0, so `QuorumDriver._read_quorum` ranked the stored
 ## Fix
 
 With an existing etcd, the restore of `expunge node` replaces a stored record that has other members or another change with the record under which it ran.
-It does so after its commit, so a refused restore leaves the record of the prefix's owner intact.
+It does so after its checks, so a refused restore leaves the record of the prefix's owner intact.
 
 ## Cost
 
-One more read and at most one commit for each restore. A restore that is interrupted between its two commits must be repeated.
+One more read and at most one commit for each restore.
 
 ## Tests
 

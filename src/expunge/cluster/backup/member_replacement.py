@@ -7,19 +7,15 @@ record is sent to the supervisors without a commit, as the one that founds a clu
 import logging
 from collections.abc import Collection
 
-import msgspec
-from msgspec.structs import replace
-
 from expunge.cluster.backup.restoration import LedgerLoss
 from expunge.cluster.quorum_keeper import select_newest_quorum
 from expunge.cluster.start_counters import GetMemberState
 from expunge.config import ClusterConfig, NodeConfig, Quorum
 from expunge.control.quorum import MIN_MEMBER_COUNT, has_majority
 from expunge.control.start_rule import count_tolerated_absences
-from expunge.errors import ConflictError, InvalidInputError
+from expunge.errors import InvalidInputError
 from expunge.recovery.nodes import call_available_nodes
-from expunge.storage.metadata import MetadataStore
-from expunge.storage.quorum_view import QUORUM_KEY, ExchangeQuorum
+from expunge.storage.quorum_view import ExchangeQuorum
 from expunge.transport.rpc import RpcPool
 
 logger = logging.getLogger(__name__)
@@ -33,7 +29,7 @@ def plan_replacement(quorum: Quorum, cluster: ClusterConfig, survivors: Collecti
             members.setdefault(node.name, node)
     if len(members) < MIN_MEMBER_COUNT:
         raise InvalidInputError(f"list at least {MIN_MEMBER_COUNT} machines in `nodes`, to replace the lost members")
-    return replace(quorum, generation=quorum.generation + 1, members=tuple(members.values()), change=None)
+    return quorum.create_next_generation(tuple(members.values()), None)
 
 
 async def replace_lost_members(
@@ -73,16 +69,6 @@ async def replace_lost_members(
     logger.warning("without %s, the quorum's members are %s", lost_names, [node.name for node in quorum.members])
     await call_available_nodes(pool, list(running_nodes), "supervisor", ExchangeQuorum(quorum))
     return quorum
-
-
-async def replace_stored_quorum(store: MetadataStore, quorum: Quorum) -> None:
-    """Store the `quorum` of a restore. An existing etcd outlives the disks, and its record may name lost members."""
-    (data,) = await store.read([QUORUM_KEY])
-    stored_quorum = msgspec.json.decode(data, type=Quorum) if data else quorum
-    if (stored_quorum.members, stored_quorum.change) == (quorum.members, quorum.change):
-        return
-    if not await store.compare_and_write({QUORUM_KEY: data}, {QUORUM_KEY: msgspec.json.encode(quorum)}):
-        raise ConflictError("the quorum was changed during the restore: stop the cluster, and restore again")
 
 
 async def _is_etcd_empty(pool: RpcPool, members: Collection[NodeConfig]) -> bool:

@@ -22,14 +22,21 @@ from expunge.cluster.backup.directory import Backup
 from expunge.cluster.backup.free_space import check_free_space
 from expunge.cluster.backup.record_merge import RecordMerge, ReportProgress
 from expunge.cluster.backup.surviving_disks import SurvivingDisks
-from expunge.config import NodeConfig, ProcessSettings, TrainingSpecification
+from expunge.config import NodeConfig, ProcessSettings, Quorum, TrainingSpecification
 from expunge.control.membership import load_members
 from expunge.control.quorum import compute_majority_size
 from expunge.control.replicas import compute_quorum_size
 from expunge.control.start_rule import count_tolerated_absences
 from expunge.data.object_kinds import ObjectKind, get_object_kind
 from expunge.data.shard_manifest import ShardManifest
-from expunge.errors import DiskFullError, InvalidInputError, InvariantError, RolledBackError, UnavailableError
+from expunge.errors import (
+    ConflictError,
+    DiskFullError,
+    InvalidInputError,
+    InvariantError,
+    RolledBackError,
+    UnavailableError,
+)
 from expunge.formats import BATCH_GROUP, ClusterIdentity
 from expunge.protocol import GetLedgerHead
 from expunge.recovery.evidence import (
@@ -58,6 +65,7 @@ from expunge.storage.ledger_protocol import ReadItems
 from expunge.storage.metadata import MetadataStore
 from expunge.storage.object_backends import open_bucket
 from expunge.storage.object_protocol import DescribeDisk, DiskDescription
+from expunge.storage.quorum_view import QUORUM_KEY
 from expunge.storage.restore_files import RestoreAttempt
 from expunge.transport.rpc import RpcPool
 
@@ -216,6 +224,8 @@ class Restoration:
             await detach_archive(archive)
         # An empty cluster that was founded only to be restored may have recorded other defaults than the backup's.
         await store.compare_and_write({}, {IDENTITY_KEY: msgspec.json.encode(self._identity)})
+        if self._cluster.etcd_endpoints and not self._settings.is_local_cluster:
+            await _replace_stored_quorum(store, self._settings.get_initial_quorum())
         await PlanExecutor(Ledger(self._pool, self._quorum_nodes), log, self._copies).execute_restore(
             evidence,
             plan,
@@ -484,6 +494,16 @@ async def describe_disks(pool: RpcPool, nodes: Sequence[NodeConfig]) -> dict[Nod
         return await call_available_nodes(pool, nodes, "store", DescribeDisk())
     except InvalidInputError as error:
         raise InvalidInputError(f"start every node with --restore: {error}") from error
+
+
+async def _replace_stored_quorum(store: MetadataStore, quorum: Quorum) -> None:
+    """Store the `quorum` of a restore. An existing etcd outlives the disks, and its record may name lost members."""
+    (data,) = await store.read([QUORUM_KEY])
+    stored_quorum = msgspec.json.decode(data, type=Quorum) if data else quorum
+    if (stored_quorum.members, stored_quorum.change) == (quorum.members, quorum.change):
+        return
+    if not await store.compare_and_write({QUORUM_KEY: data}, {QUORUM_KEY: msgspec.json.encode(quorum)}):
+        raise ConflictError("the quorum was changed during the restore: stop the cluster, and restore again")
 
 
 def _create_plan(evidence: Evidence) -> RecoveryPlan:

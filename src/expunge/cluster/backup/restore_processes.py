@@ -6,7 +6,7 @@ import dataclasses
 
 from expunge.catalog import FOUNDING_ENSEMBLE_ID
 from expunge.cluster.backup.directory import Backup
-from expunge.cluster.backup.member_replacement import replace_lost_members, replace_stored_quorum
+from expunge.cluster.backup.member_replacement import replace_lost_members
 from expunge.cluster.backup.metadata_recovery import connect_to_metadata, start_local_metadata
 from expunge.cluster.backup.restoration import LedgerLoss, Restoration, RestoreObserver, RestoreOptions, describe_disks
 from expunge.cluster.deployment import Deployment, read_model_version, read_stored_cluster, store_deployment
@@ -175,8 +175,6 @@ async def _restore_with_running_processes(
                 f"this restore did not commit: {error}. If another restore is running, let it finish. Unless the"
                 " cluster then starts, run one restore again"
             ) from error
-        if deployment.config.cluster.etcd_endpoints:
-            await replace_stored_quorum(store, quorum)
 
 
 async def _restore_with_own_processes(
