@@ -165,7 +165,6 @@ iteration, individual erasure and ingest job.
 - [Erasures restart a trainer again and again during a slow warm-up](bug-jobs-slow-warm-up-restarts-trainer.md)
 - [`erase --file` misreads a line that has exactly the form of another kind](bug-lists-line-has-the-form-of-another-kind.md)
 - [`erase --file` refuses a request with an unusual name as a total](bug-lists-unusual-name-is-refused.md)
-- [`--discard-unread` promotes the ensemble of the discarded history](bug-restore-promotes-discarded-ensemble.md)
 - [A restore with a replaced member does not ask for `--allow-two-ledgers`](bug-restore-replacement-skips-consent.md)
 - [Without an archive, a second restore of one backup can lower the versions](bug-restore-twice-lowers-the-epoch.md)
 - [An old record that was corrected before retention was enabled never expires](bug-retention-earlier-undated-correction.md)
@@ -375,6 +374,7 @@ iteration, individual erasure and ingest job.
 - [A node with a wrong version of the unpromoted founding plug-in fails backups](bug-nodes-wrong-plug-in-fails-backups.md)
 - [`POST /v1/predict?ensemble=next` scored with the promoted ensemble](bug-predict-ignores-ensemble-query.md)
 - [A purge did not wait for an unmounted objects directory](bug-purge-unmounted-objects-directory.md)
+- [A member that started alone adopted the changed quorum of a rehearsal](bug-quorum-adopts-changed-rehearsal.md)
 - [A restarted member adopts the quorum of a rehearsal](bug-quorum-adopts-record-of-rehearsal.md)
 - [With one link cut, `quorum add` stopped a predictor that was serving](bug-quorum-change-stops-cut-predictor.md)
 - [With your own etcd, one node's configuration replaced the quorum on every node](bug-quorum-configuration-moves-members.md)
@@ -398,6 +398,7 @@ iteration, individual erasure and ingest job.
 - [The report omits a deadline miss if the archive fails during an acknowledgment](bug-report-omits-miss-of-pending-state.md)
 - [A restore changes the cluster's plug-in version](bug-restore-changes-plug-in-version.md)
 - [A restore changes `purged_at` of every erasure](bug-restore-changes-purged-at.md)
+- [A restore that was killed after its commit left the lost members in an existing etcd](bug-restore-crash-keeps-stored-quorum.md)
 - [A restore without the metadata deleted the unread records of another ensemble](bug-restore-deletes-unread-ensemble.md)
 - [`--discard-unread` merged the unread records that it should delete](bug-restore-discard-unread-merges.md)
 - [A restored ensemble keeps superseded records](bug-restore-ensembles-with-different-corrections.md)
@@ -418,8 +419,10 @@ iteration, individual erasure and ingest job.
 - [An old disk keeps a purged user's checkpoint after a restore](bug-restore-old-disk-keeps-checkpoint.md)
 - [A restore promoted the ensemble of a lost history](bug-restore-prefers-catalog-of-lost-history.md)
 - [A restore promotes a deleted ensemble](bug-restore-promotes-deleted-ensemble.md)
+- [`--discard-unread` promotes the ensemble of the discarded history](bug-restore-promotes-discarded-ensemble.md)
 - [Without an archive, a restore can change the times of a purged erasure](bug-restore-purge-without-an-archive.md)
 - [A restore brings erased users back after a start on empty disks without the archive](bug-restore-records-of-a-lost-ledger.md)
+- [Replacements that started before the survivor restored into a new bucket prefix](bug-restore-replacements-create-prefix.md)
 - [A restore's report omits lost records](bug-restore-report-omits-lost-records.md)
 - [A restore reports no loss although whole shards are gone](bug-restore-report-omits-lost-shards.md)
 - [A build that resumes after a rollback keeps a deleted ensemble promoted](bug-restore-resumed-build-supersedes-backup.md)
@@ -502,6 +505,7 @@ iteration, individual erasure and ingest job.
 - [Erasing many records of one user freezes every trainer](bug-trainers-quadratic-record-lookup.md)
 - [A bucket that refuses only reads leaves the cluster healthy](bug-unreadable-bucket-is-healthy.md)
 - [A second upgrade after a return to 0.3.0 leaves the cluster down](bug-upgrade-again-after-return.md)
+- [An upgraded node did not start with a full `objects` mount](bug-upgrade-full-objects-mount.md)
 - [A node blames the secrets when its peers run another release](bug-upgrade-mixed-releases-blame-secrets.md)
 - [The upgrade test depends on a remote read within 1 s](bug-upgrade-test-depends-on-a-remote-read.md)
 - [A worker serves without TLS beyond loopback](bug-workers-plaintext-beyond-loopback.md)

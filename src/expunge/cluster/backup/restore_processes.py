@@ -22,6 +22,7 @@ from expunge.errors import ConflictError, InvalidInputError, UnavailableError
 from expunge.formats import ClusterIdentity
 from expunge.models.registry import load_model
 from expunge.recovery.plan import LOST_LEDGER_ADVICE
+from expunge.services.peer_storage import check_common_prefix
 from expunge.services.store.identity_copy import read_bucket_identity
 from expunge.storage.commit_log import LeadershipLostError, read_position
 from expunge.storage.object_backends import open_bucket
@@ -154,6 +155,7 @@ async def _restore_with_running_processes(
     await _check_cluster_is_stopped(settings)
     async with contextlib.AsyncExitStack() as stack:
         pool = await stack.enter_async_context(_open_pool(settings))
+        await check_common_prefix(settings, pool)  # Once they are a majority, replacements keep their own prefix.
         quorum = await replace_lost_members(pool, deployment.config.cluster, quorum, options.accepted_loss)
         settings = deployment.list_processes(quorum)[0]
         restoration = Restoration(settings, identity, pool, backup, options)
