@@ -1,9 +1,9 @@
 # Erasures restart a trainer again and again during a slow warm-up
 
 With two plug-in ensembles, if the unpromoted one's first call takes over 5 s, as with a JIT compiler, an erasure every few seconds can restart
-a trainer before that call ends, each time. No erasure is then `retrained`, and that ensemble loses its voters (P7). Pause the erasures.
+a trainer before that call ends, each time. No erasure is then `retrained`, and that ensemble loses its voters (P7).
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -21,14 +21,14 @@ for the thread. `JobWatchdog` restarts the trainer after `PREEMPTION_TIMEOUT_SEC
 
 ## Fix
 
-None was attempted.
+Neither the watchdog nor the supervisor restarts a trainer in the first 120 s of a warm-up. The limit ends one that never returns.
 
 ## Cost
 
-None.
+Once for each trainer process, a job of the promoted plug-in may wait for another plug-in's whole warm-up. A warm-up of over 120 s
+can still be interrupted.
 
 ## Tests
 
-Expected to fail:
-
 - tests/system/test_slow_warm_up.py::test_erasure_is_retrained_although_later_ones_cancel_the_job_with_the_warm_up
+- tests/services/test_trainer_watchdog.py::test_warm_up_defers_the_restart_for_a_cancelled_job_until_its_timeout

@@ -6,6 +6,7 @@ import ctypes
 import signal
 import threading
 import time
+from concurrent.futures import Future
 
 import pytest
 from msgspec.structs import replace
@@ -133,3 +134,18 @@ async def test_first_pipelined_jobs_of_a_plug_in_wait_for_one_warm_up(monkeypatc
         await cluster.assign_jobs(*jobs)
         assert [type(await cluster.reports.get()) for _ in jobs] == [FinishShardJob] * 2
     assert events == ["warm-up started", "warm-up ended", "job started", "job started"]
+
+
+@pytest.mark.parametrize("is_timed_out", [False, True])
+async def test_warm_up_defers_the_restart_for_a_cancelled_job_until_its_timeout(monkeypatch, is_timed_out):
+    monkeypatch.setattr(watchdog, "CANCELLATION_TIMEOUT_SECONDS", 0)
+    monkeypatch.setattr(watchdog, "WARM_UP_TIMEOUT_SECONDS", 0 if is_timed_out else 3600)
+    cluster, job_watchdog = ScriptedCluster(), watchdog.JobWatchdog("trainer")
+    context = cluster.shard.create_context(create_job(cluster, 1))
+    context.cancellation.set()
+    job_watchdog.add_thread(Future(), context.job.ensemble, context)
+    with job_watchdog.protect_warm_up(1):
+        task = asyncio.create_task(job_watchdog.stop_on_stuck_thread(asyncio.Event()))
+        await asyncio.wait([task], timeout=WAIT_SECONDS if is_timed_out else 1)
+        assert task.done() == is_timed_out
+    assert await is_finished_in_time(task)

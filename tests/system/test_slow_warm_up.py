@@ -3,8 +3,6 @@
 import time
 from pathlib import Path
 
-import pytest
-
 from tests.support.ensembles import build_ensemble
 from tests.support.system import create_records
 from tests.support.waiting import WAIT_SECONDS, wait_until
@@ -31,9 +29,7 @@ class CompilingModel(ByteModel):
         super().train_slice(state, inputs, labels)
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="journal/bug-jobs-slow-warm-up-restarts-trainer.md")
 def test_erasure_is_retrained_although_later_ones_cancel_the_job_with_the_warm_up(start_cluster, tmp_path):
-    """Not strict: the warm-up ends if no erasure cancels its job in time."""
     delay_path = tmp_path / "delay"
     config = create_plug_in_config("PausingModel", tmp_path / "absent", shard_count=4, slot_count=1)
     cluster = start_cluster(config, node_count=1)

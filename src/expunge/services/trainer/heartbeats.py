@@ -24,6 +24,8 @@ logger = logging.getLogger(__name__)
 DESCRIPTOR_VARIABLE = "_EXPUNGE_HEARTBEAT_DESCRIPTOR"
 MONITOR_INTERVAL_SECONDS = 1
 MIN_BLOCKED_SECONDS = 5
+# A restart would only repeat a plug-in's warm-up, so none interrupts it for this long.
+WARM_UP_TIMEOUT_SECONDS = 120
 LEADER_TIMEOUT_SECONDS = 2
 
 
@@ -32,6 +34,7 @@ class _Heartbeat(Message, frozen=True):
     trainer_id: str
     # None once the trainer calls no plug-in.
     ensemble_id: int | None
+    min_blocked_seconds: float
 
 
 class HeartbeatWriter:
@@ -40,11 +43,12 @@ class HeartbeatWriter:
         self._descriptor = os.environ.pop(DESCRIPTOR_VARIABLE, None)
         self._was_idle = True
 
-    def write_heartbeat(self, ensemble_id: int | None) -> None:
+    def write_heartbeat(self, ensemble_id: int | None, is_warming_up: bool) -> None:
         """The write is atomic, because it is shorter than PIPE_BUF. It is skipped if the pipe is full."""
         if self._descriptor is not None and not (ensemble_id is None and self._was_idle):
             with suppress(OSError):
-                heartbeat = _Heartbeat(os.getpid(), self._trainer_id, ensemble_id)
+                seconds = WARM_UP_TIMEOUT_SECONDS if is_warming_up else MIN_BLOCKED_SECONDS
+                heartbeat = _Heartbeat(os.getpid(), self._trainer_id, ensemble_id, seconds)
                 os.write(int(self._descriptor), msgspec.json.encode(heartbeat) + b"\n")
                 self._was_idle = ensemble_id is None
 
@@ -71,7 +75,7 @@ class HeartbeatMonitor:
         return {
             pid: ReportBlockedTrainer(heartbeat.trainer_id, heartbeat.ensemble_id, self._blocked_seconds[pid])
             for pid, heartbeat in self._heartbeats.items()
-            if heartbeat.ensemble_id is not None and self._blocked_seconds[pid] >= MIN_BLOCKED_SECONDS
+            if heartbeat.ensemble_id is not None and self._blocked_seconds[pid] >= heartbeat.min_blocked_seconds
         }
 
     async def restart_blocked_trainers(self, leader: LeaderCaller, reports: dict[int, ReportBlockedTrainer]) -> None:

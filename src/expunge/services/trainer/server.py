@@ -256,7 +256,8 @@ class Trainer:
         """The warm-up trains another instance of the plug-in, so it must not overlap any job of `ensemble`."""
         with self._warm_up_lock:
             if ensemble.id in self._uncompiled_ids:
-                compile_kernels(ensemble.specification)
+                with self._watchdog.protect_warm_up(ensemble.id):
+                    compile_kernels(ensemble.specification)
                 self._uncompiled_ids.discard(ensemble.id)
 
     def _load_model(self, ensemble: EnsembleDefinition) -> Model:

@@ -6,16 +6,19 @@
 """
 
 import asyncio
+import contextlib
 import logging
+import math
 import signal
 import time
+from collections.abc import Iterator
 from concurrent.futures import Future
 from dataclasses import dataclass
 from typing import Any
 
 from expunge.catalog import EnsembleDefinition
 from expunge.protocol import Job
-from expunge.services.trainer.heartbeats import HeartbeatWriter
+from expunge.services.trainer.heartbeats import WARM_UP_TIMEOUT_SECONDS, HeartbeatWriter
 from expunge.training.context import JobContext
 
 logger = logging.getLogger(__name__)
@@ -54,6 +57,18 @@ class JobWatchdog:
         # How long the event loop has been blocked since the last poll.
         self._blocked_seconds = 0.0
         self._poll_delays: dict[int, float] = {}
+        self._warm_up_deadline = -math.inf
+
+    @contextlib.contextmanager
+    def protect_warm_up(self, ensemble_id: int) -> Iterator[None]:
+        """Defer every restart until the block ends, or for WARM_UP_TIMEOUT_SECONDS."""
+        self._warm_up_deadline = time.monotonic() + WARM_UP_TIMEOUT_SECONDS
+        self.write_heartbeat(ensemble_id)
+        try:
+            yield
+        finally:
+            self._warm_up_deadline = -math.inf
+            self.write_heartbeat(ensemble_id)
 
     def add_thread(self, future: Future[Any], ensemble: EnsembleDefinition, context: JobContext) -> None:
         self._threads.append(_JobThread(future, ensemble, context))
@@ -61,7 +76,8 @@ class JobWatchdog:
     def write_heartbeat(self, starting_ensemble_id: int | None = None) -> None:
         """Name the ensemble of the oldest plug-in thread, since those of other ensembles wait for it."""
         threads = (item for item in self._list_running_threads() if calls_plug_in(item.ensemble, item.context.job))
-        self._heartbeats.write_heartbeat(next((thread.ensemble.id for thread in threads), starting_ensemble_id))
+        ensemble_id = next((thread.ensemble.id for thread in threads), starting_ensemble_id)
+        self._heartbeats.write_heartbeat(ensemble_id, self._is_warming_up())
 
     def list_conflicting_threads(self, ensemble: EnsembleDefinition, job: Job) -> list[Future[Any]]:
         """Return the threads that must end before `job` starts.
@@ -94,12 +110,17 @@ class JobWatchdog:
             await asyncio.sleep(CHECK_INTERVAL_SECONDS)
             self._add_blocked_time()
             self.write_heartbeat()
+            if self._is_warming_up():
+                continue
             for thread in self._list_running_threads():
                 thread.cancelled_seconds += CHECK_INTERVAL_SECONDS * thread.context.cancellation.is_set()
                 if thread.cancelled_seconds > (timeout_seconds := self._get_timeout_seconds(thread)):
                     message = "restarting, because attempt %d still runs %g s after its cancellation"
                     logger.warning(message, thread.context.job.attempt_id, timeout_seconds)
                     stop.set()
+
+    def _is_warming_up(self) -> bool:
+        return time.monotonic() < self._warm_up_deadline
 
     def _list_running_threads(self) -> list[_JobThread]:
         return [thread for thread in self._threads if not thread.future.done()]
