@@ -21,7 +21,8 @@ class BlockingModel(ByteModel):
 
     def train_slice(self, state, inputs, labels):
         if "blocking" in unpack_texts(inputs) and os.path.exists(os.environ["BLOCK_DIRECTORY"]):
-            command = b'cd "$BLOCK_DIRECTORY" && touch started pid-$PPID; while [ -e started ]; do sleep 0.2; done'
+            command = b'd=$BLOCK_DIRECTORY; touch "$d/started" "$d/pid-$PPID"; '
+            command += b'while [ -e "$d/started" ]; do sleep 0.2; done'
             self.library_class(None).system(command)
         super().train_slice(state, inputs, labels)
 
