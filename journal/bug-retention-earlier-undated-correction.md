@@ -18,16 +18,18 @@ A gateway copies the corrected record's date only under retention. Otherwise the
 
 ## Fix
 
-None. Three were considered, and none was built:
+None. An attempt copied the date in every cluster, and was discarded. Without retention, an original and its undated correction then gave
+one model digest in that order, and another in the reverse order. Today both orders give the same digest, as a fresh run on the source files requires.
 
-- Copy the date in every cluster. The weights of a cluster without retention would then depend on the order of arrival, and
-  `audit --records` on its source files would fail, which breaks programs that follow the manual.
+Two others were considered, and not built:
+
 - Store the original's date beside the correction, for expiry only. That changes the formats of segments, backups and exports.
 - Store that date in the correction's revision marker. That spares the segments, but changes the formats of batches and markers, makes
   every cluster look up its undated corrections, and loses the date in an export.
 
 Each would also delete a record that is stored and exported without a date, although the manual promises that undated records never expire.
-No fix keeps that promise, and none can date the corrections that are already stored. `status` counts the undated records.
+No fix keeps that promise: without retention, a client that removes a wrong date sends the same two requests as one that omits a correct date.
+Nor can any fix date the corrections that are already stored. `status` counts the undated records.
 
 ## Cost
 
