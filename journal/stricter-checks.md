@@ -73,6 +73,9 @@ needs pipelined jobs, corrections and remote reads, and [a planted bug did not r
 | 4002 | 6e8d93a+ | Clean | The same, with `--backend s3` |
 | 4003 | 77cdeb4+ | Finding 4 | `--fault-count 16 --operator-fault-count 2 --shipped-defaults --corrections --kinds default damage_new_objects roll_back_cluster restore_cluster` |
 | 1 | 77cdeb4+ | Clean | `--fault-count 3 --shipped-defaults --corrections` |
+| 2004 | 0c557ac, before a rebase | [A compaction hid damage](bug-archive-compaction-hides-damage.md), at fault 12 | Those of the first row |
+| 2004 | a3e3315, before a rebase | Clean in 37 faults | The same |
+| 4001 | a3e3315 | Clean | `--fault-count 0 --operator-fault-count 1 --node-count 5 --kinds start_late_after_rollback` |
 
 Each of the three planted bugs that run by hand was reported in its one run. The longest time without a shadow voter in seed 2004 was 37 s.
 
