@@ -162,8 +162,11 @@ iteration, individual erasure and ingest job.
 - [A data file that was copied out of a Delta table imports with its deleted rows](bug-import-copied-delta-file.md)
 - [A compact date of ten digits is read as a Unix time](bug-import-ten-digit-date-is-misread.md)
 - [A single rounded id string in a request is accepted](bug-ingest-accepts-few-rounded-ids.md)
+- [The retries of a failing unpromoted shard block its purge and its expiry](bug-jobs-failing-training-starves-rewrite.md)
+- [One hung plug-in call delays every later replacement of a lost trainer](bug-jobs-hung-call-raises-trainer-timeout.md)
 - [`erase --file` misreads a line that has exactly the form of another kind](bug-lists-line-has-the-form-of-another-kind.md)
 - [`erase --file` refuses a request with an unusual name as a total](bug-lists-unusual-name-is-refused.md)
+- [Behind nginx, an ingest without a leader reports a timeout of the gateways](bug-nginx-ingest-hides-leader-loss.md)
 - [A restore with a replaced member does not ask for `--allow-two-ledgers`](bug-restore-replacement-skips-consent.md)
 - [Without an archive, a second restore of one backup can lower the versions](bug-restore-twice-lowers-the-epoch.md)
 - [An old record that was corrected before retention was enabled never expires](bug-retention-earlier-undated-correction.md)
