@@ -331,10 +331,12 @@ class Campaign:
                     with contextlib.suppress(ExpungeError):
                         messages = " ".join(problem.message for problem in (await client.get_status()).problems)
                         for directory_id in filter(messages.__contains__, directory_ids):
+                            event = DiskDeclaration(directory_id=directory_id, ended_at=0)
                             try:
                                 await client.remove_node(directory_id)
+                                event.is_confirmed = True
                             finally:  # A call without a reply may have been applied.
-                                event = DiskDeclaration(directory_id=directory_id, ended_at=time.monotonic())
+                                event.ended_at = time.monotonic()
                                 self._history.add_event(event)
                             logger.info("declared %s destroyed", directory_id)
 

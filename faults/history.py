@@ -202,7 +202,7 @@ class Restore(Event):
     disks_rolled_back_to: float | None = None
     # The recovery lacked the metadata and a disk, so the epoch's erasures from before this time may lack their counts.
     unread_disk_until: float = 0
-    # The NAME@ID of each disk with records that was lost. Counts may be null until the last DiskDeclaration of these.
+    # The NAME@ID of each disk with records that was lost. Counts may be null until each has a DiskDeclaration.
     lost_directory_ids: list[str] = []
     # A disk held these, so they must return even if an earlier recovery lacked them.
     recovered_texts: list[str] = []
@@ -215,6 +215,7 @@ class DiskDeclaration(Event):
 
     directory_id: str
     ended_at: float
+    is_confirmed: bool = False
 
 
 class RecoveryFailure(Event):

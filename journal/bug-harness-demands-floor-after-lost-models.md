@@ -20,7 +20,8 @@ way to keep it is 503, which the promises allowed and never required. P4 wants p
 ## Fix
 
 The checker excuses the floor only with the shipped write delay, after a kill of every node, and if no node answered in the 10 s for which the
-leader must wait. The excuse ends with the first version that reaches the floor. Other campaigns are checked as before.
+leader must wait. The excuse ends with the first version that reaches the floor or has fewer voters than its predecessor. The second condition
+comes from a review: without it, erasures could have emptied the small vote unnoticed. Other campaigns are checked as before.
 
 ## Cost
 

@@ -20,7 +20,8 @@ which may hold records of the user that no job has counted.
 ## Fix
 
 The history records each declaration. The checker excuses an erasure only if it was first sent in the restore's epoch, and before the last
-declaration of a disk that this restore lacked. With a bucket, or without such a declaration, it excuses none. The seed, the workload and the limits are unchanged.
+declaration of a disk that this restore lacked. A disk's first confirmed declaration is final: a review found that a repetition, as after
+a later rollback, extended the excuse. With a bucket, or without such a declaration, it excuses none. The seed, the workload and the limits are unchanged.
 
 Three changes of the product were rejected. Reporting the counts at once brings back [the false receipt](bug-receipts-absent-disks.md).
 Delaying `retrained` makes `erase` wait for the operator. Filling the counts in later changes a final value.
@@ -32,3 +33,4 @@ None.
 ## Tests
 
 - `tests/faults/test_operator_campaign.py::test_counts_may_be_null_only_until_the_lost_disks_are_declared_destroyed`
+- `tests/faults/test_operator_campaign.py::test_repeated_declaration_excuses_no_erasure_after_a_confirmed_one`

@@ -52,6 +52,17 @@ class ErasureReport(NamedTuple):
         return f"{msgspec.json.encode(self.info).decode()} at {self.replied_at:.3f}"
 
 
+def _find_declaration_time(history: History, restore: Restore) -> float:
+    """Return when the last lost disk of `restore` was declared destroyed, or 0. A confirmed declaration is final."""
+    directory_ids, declared_at = set(restore.lost_directory_ids), 0.0
+    for item in history.select_events(DiskDeclaration):
+        if item.directory_id in directory_ids and item.ended_at > restore.restored_at:
+            declared_at = item.ended_at
+            if item.is_confirmed:
+                directory_ids.remove(item.directory_id)
+    return declared_at
+
+
 class Facts:
     def __init__(self, history: History) -> None:
         self.history = history
@@ -81,10 +92,8 @@ class Facts:
             self._revision_indexes[record.record_id].append(record.index)
         self.restores = list(history.select_events(Restore))
         # For each restore, the time until which the cluster could not exclude that a disk holds unread records.
-        declared_at = {item.directory_id: item.ended_at for item in history.select_events(DiskDeclaration)}
         self.unread_disk_until = [
-            max([restore.unread_disk_until, *(declared_at.get(item, 0) for item in restore.lost_directory_ids)])
-            for restore in self.restores
+            max(restore.unread_disk_until, _find_declaration_time(history, restore)) for restore in self.restores
         ]
         self.outages = list(history.select_events(Outage))
         # By digest, the record indexes of each model that `check_versions` has trained.

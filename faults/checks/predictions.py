@@ -6,13 +6,14 @@ from collections.abc import Iterator
 
 import numpy as np
 
-from expunge.control.activation import MAX_UNREADABLE_SECONDS
 from faults.checks.erasures import get_failover_seconds
 from faults.checks.facts import CLOCK_TOLERANCE_SECONDS, Facts, Violation
 from faults.history import OUTAGE_KINDS, Fault, Outage, PredictCall
 from faults.layouts import get_specification
 
 _EMPTY_VOTE_EXPRESSION = re.compile(r"no shard votes in version (\d+)")
+# The documented delay before the leader drops lost models. An import would follow a shorter one in the product.
+_LOST_MODEL_DELAY_SECONDS = 10
 
 
 def describe_prediction(call: PredictCall) -> str:
@@ -97,7 +98,7 @@ def _list_outages(facts: Facts) -> list[Fault | Outage]:
 
 
 def _find_versions_after_lost_models(facts: Facts) -> Iterator[int]:
-    """Yield the first version after each kill of every node, if no node answered for MAX_UNREADABLE_SECONDS.
+    """Yield the first version after each kill of every node, if no node answered for _LOST_MODEL_DELAY_SECONDS.
 
     The shipped write delay keeps models in memory, and only after that time may the leader drop the lost ones.
     """
@@ -105,10 +106,23 @@ def _find_versions_after_lost_models(facts: Facts) -> Iterator[int]:
     for outage in _list_outages(facts) if facts.has_shipped_defaults else ():
         # An Outage ends with the election, and a Fault with the start of the processes.
         calls = [call for call in facts.predictions if call.sent_at > outage.ended_at]
-        drop_time = outage.ended_at + MAX_UNREADABLE_SECONDS
+        drop_time = outage.ended_at + _LOST_MODEL_DELAY_SECONDS
         versions = [call.version for call in facts.predictions if call.replied_at >= drop_time]
         if versions and not any(call.url in urls and call.replied_at < drop_time for call in calls):
             yield min(versions)
+
+
+def _find_end_of_small_vote(facts: Facts, first_version: int) -> float:
+    """Return the first version from `first_version` on that reaches the floor, or has fewer voters than the last."""
+    calls = {call.version: call for call in _list_promoted_calls(facts) if call.status == 200}
+    matches = (_EMPTY_VOTE_EXPRESSION.search(call.error) for call in _list_promoted_calls(facts))
+    versions, voter_count = {*calls, *(int(match[1]) for match in matches if match)}, 0
+    for version in sorted(item for item in versions if item >= first_version):
+        call = calls.get(version)
+        if call is None or call.voting_shards < voter_count or not _is_below_floor(facts, call):
+            return version
+        voter_count = call.voting_shards
+    return math.inf
 
 
 def _list_promoted_calls(facts: Facts) -> list[PredictCall]:
@@ -126,7 +140,7 @@ def _find_versions_without_floor(facts: Facts) -> set[tuple[int, float]]:
     full_versions = np.unique(
         [call.version for call in facts.predictions if not call.is_shadow and not _is_below_floor(facts, call)]
     )
-    first_versions = {restore.version for restore in facts.restores} | set(_find_versions_after_lost_models(facts))
+    first_versions = {restore.version for restore in facts.restores}
     fence_seconds = facts.config.erasure.deadline_seconds - get_failover_seconds(facts)
     for reports in facts.erasure_reports.values():
         for info in {report.info for report in reports if report.info.acknowledged_at}:
@@ -141,4 +155,5 @@ def _find_versions_without_floor(facts: Facts) -> set[tuple[int, float]]:
         if is_below_floor and ((fence_times < call.replied_at) & (facts.first_clean_versions > version)).any():
             first_versions.add(version)
     end_versions = [*full_versions.tolist(), math.inf]
-    return {(version, end_versions[full_versions.searchsorted(version)]) for version in first_versions}
+    ranges = {(version, _find_end_of_small_vote(facts, version)) for version in _find_versions_after_lost_models(facts)}
+    return ranges | {(version, end_versions[full_versions.searchsorted(version)]) for version in first_versions}

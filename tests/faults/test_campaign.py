@@ -327,26 +327,32 @@ def test_checker_finds_each_false_statement_of_a_receipt(run: Run) -> None:
 
 
 @pytest.mark.parametrize(
-    ("has_shipped_defaults", "kind", "delay_seconds", "expected_count"),
+    ("has_shipped_defaults", "kind", "delay_seconds", "voter_counts", "expected_count"),
     [
-        (True, "kill_cluster", 11, 1),
-        (True, "kill_cluster", 9, 3),
-        (False, "kill_cluster", 11, 3),
-        (True, "kill_node", 11, 3),
+        (True, "kill_cluster", 11, [1, 2, 8, 1], 1),
+        (True, "kill_cluster", 11, [2, 2, 3, 1, 8], 1),
+        (True, "kill_cluster", 11, [1, 0, 8], 1),
+        (True, "kill_cluster", 9, [1, 2, 8, 1], 3),
+        (False, "kill_cluster", 11, [1, 2, 8, 1], 3),
+        (True, "kill_node", 11, [1, 2, 8, 1], 3),
     ],
 )
 def test_floor_is_excused_only_after_lost_models_have_stopped_every_node(
-    run: Run, has_shipped_defaults: bool, kind: str, delay_seconds: float, expected_count: int
+    run: Run, has_shipped_defaults: bool, kind: str, delay_seconds: float, voter_counts: list[int], expected_count: int
 ) -> None:
-    """Two versions below the floor precede one that reaches it, and a third follows it."""
+    """`voter_counts` are those of consecutive versions. Below the floor, no erasure may drop a further shard."""
     facts = Facts(read_history(run.history_path))
     call = next(item for item in facts.predictions if item.url)
     call = replace(call, sent_at=1 + delay_seconds, replied_at=1 + delay_seconds)
     facts.predictions = [
-        replace(call, version=version, voting_shards=count) for version, count in enumerate([1, 2, 8, 1], 1)
+        replace(call, version=version, voting_shards=count) for version, count in enumerate(voter_counts, 1)
     ]
+    for item in facts.predictions:
+        if not item.voting_shards:
+            item.status, item.error = 503, f"no_clean_model: no shard votes in version {item.version}"
     fault = Fault(kind=kind, detail="", round_index=0, started_at=0, ended_at=1, unix_time=0)
     facts.history, facts.erasure_reports = History([fault, *facts.predictions]), {}
+    facts.predictions = [item for item in facts.predictions if item.status == 200]
     facts.erasure_received_at.fill(np.inf)
     facts.has_shipped_defaults = has_shipped_defaults
     assert len(list(check_availability(facts))) == expected_count

@@ -154,3 +154,14 @@ def test_counts_may_be_null_only_until_the_lost_disks_are_declared_destroyed(
     facts.restores[-1].lost_directory_ids = ["lost"]
     history.add_event(DiskDeclaration(directory_id=directory_id, ended_at=sent_at + delay_seconds))
     assert can_lack_counts(Facts(history), erasure_id, np.inf) == is_excused
+
+
+@pytest.mark.parametrize("is_confirmed", [False, True])
+def test_repeated_declaration_excuses_no_erasure_after_a_confirmed_one(history_path: Path, is_confirmed: bool) -> None:
+    history = read_history(history_path)
+    facts = Facts(history)
+    sent_at, erasure_id = max((facts.get_send_time(min(items)), key) for key, items in facts.erasure_numbers.items())
+    facts.restores[-1].lost_directory_ids = ["lost"]
+    history.add_event(DiskDeclaration(directory_id="lost", ended_at=sent_at - 0.001, is_confirmed=is_confirmed))
+    history.add_event(DiskDeclaration(directory_id="lost", ended_at=sent_at + 100, is_confirmed=True))
+    assert can_lack_counts(Facts(history), erasure_id, np.inf) != is_confirmed
