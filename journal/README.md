@@ -158,6 +158,7 @@ iteration, individual erasure and ingest job.
 - [A cloned disk at the same path writes its original's archive](bug-archive-cloned-disk.md)
 - [An empty volume in a new container applies the erasures of a rehearsal at its path](bug-archive-empty-volume-applies-rehearsal.md)
 - [A replaced cluster that starts with its last state misses the erasures of its replacement](bug-archive-snapshot-misses-replacement.md)
+- [After a loss of checkpoints, a backup can identify a purged user](bug-backup-lost-checkpoints-identify-purged-user.md)
 - [The search for damaged spellings of an erased id is partial](bug-ids-damaged-spelling-search-is-partial.md)
 - [A data file that was copied out of a Delta table imports with its deleted rows](bug-import-copied-delta-file.md)
 - [A compact date of ten digits is read as a Unix time](bug-import-ten-digit-date-is-misread.md)

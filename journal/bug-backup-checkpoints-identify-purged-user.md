@@ -27,7 +27,7 @@ A shard's copies are all durable if most of the originals are, as with slow slic
 Omitting fast checkpoints was rejected, because a restored shard would retrain from nothing. Clearing the flags is not enough, because a full
 checkpoint has another size than a delta.
 
-Two differences remain, which were reasoned and not seen. A shard that has lost checkpoints has fewer than one that was retrained since. And a state of
+Two differences remain. A shard that has lost checkpoints [has fewer](bug-backup-lost-checkpoints-identify-purged-user.md) than one that was retrained since. And a state of
 over 13 MB needs slices of over 2 s to count as slow, so a retrain of slices just below that limit makes most checkpoints durable.
 
 ## Cost
