@@ -3,7 +3,7 @@
 While the training of an unpromoted shard raises errors and a slot is free, the shard keeps its expired records unless an erasure names
 it. After an ingest, erasures in other shards are not `purged` either. Repair or delete that ensemble.
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -22,15 +22,12 @@ expiry, and the compaction of a batch that delays a purge.
 
 ## Fix
 
-None was attempted.
+The retry of a shard whose training has failed yields to any due rewrite.
 
 ## Cost
 
-None.
+The retry waits for that rewrite.
 
 ## Tests
 
-Expected to fail:
-
-- `tests/system/test_failing_unpromoted_rewrites.py::test_failing_shard_without_an_erasure_applies_the_cutoff`
-- `tests/system/test_failing_unpromoted_rewrites.py::test_erasure_is_purged_although_another_failing_shard_holds_its_batch`
+- `tests/system/test_failing_unpromoted_rewrites.py`

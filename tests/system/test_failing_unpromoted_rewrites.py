@@ -10,8 +10,6 @@ from tests.support.model_plugins import ByteModel
 from tests.support.system import create_config
 from tests.support.waiting import WAIT_SECONDS, wait_until
 
-REWRITE_TIMEOUT_SECONDS = 40
-
 
 class FailingModel(ByteModel):
     """Training fails while the file `failure_path` exists."""
@@ -46,9 +44,7 @@ def cluster(start_cluster):
     return start_cluster(create_config().replace("slots_per_node = 1", "slots_per_node = 3"), node_count=1)
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="journal/bug-jobs-failing-training-starves-rewrite.md")
 def test_failing_shard_without_an_erasure_applies_the_cutoff(cluster, tmp_path):
-    """Not strict: the rewrite starts if no training slot is free when the retry is due."""
     with cluster.create_client() as client:
         build_failing_ensemble(client, tmp_path / "failure", shard_count=1)
     cluster.config_text += "[retention]\nmax_age_days = 200\n"
@@ -57,14 +53,12 @@ def test_failing_shard_without_an_erasure_applies_the_cutoff(cluster, tmp_path):
     (tmp_path / "failure").touch()
     with cluster.create_client() as client:
         client.confirm_retention(200)
-        wait_until(lambda: client.get_status().retention.pending_shards == 0, REWRITE_TIMEOUT_SECONDS)
+        wait_until(lambda: client.get_status().retention.pending_shards == 0)
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="journal/bug-jobs-failing-training-starves-rewrite.md")
 def test_erasure_is_purged_although_another_failing_shard_holds_its_batch(cluster, tmp_path):
-    """Not strict, for the same reason."""
     with cluster.create_client() as client:
         build_failing_ensemble(client, tmp_path / "failure", shard_count=2)
         client.wait_until_trained(client.ingest(create_dated_records(1)).batch_number, WAIT_SECONDS)
         erasure_id = client.erase(["u5"]).id
-        wait_until(lambda: client.get_erasure(erasure_id).state == "purged", REWRITE_TIMEOUT_SECONDS)
+        wait_until(lambda: client.get_erasure(erasure_id).state == "purged")

@@ -337,7 +337,8 @@ class BackgroundDispatcher:
         if self._awaits_crash_retry(shard):
             return False
         # Train jobs start first in an iteration, so under live ingest a due rewrite would never find the shard free.
-        if self._awaits_copies(shard) or (shard.unclean_time is not None and self._is_rewrite_due(shard)):
+        may_starve_rewrite = shard.unclean_time is not None or shard.record.has_failed_training
+        if self._awaits_copies(shard) or (may_starve_rewrite and self._is_rewrite_due(shard)):
             return False
         return not self._holds_excess_batches(shard) and scheduler.is_ingest_job_due(
             shard, self._unpromoted_count, self._conditions, self._ingest.bulk_end_time, self._now
