@@ -3,7 +3,7 @@
 If an unpromoted plug-in once hangs with the GIL held, a later job of that ensemble whose trainer dies can wait twice as long as the hang
 lasted, even after a promotion. Restart the leader after killing a hung trainer.
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -22,14 +22,12 @@ another node, ends the wait sooner.
 
 ## Fix
 
-None was attempted.
+A report expires after 30 s. That covers the retry after a restart, and a call that returns is reported by its own trainer.
 
 ## Cost
 
-None.
+While a call still hangs, and for 30 s afterwards, a lost trainer with a job of that ensemble is replaced later.
 
 ## Tests
-
-Expected to fail:
 
 - `tests/control/test_blocked_trainer_timeout.py`

@@ -1,13 +1,10 @@
 """A plug-in call that never returns must not lengthen the timeout of other trainers for good."""
 
-import pytest
-
 from expunge import protocol
 from tests.control.test_ensembles import finish_jobs
 from tests.control.test_unpromoted_ensembles import create_driver, erase_user
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-jobs-hung-call-raises-trainer-timeout.md")
 def test_lost_trainer_is_removed_a_minute_after_another_was_blocked_for_an_hour():
     driver = create_driver(trainer_count=1)
     driver.run_iteration(protocol.ReportBlockedTrainer("node-0/1/blocked", 1, 3600))

@@ -152,7 +152,7 @@ class Dispatcher:
             return True
         if report.ensemble_id == catalog.promoted_id:
             return False
-        trainers.record_blocked_time(report.ensemble_id, report.blocked_seconds)
+        trainers.record_blocked_time(report.ensemble_id, report.blocked_seconds, self._now)
         needs_slot = (self._erasure_jobs or self._ingest_jobs or self._audit_jobs) and not trainers.count_free_slots(
             "train"
         )

@@ -21,6 +21,8 @@ from expunge.protocol import MAX_ENDING_JOBS, Job, JobKind, PollJobs, is_worker_
 TRAINER_TIMEOUT_SECONDS = 3
 # During the job of a plug-in that holds the GIL, the timeout grows by this multiple of the longest reported delay.
 POLL_DELAY_FACTOR = 2
+# A supervisor's report counts for this long, because the call that it describes may never have returned.
+BLOCKED_REPORT_LIFETIME_SECONDS = 30
 # A poll is held for half of this at most. A trainer that is silent for longer is probably dead, and gets no job.
 UNRESPONSIVE_SECONDS = 1
 # A trainer whose job failed is chosen last for this long. One that fails every job is otherwise always free.
@@ -93,8 +95,8 @@ class TrainerPool:
         # None if `_job_durations` has changed since it was computed.
         self._median_job_seconds: float | None = 0
         self._outcomes = JobOutcomes()
-        # By ensemble id, the longest `blocked_seconds`. A trainer that is restarted never reports its own delay.
-        self._blocked_seconds: dict[int, float] = {}
+        # By ensemble id, the longest `blocked_seconds` and its expiry. A restarted trainer reports no delay itself.
+        self._blocked_reports: dict[int, tuple[float, float]] = {}
         self._node_penalty_end_times: dict[str, float] = {}
         self.slow_node_names: frozenset[str] = frozenset()
 
@@ -109,8 +111,13 @@ class TrainerPool:
         self.trainers[request.trainer_id].contact_time = now
         self.trainers[request.trainer_id].poll_delays = request.poll_delays or {}
 
-    def record_blocked_time(self, ensemble_id: int, seconds: float) -> None:
-        self._blocked_seconds[ensemble_id] = max(self._blocked_seconds.get(ensemble_id, 0), seconds)
+    def record_blocked_time(self, ensemble_id: int, seconds: float, now: float) -> None:
+        if seconds >= self._get_blocked_seconds(ensemble_id, now):
+            self._blocked_reports[ensemble_id] = (seconds, now + BLOCKED_REPORT_LIFETIME_SECONDS)
+
+    def _get_blocked_seconds(self, ensemble_id: int, now: float) -> float:
+        seconds, expiry_time = self._blocked_reports.get(ensemble_id, (0, now))
+        return seconds if now < expiry_time else 0
 
     def has_training_job(self, trainer_id: str, ensemble_id: int) -> bool:
         jobs = self.trainers[trainer_id].list_jobs() if trainer_id in self.trainers else []
@@ -121,13 +128,13 @@ class TrainerPool:
             trainer
             for trainer in self.trainers.values()
             if (excess_seconds := now - trainer.contact_time - TRAINER_TIMEOUT_SECONDS) > 0
-            and not any(self._may_delay_poll(job, excess_seconds) for job in trainer.list_jobs())
+            and not any(self._may_delay_poll(job, excess_seconds, now) for job in trainer.list_jobs())
         ]
 
-    def _may_delay_poll(self, job: Job, delay_seconds: float) -> bool:
+    def _may_delay_poll(self, job: Job, delay_seconds: float, now: float) -> bool:
         ensemble_id = get_ensemble_id(job.snapshot.shard_index)
-        reports = chain([self._blocked_seconds], (trainer.poll_delays for trainer in self.trainers.values()))
-        delays = (report.get(ensemble_id, 0) for report in reports)
+        poll_delays = (trainer.poll_delays.get(ensemble_id, 0) for trainer in self.trainers.values())
+        delays = chain([self._get_blocked_seconds(ensemble_id, now)], poll_delays)
         return job.kind in ("train", "audit") and any(delay_seconds <= POLL_DELAY_FACTOR * delay for delay in delays)
 
     def remove_trainer(self, trainer: Trainer) -> None:
