@@ -3,7 +3,7 @@
 Without a leader, a `POST /v1/records` through nginx gets its 503 after 30 to 50 s. The SDK can time out first, and report that no gateway
 answered. `expunge status` gives the reason.
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -21,14 +21,12 @@ no `proxy_next_upstream_timeout`.
 
 ## Fix
 
-None was attempted.
+nginx repeats an ingest only within its first 9 s.
 
 ## Cost
 
-None.
+If a gateway dies later in a request, the client gets 502, which the SDK repeats.
 
 ## Tests
-
-Expected to fail:
 
 - `tests/deploy/test_nginx_ingest_without_leader.py`

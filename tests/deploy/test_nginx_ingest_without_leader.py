@@ -13,9 +13,7 @@ pytestmark = test_nginx.pytestmark
 cluster = test_nginx.cluster
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="journal/bug-nginx-ingest-hides-leader-loss.md")
 def test_ingest_gets_the_reply_of_a_gateway_without_a_leader(cluster, tmp_path):
-    """Not strict: an attempt whose TLS handshake times out is shorter than the wait for a leader."""
     port = find_free_port()
     with (
         run_nginx(tmp_path, port, create_server_config(cluster, port)),
