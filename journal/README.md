@@ -163,11 +163,8 @@ iteration, individual erasure and ingest job.
 - [A data file that was copied out of a Delta table imports with its deleted rows](bug-import-copied-delta-file.md)
 - [A compact date of ten digits is read as a Unix time](bug-import-ten-digit-date-is-misread.md)
 - [A single rounded id string in a request is accepted](bug-ingest-accepts-few-rounded-ids.md)
-- [The retries of a failing unpromoted shard block its purge and its expiry](bug-jobs-failing-training-starves-rewrite.md)
-- [One hung plug-in call delays every later replacement of a lost trainer](bug-jobs-hung-call-raises-trainer-timeout.md)
 - [`erase --file` misreads a line that has exactly the form of another kind](bug-lists-line-has-the-form-of-another-kind.md)
 - [`erase --file` refuses a request with an unusual name as a total](bug-lists-unusual-name-is-refused.md)
-- [Behind nginx, an ingest without a leader reports a timeout of the gateways](bug-nginx-ingest-hides-leader-loss.md)
 - [A restore with a replaced member does not ask for `--allow-two-ledgers`](bug-restore-replacement-skips-consent.md)
 - [Without an archive, a second restore of one backup can lower the versions](bug-restore-twice-lowers-the-epoch.md)
 - [An old record that was corrected before retention was enabled never expires](bug-retention-earlier-undated-correction.md)
@@ -317,8 +314,10 @@ iteration, individual erasure and ingest job.
 - [A requested audit never runs under steady erasures](bug-jobs-erasures-starve-audit.md)
 - [A failing node with many slots gets every retry](bug-jobs-failing-node-gets-every-retry.md)
 - [Retrains that keep failing can take every slot](bug-jobs-failing-retrains-take-every-slot.md)
+- [The retries of a failing unpromoted shard block its purge and its expiry](bug-jobs-failing-training-starves-rewrite.md)
 - [On a disk that ingest has filled, erasures do not finish](bug-jobs-full-disk-blocks-erasures.md)
 - [A slow build that holds the GIL delays the promoted ensemble](bug-jobs-gil-blocks-other-ensembles.md)
+- [One hung plug-in call delays every later replacement of a lost trainer](bug-jobs-hung-call-raises-trainer-timeout.md)
 - [New records took over 10 s to reach the vote of a large ensemble](bug-jobs-ingest-to-vote.md)
 - [With a second ensemble and live ingest, no erasure is purged](bug-jobs-live-ingest-blocks-unpromoted-purge.md)
 - [Under live ingest, a wave is never purged](bug-jobs-live-ingest-blocks-wave-purge.md)
@@ -368,6 +367,7 @@ iteration, individual erasure and ingest job.
 - [Behind nginx, an import or a preview hangs for an hour on a frozen gateway](bug-nginx-frozen-gateway-holds-long-requests.md)
 - [Behind nginx, erasures hang on a frozen node, and one client's 503s fail the others](bug-nginx-frozen-node-and-503.md)
 - [Behind nginx, a queued erasure of many string ids timed out](bug-nginx-id-search-outlasts-read-timeout.md)
+- [Behind nginx, an ingest without a leader reports a timeout of the gateways](bug-nginx-ingest-hides-leader-loss.md)
 - [nginx does not repeat an ingest whose gateway dies](bug-nginx-ingest-is-not-repeated.md)
 - [Behind nginx, `erase` times out while its erasure is queued](bug-nginx-long-poll-times-out.md)
 - [nginx keeps trying a silent node](bug-nginx-silent-node-not-avoided.md)
