@@ -166,7 +166,6 @@ iteration, individual erasure and ingest job.
 - [`erase --file` misreads a line that has exactly the form of another kind](bug-lists-line-has-the-form-of-another-kind.md)
 - [`erase --file` refuses a request with an unusual name as a total](bug-lists-unusual-name-is-refused.md)
 - [An old member does not join a cluster that was restored on new machines](bug-quorum-old-machine-does-not-join.md)
-- [A restore reads the bucket prefix that its nodes have just left](bug-restore-reads-abandoned-prefix.md)
 - [A restore with a replaced member does not ask for `--allow-two-ledgers`](bug-restore-replacement-skips-consent.md)
 - [Without an archive, a second restore of one backup can lower the versions](bug-restore-twice-lowers-the-epoch.md)
 - [An old record that was corrected before retention was enabled never expires](bug-retention-earlier-undated-correction.md)
@@ -427,6 +426,7 @@ iteration, individual erasure and ingest job.
 - [A restore promotes a deleted ensemble](bug-restore-promotes-deleted-ensemble.md)
 - [`--discard-unread` promotes the ensemble of the discarded history](bug-restore-promotes-discarded-ensemble.md)
 - [Without an archive, a restore can change the times of a purged erasure](bug-restore-purge-without-an-archive.md)
+- [A restore reads a bucket prefix that the nodes have just left](bug-restore-reads-abandoned-prefix.md)
 - [A restore brings erased users back after a start on empty disks without the archive](bug-restore-records-of-a-lost-ledger.md)
 - [Replacements that started before the survivor restored into a new bucket prefix](bug-restore-replacements-create-prefix.md)
 - [A restore's report omits lost records](bug-restore-report-omits-lost-records.md)

@@ -1,14 +1,31 @@
-# A restore reads the bucket prefix that its nodes have just left
+# A restore reads a bucket prefix that the nodes have just left
 
-With S3, if the survivor of a lost majority starts seconds after `restore --backup`, and its replacements know its quorum from an earlier start
-without `--restore`, the records since the backup are deleted (BK4). Start every node with `--restore` before the command.
+With S3 and no archive, if the survivor of a lost majority started a few seconds after `restore`, the restore omitted the records since the backup,
+and the next start swept them (BK4).
 
-Status: open.
+Status: fixed.
 
-- **Found by:** the independent test of the quorum fixes.
-- **How it showed:** without a ledger archive, the survivor started 4 s after the command. The restore exited with 0 and had one of two records.
-  The next start swept the other one from the bucket.
-- **Cause:** `check_common_prefix` skips a node that does not answer, and `replace_lost_members` then waits 10 s for it. The replacements
-  [join its prefix](bug-restore-replacements-create-prefix.md) meanwhile, and the command lists their empty one, which it has cached.
-- **Fix:** none yet.
-- **Tests:** `tests/system/test_restore_with_returning_nodes.py`.
+## Found by
+
+The independent test of the quorum fixes.
+
+## How it showed
+
+The replacements had once started without `--restore`. The survivor started 4 s after the command, which exited with 0 and restored 1 of 2 records.
+
+## Cause
+
+The command compared the prefixes only of the nodes that answered at its start. While it then waited for the survivor, the replacements joined the
+survivor's prefix, and the command still listed their empty one. No release had that behavior.
+
+## Fix
+
+The prefixes are compared again after each wait: before the members are replaced, and after the disks are read.
+
+## Cost
+
+Such a restore is refused, and must be repeated.
+
+## Tests
+
+- `tests/system/test_restore_with_returning_nodes.py`

@@ -7,6 +7,7 @@ from contextlib import ExitStack
 
 import pytest
 
+from tests.support.commands import run_expunge
 from tests.support.disks import create_canary
 from tests.support.waiting import wait_until
 from tests.system.test_cluster_identity import NodeSet
@@ -23,7 +24,7 @@ def pause_and_replace(*arguments):
     sys.stdin.read()
     return replace_lost_members(*arguments)
 restore_processes.replace_lost_members = pause_and_replace
-run_command(sys.argv[1:])
+sys.exit(run_command(sys.argv[1:]))
 """
 
 
@@ -46,10 +47,10 @@ def back_up_and_lose_majority(nodes):
     return ["restore", "--config", directory / "d.toml", "--backup", directory / "backup", "--allow-lost-ledger"]
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="journal/bug-restore-reads-abandoned-prefix.md")
 def test_restore_keeps_the_records_of_a_survivor_that_starts_after_the_command(garage, nodes):
     nodes.cluster_keys = 'ledger_archive = "none"\n' + garage.format_config().removeprefix("[cluster]\n")
-    command = [sys.executable, "-c", PAUSING_COMMAND, *back_up_and_lose_majority(nodes)]
+    arguments = back_up_and_lose_majority(nodes)
+    command = [sys.executable, "-c", PAUSING_COMMAND, *arguments]
     nodes.launch_nodes("de", "cde")
     wait_until(lambda: all((nodes.directory / name / "bucket.json").exists() for name in "de"))
     nodes.launch_nodes("c", "cde")
@@ -62,4 +63,6 @@ def test_restore_keeps_the_records_of_a_survivor_that_starts_after_the_command(g
         nodes.launch_nodes("c", "cde", "--restore")
         wait_until(lambda: len({read_prefix_name(nodes, name) for name in "cde"}) == 1)
         output, _ = process.communicate(timeout=300)
-    assert process.returncode == 1 or "Restored 2 records" in output, output
+    assert process.returncode == 1, output
+    # The restore is refused, and prints no result, until every node has restarted with the common prefix.
+    assert "Restored 2 records" in wait_until(lambda: run_expunge(*arguments).stdout, 400)

@@ -5,7 +5,7 @@ record is sent to the supervisors without a commit, as the one that founds a clu
 """
 
 import logging
-from collections.abc import Collection
+from collections.abc import Awaitable, Callable, Collection
 
 from expunge.cluster.backup.restoration import LedgerLoss
 from expunge.cluster.quorum_keeper import select_newest_quorum
@@ -33,7 +33,11 @@ def plan_replacement(quorum: Quorum, cluster: ClusterConfig, survivors: Collecti
 
 
 async def replace_lost_members(
-    pool: RpcPool, cluster: ClusterConfig, quorum: Quorum, accepted_loss: LedgerLoss
+    pool: RpcPool,
+    cluster: ClusterConfig,
+    quorum: Quorum,
+    accepted_loss: LedgerLoss,
+    check_nodes: Callable[[], Awaitable[None]],
 ) -> Quorum:
     """Return the record under which to restore. It is `quorum` if the nodes can start with that."""
     if set(quorum.list_nodes()) <= set(cluster.nodes):
@@ -65,6 +69,7 @@ async def replace_lost_members(
             f"the members {lost_names} do not answer, and are not in `nodes`: start `expunge node --restore` there, or"
             " pass --allow-two-ledgers if they are lost and no other member was rolled back"
         )
+    await check_nodes()  # A survivor may have started during the calls above.
     quorum = plan_replacement(quorum, cluster, survivors)
     logger.warning("without %s, the quorum's members are %s", lost_names, [node.name for node in quorum.members])
     await call_available_nodes(pool, list(running_nodes), "supervisor", ExchangeQuorum(quorum))

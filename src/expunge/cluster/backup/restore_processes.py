@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import dataclasses
+import functools
 
 from expunge.catalog import FOUNDING_ENSEMBLE_ID
 from expunge.cluster.backup.directory import Backup
@@ -155,8 +156,11 @@ async def _restore_with_running_processes(
     await _check_cluster_is_stopped(settings)
     async with contextlib.AsyncExitStack() as stack:
         pool = await stack.enter_async_context(_open_pool(settings))
-        await check_common_prefix(settings, pool)  # Once they are a majority, replacements keep their own prefix.
-        quorum = await replace_lost_members(pool, deployment.config.cluster, quorum, options.accepted_loss)
+        check_prefix = functools.partial(check_common_prefix, settings, pool)
+        await check_prefix()  # Once they are a majority, replacements keep their own prefix.
+        quorum = await replace_lost_members(
+            pool, deployment.config.cluster, quorum, options.accepted_loss, check_prefix
+        )
         settings = deployment.list_processes(quorum)[0]
         restoration = Restoration(settings, identity, pool, backup, options)
         try:
@@ -170,6 +174,7 @@ async def _restore_with_running_processes(
         # No lock excludes a restore on another machine, so the position must precede the listing of the disks.
         position = await read_position(store)
         await restoration.read_sources()
+        await check_prefix()  # `read_sources` waits for nodes that the earlier checks did not reach.
         try:
             await restoration.restore_cluster(store, position, observer)
         except LeadershipLostError as error:
