@@ -157,6 +157,7 @@ iteration, individual erasure and ingest job.
 
 - [A cloned disk at the same path writes its original's archive](bug-archive-cloned-disk.md)
 - [An empty volume in a new container applies the erasures of a rehearsal at its path](bug-archive-empty-volume-applies-rehearsal.md)
+- [The 5 s check of the ledger archive covers fewer than the newest 1,000 entries](bug-archive-gap-check-covers-one-block.md)
 - [A replaced cluster that starts with its last state misses the erasures of its replacement](bug-archive-snapshot-misses-replacement.md)
 - [After a loss of checkpoints, a backup can identify a purged user](bug-backup-lost-checkpoints-identify-purged-user.md)
 - [The search for damaged spellings of an erased id is partial](bug-ids-damaged-spelling-search-is-partial.md)
@@ -166,6 +167,7 @@ iteration, individual erasure and ingest job.
 - [`erase --file` misreads a line that has exactly the form of another kind](bug-lists-line-has-the-form-of-another-kind.md)
 - [`erase --file` refuses a request with an unusual name as a total](bug-lists-unusual-name-is-refused.md)
 - [An old member does not join a cluster that was restored on new machines](bug-quorum-old-machine-does-not-join.md)
+- [After a restore, an ensemble whose training hangs cannot be deleted](bug-restore-blocks-deletion-of-hung-ensemble.md)
 - [A restore with a replaced member does not ask for `--allow-two-ledgers`](bug-restore-replacement-skips-consent.md)
 - [Without an archive, a second restore of one backup can lower the versions](bug-restore-twice-lowers-the-epoch.md)
 - [An old record that was corrected before retention was enabled never expires](bug-retention-earlier-undated-correction.md)
