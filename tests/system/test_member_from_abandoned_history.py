@@ -117,7 +117,7 @@ def test_member_that_was_removed_after_the_snapshot_rejoins_the_recovered_quorum
     check_returning_nodes(nodes, "d", "abcd", "abcd")
     erase_user(nodes, "u2")
     nodes.stop_nodes("a")
-    assert count_suppressed_records(nodes, "u2") == 1
+    assert [count_suppressed_records(nodes, user_id) for user_id in ("u0", "u1", "u2", "u3")] == [1, 1, 1, 1]
 
 
 def test_recovered_quorum_stays_intact_on_an_existing_etcd_that_was_rolled_back_too(nodes, tmp_path):

@@ -5,6 +5,7 @@ from contextlib import ExitStack
 from tests.support.disks import create_canary
 from tests.support.garage import format_s3_config
 from tests.support.mock_s3 import run_mock_s3
+from tests.support.waiting import WAIT_SECONDS
 from tests.system.test_cluster_identity import NodeSet
 
 
@@ -28,3 +29,6 @@ def test_node_uploads_no_record_before_the_quorum_sees_its_bucket(tmp_path, mock
             assert client.ingest([record]).accepted == 1
         assert not any(record["text"].encode() in data for data in other_s3.objects.copy().values())
         assert any(record["text"].encode() in data for data in mock_s3.objects.copy().values())
+        other_s3.intercept_request = lambda request: None
+        assert nodes.supervisors["d"].wait(WAIT_SECONDS) == 1
+        assert "they use another bucket" in nodes.read_log("d")
