@@ -168,9 +168,12 @@ iteration, individual erasure and ingest job.
 - [`erase --file` refuses a request with an unusual name as a total](bug-lists-unusual-name-is-refused.md)
 - [An old member does not join a cluster that was restored on new machines](bug-quorum-old-machine-does-not-join.md)
 - [After a restore, an ensemble whose training hangs cannot be deleted](bug-restore-blocks-deletion-of-hung-ensemble.md)
+- [Without an archive, the merge of a late disk promotes a deleted ensemble](bug-restore-late-disk-without-archive.md)
 - [A restore with a replaced member does not ask for `--allow-two-ledgers`](bug-restore-replacement-skips-consent.md)
 - [Without an archive, a second restore of one backup can lower the versions](bug-restore-twice-lowers-the-epoch.md)
 - [An old record that was corrected before retention was enabled never expires](bug-retention-earlier-undated-correction.md)
+- [With several endpoints, the bucket probe stops uploads to a slow bucket](bug-s3-probe-stops-uploads-to-slow-bucket.md)
+- [A store skips the bucket probe if no peer answers](bug-s3-silent-peers-skip-the-probe.md)
 - [Predictions stop if grantors restart while no leader can commit](bug-serving-restarted-grantors.md)
 
 ## Fixed bugs
