@@ -3,7 +3,7 @@
 If nodes use different S3 endpoints, a restarted store uploads nothing while a PUT takes over 1.5 s, or while the endpoints of a majority fail.
 After a rolling restart, ingest and retraining can then stop (OP16, P7). Use one endpoint on every node.
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -20,14 +20,12 @@ The store repeats the probe that its supervisor has passed, with a timeout of 1.
 
 ## Fix
 
-None was built.
+A probe that a majority has seen is recorded in the data directory, and a store with that endpoint needs no other. Otherwise its probe has 10 s for each request.
 
 ## Cost
 
-None.
+One small file, `confirmed-bucket`. Its loss costs one probe.
 
 ## Tests
 
-Expected to fail:
-
-- tests/system/test_upload_endpoint_check.py::test_slow_bucket_accepts_records_through_one_endpoint_for_each_node
+- `tests/system/test_upload_endpoint_check.py::test_slow_bucket_accepts_records_through_one_endpoint_for_each_node`

@@ -3,7 +3,7 @@
 If no peer's supervisor answers at its first upload, a node whose S3 endpoint has another bucket of the same name acknowledges records that no other
 node can read (P7). Copy its objects to the bucket of the cluster.
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -19,14 +19,12 @@ The node started while the other supervisors were paused. An acknowledged record
 
 ## Fix
 
-None was built.
+A store whose endpoint differs from [the recorded one](bug-s3-probe-stops-uploads-to-slow-bucket.md) uploads nothing while its peers are silent.
 
 ## Cost
 
-None.
+A node that has never passed a probe still uploads then, because every node in its configuration may have been replaced.
 
 ## Tests
 
-Expected to fail:
-
-- tests/system/test_upload_endpoint_check.py::test_store_uploads_nothing_to_another_bucket_while_no_peer_reports_its_endpoint
+- `tests/system/test_upload_endpoint_check.py::test_store_uploads_nothing_to_another_bucket_while_no_peer_reports_its_endpoint`

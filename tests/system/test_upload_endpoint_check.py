@@ -5,10 +5,9 @@ import time
 from contextlib import ExitStack, suppress
 
 import psutil
-import pytest
 
 from expunge.errors import UnavailableError
-from expunge.services.peer_storage import PROBE_TIMEOUT_SECONDS
+from expunge.services.peer_storage import CONFIRMED_BUCKET_FILE_NAME, PROBE_TIMEOUT_SECONDS
 from tests.support.disks import create_canary
 from tests.support.garage import format_s3_config
 from tests.support.mock_s3 import run_mock_s3
@@ -26,13 +25,13 @@ def has_record(server):
     return any(RECORD["text"].encode() in data for data in server.objects.copy().values())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-s3-silent-peers-skip-the-probe.md")
 def test_store_uploads_nothing_to_another_bucket_while_no_peer_reports_its_endpoint(tmp_path, mock_s3):
     with run_mock_s3() as other_s3, ExitStack() as resources:
         nodes = NodeSet(tmp_path, resources)
         nodes.client_name = "d"
         set_endpoint(nodes, mock_s3)
         nodes.start_nodes("abcd", "abcd")
+        wait_until((nodes.directory / "d" / CONFIRMED_BUCKET_FILE_NAME).exists)
         nodes.stop_nodes("d")
         other_s3.objects = mock_s3.objects.copy()
         supervisors = [psutil.Process(nodes.supervisors[name].pid) for name in "abc"]
@@ -47,7 +46,6 @@ def test_store_uploads_nothing_to_another_bucket_while_no_peer_reports_its_endpo
         assert not has_record(other_s3)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-s3-probe-stops-uploads-to-slow-bucket.md")
 def test_slow_bucket_accepts_records_through_one_endpoint_for_each_node(tmp_path):
     def delay_write(request):
         if request.command == "PUT":

@@ -51,7 +51,7 @@ async def serve_supervisor_port(
         {
             ExchangeQuorum: exchange_quorum,
             GetStorageReport: get_storage_report,
-            FindBucketProbe: lambda probe: find_bucket_probe(deployment.config.cluster, deployment.secrets, probe.name),
+            FindBucketProbe: lambda probe: find_bucket_probe(deployment.config.cluster, deployment.secrets, probe),
             DeclareDiskCurrent: keeper.declare_disk_current,
             ExchangeCounter: lambda request: get_etcd().counters.handle_exchange(request),
             GetMemberState: lambda _: get_etcd().read_member_state(),

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 from collections import Counter
 from collections.abc import Iterable
+from pathlib import Path
 
 from expunge.config import BucketPrefix, ClusterConfig, NodeConfig, ProcessSettings, Quorum, Secrets
 from expunge.control.quorum import compute_majority_size
@@ -18,8 +19,11 @@ from expunge.transport.rpc import RpcPool
 
 PEER_TIMEOUT_SECONDS = 2
 POLL_INTERVAL_SECONDS = 0.5
-# Below PEER_TIMEOUT_SECONDS, which includes it.
 PROBE_TIMEOUT_SECONDS = 1.5
+# Uploads wait for this probe, so it must pass on a slow bucket too.
+UPLOAD_PROBE_TIMEOUT_SECONDS = 10
+# In the data directory. It names the endpoint and the bucket of the last probe that a majority has seen.
+CONFIRMED_BUCKET_FILE_NAME = "confirmed-bucket"
 PROBE_RETRY_SECONDS = 5
 
 
@@ -40,6 +44,7 @@ class FindBucketProbe(Request[bool], frozen=True):
     """Asks a supervisor whether its bucket has the probe `name`."""
 
     name: str
+    timeout_seconds: float
 
 
 def create_storage_report(settings: ProcessSettings) -> StorageReport:
@@ -73,15 +78,15 @@ async def check_peer_archive(settings: ProcessSettings) -> None:
         )
 
 
-async def find_bucket_probe(cluster: ClusterConfig, secrets: Secrets, name: str) -> bool:
+async def find_bucket_probe(cluster: ClusterConfig, secrets: Secrets, request: FindBucketProbe) -> bool:
     if cluster.s3 is None:
         raise UnavailableError("this node has no [cluster.s3]")
     from expunge.storage.bucket_owners import BucketProbes  # Only clusters with a bucket import obstore.
 
-    return await BucketProbes(cluster.s3, secrets, PROBE_TIMEOUT_SECONDS).has_probe(name)
+    return await BucketProbes(cluster.s3, secrets, request.timeout_seconds).has_probe(request.name)
 
 
-async def check_peer_bucket(settings: ProcessSettings) -> bool:
+async def check_peer_bucket(settings: ProcessSettings, timeout_seconds: float = PROBE_TIMEOUT_SECONDS) -> bool:
     """Return whether a majority of the quorum sees this node's bucket, or raise InvalidInputError if none can.
 
     The configuration cannot show that, because an endpoint has aliases, and two endpoints may have one bucket name.
@@ -97,10 +102,11 @@ async def check_peer_bucket(settings: ProcessSettings) -> bool:
     peers, majority_size = set(members) - {settings.node}, compute_majority_size(len(members))
     try:
         async with (
-            BucketProbes(cluster.s3, settings.secrets, PROBE_TIMEOUT_SECONDS).create_probe() as name,
+            BucketProbes(cluster.s3, settings.secrets, timeout_seconds).create_probe() as name,
             RpcPool(settings.secrets.internal_token, cluster.tls) as pool,
         ):
-            replies = await pool.call_nodes(peers, "supervisor", FindBucketProbe(name), PEER_TIMEOUT_SECONDS)
+            request = FindBucketProbe(name, timeout_seconds)
+            replies = await pool.call_nodes(peers, "supervisor", request, timeout_seconds + POLL_INTERVAL_SECONDS)
     except UnavailableError:
         return False
     if len(names := sorted(node.name for node in replies if not replies[node])) > len(members) - majority_size:
@@ -108,16 +114,32 @@ async def check_peer_bucket(settings: ProcessSettings) -> bool:
             f"{', '.join(names)} cannot see this node's objects in {cluster.s3}, so they use another bucket: copy"
             " [cluster.s3] from another node"
         )
-    return sum(replies.values()) + (settings.node in members) >= majority_size
+    if sum(replies.values()) + (settings.node in members) < majority_size:
+        return False
+    with contextlib.suppress(OSError):  # Without the file, the store repeats the probe.
+        path = Path(settings.node_directory).with_name(CONFIRMED_BUCKET_FILE_NAME)
+        await asyncio.to_thread(path.write_text, str(cluster.s3))
+    return True
+
+
+def _read_confirmed_bucket(settings: ProcessSettings) -> str | None:
+    with contextlib.suppress(OSError):
+        return Path(settings.node_directory).with_name(CONFIRMED_BUCKET_FILE_NAME).read_text(errors="replace")
+    return None
 
 
 async def check_upload_endpoint(settings: ProcessSettings, endpoint: str) -> None:
     """Raise UnavailableError if a peer has another endpoint, until a probe shows that both lead to one bucket."""
     cluster = settings.config.cluster
+    if (confirmed_bucket := await asyncio.to_thread(_read_confirmed_bucket, settings)) == str(cluster.s3):
+        return
     reports = await fetch_storage_reports(cluster, settings.secrets, set(cluster.nodes) - {settings.node})
+    # Every listed peer may have been replaced, so their silence stops only a node whose own endpoint has changed.
+    if all(report.bucket_endpoint == endpoint for report in reports) and (reports or not confirmed_bucket):
+        return
     # The supervisor reports a failed probe, and stops the node.
     with contextlib.suppress(InvalidInputError):
-        if all(report.bucket_endpoint == endpoint for report in reports) or await check_peer_bucket(settings):
+        if await check_peer_bucket(settings, UPLOAD_PROBE_TIMEOUT_SECONDS):
             return
     raise UnavailableError(f"no majority of the quorum has seen the probe of {settings.node.name} in {cluster.s3}")
 
