@@ -172,8 +172,6 @@ iteration, individual erasure and ingest job.
 - [A restore with a replaced member does not ask for `--allow-two-ledgers`](bug-restore-replacement-skips-consent.md)
 - [Without an archive, a second restore of one backup can lower the versions](bug-restore-twice-lowers-the-epoch.md)
 - [An old record that was corrected before retention was enabled never expires](bug-retention-earlier-undated-correction.md)
-- [With several endpoints, the bucket probe stops uploads to a slow bucket](bug-s3-probe-stops-uploads-to-slow-bucket.md)
-- [A store skips the bucket probe if no peer answers](bug-s3-silent-peers-skip-the-probe.md)
 - [Predictions stop if grantors restart while no leader can commit](bug-serving-restarted-grantors.md)
 
 ## Fixed bugs
@@ -459,7 +457,9 @@ iteration, individual erasure and ingest job.
 - [Another program's key in the S3 prefix stops ingest](bug-s3-foreign-key-fails-listings.md)
 - [A node with another bucket acknowledges records until its probe is answered](bug-s3-node-runs-before-its-probe.md)
 - [The bucket probe can ask the members of an abandoned history](bug-s3-probe-asks-abandoned-quorum.md)
+- [With several endpoints, the bucket probe stops uploads to a slow bucket](bug-s3-probe-stops-uploads-to-slow-bucket.md)
 - [A node joins with another bucket of the same name](bug-s3-same-bucket-name-at-another-endpoint.md)
+- [A store skips the bucket probe if no peer answers](bug-s3-silent-peers-skip-the-probe.md)
 - [Thousands of concurrent `erase` calls deliver no erasure](bug-sdk-concurrent-erasures.md)
 - [`Client.erase` of a data frame erased its column labels](bug-sdk-data-frame-erases-column-labels.md)
 - [Predictor discovery keeps queued SDK calls from timing out](bug-sdk-discovery-defers-timeouts.md)
