@@ -3,7 +3,7 @@
 The 5 s check for missing files of the ledger archive covers only the entries after the last multiple of 1,000, not the newest 1,000. An
 earlier entry's lost file is neither reported nor repaired until the continuous check reaches it, at one file in 2 s.
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -21,11 +21,12 @@ two of two runs.
 
 ## Fix
 
-None yet. The check could also list the previous block, and start the scrub at the block with the gap.
+The check also lists the previous block. At a gap there, the leader repairs both blocks, as it does before a compaction, and the continuous
+check keeps its position.
 
 ## Cost
 
-Such a fix adds one listing every 5 s.
+One more listing every 5 s, once the ledger has over 1,000 entries.
 
 ## Tests
 

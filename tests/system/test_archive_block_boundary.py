@@ -1,13 +1,10 @@
 """The gap check of the ledger archive after a block boundary, on real processes."""
 
-import pytest
-
 from expunge.storage.ledger_archive import SEQUENCES_PER_BLOCK
 from tests.support.waiting import wait_until
 from tests.system.test_ledger_archive_recovery import create_archive_config
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-archive-gap-check-covers-one-block.md")
 def test_gap_in_the_newest_entries_is_repaired_after_a_block_boundary(start_cluster, tmp_path):
     def list_entry_files(block_index):
         return sorted((tmp_path / "archive").glob(f"*/*/*_entries_{block_index:09d}/[!.]*"))

@@ -267,9 +267,9 @@ class LedgerArchive:
 
     # Verification and repair
 
-    async def has_gap_in_last_block(self) -> bool:
-        """Return whether the file names of the block of `head` omit a sequence. This takes one listing."""
-        sequence, block_index = self.head.sequence, get_block_index(self.head.sequence)
+    async def has_gap(self, block_index: int) -> bool:
+        """Return whether the file names of a block omit a sequence up to that of `head`. This takes one listing."""
+        sequence = min(self.head.sequence, (block_index + 1) * SEQUENCES_PER_BLOCK)
         covered_sequence = block_index * SEQUENCES_PER_BLOCK
         for file in await self._list_entry_files(block_index):
             if file.first_sequence <= covered_sequence + 1:

@@ -312,13 +312,20 @@ class ArchiveMonitor:
 
     async def _compact_block(self, archive: LedgerArchive, block_index: int) -> None:
         if not await archive.compact_block(block_index):
-            head = archive.head  # Each block names the last entry of the previous one.
-            while head.sequence > block_index * SEQUENCES_PER_BLOCK:
-                head = (await self._repair_block(archive, head)).next_head
+            await self._repair_blocks(archive, block_index)
             await archive.compact_block(block_index)
 
+    async def _repair_blocks(self, archive: LedgerArchive, first_block_index: int) -> None:
+        head = archive.head  # Each block names the last entry of the previous one.
+        while head.sequence > first_block_index * SEQUENCES_PER_BLOCK:
+            head = (await self._repair_block(archive, head)).next_head
+
     async def _scrub_archive(self, archive: LedgerArchive) -> None:
-        if await archive.has_gap_in_last_block():
+        # The newest SEQUENCES_PER_BLOCK entries span two blocks.
+        block_index = get_block_index(archive.head.sequence)
+        if block_index > 0 and await archive.has_gap(block_index - 1):
+            await self._repair_blocks(archive, block_index - 1)
+        if await archive.has_gap(block_index):
             self._scrub_head = LedgerHead()
         elif time.monotonic() < self._scrub_time:
             return
