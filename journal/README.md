@@ -157,7 +157,6 @@ iteration, individual erasure and ingest job.
 
 - [A cloned disk at the same path writes its original's archive](bug-archive-cloned-disk.md)
 - [An empty volume in a new container applies the erasures of a rehearsal at its path](bug-archive-empty-volume-applies-rehearsal.md)
-- [The 5 s check of the ledger archive covers fewer than the newest 1,000 entries](bug-archive-gap-check-covers-one-block.md)
 - [A replaced cluster that starts with its last state misses the erasures of its replacement](bug-archive-snapshot-misses-replacement.md)
 - [After a loss of checkpoints, a backup can identify a purged user](bug-backup-lost-checkpoints-identify-purged-user.md)
 - [The search for damaged spellings of an erased id is partial](bug-ids-damaged-spelling-search-is-partial.md)
@@ -184,6 +183,7 @@ iteration, individual erasure and ingest job.
 - [The compaction of an archive block hides its damage](bug-archive-compaction-hides-damage.md)
 - [An archive that moves to the same bucket name at another endpoint leaves no pointer](bug-archive-copied-bucket-gets-no-pointer.md)
 - [A copied directory at the same path on another machine wrote its original's archive](bug-archive-copy-at-same-path.md)
+- [The 5 s check of the ledger archive covers fewer than the newest 1,000 entries](bug-archive-gap-check-covers-one-block.md)
 - [A lagging replica of the bucket stands for an unreachable archive](bug-archive-lagging-replica-is-trusted.md)
 - [Behind a symbolic link, empty disks miss the archive of a failed disk](bug-archive-link-after-disk-error.md)
 - [Behind a symbolic link, empty disks do not find the ledger archive](bug-archive-link-to-new-disk.md)

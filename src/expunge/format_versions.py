@@ -25,7 +25,7 @@ class Format:
 
 
 # The requests between processes. A process talks only to those of the same version.
-PROTOCOL_VERSION = 6
+PROTOCOL_VERSION = 7
 
 # The leader's state in the metadata store. Version 4 has checksums of the log, and compresses large voter pages.
 # Version 5 has checksums of the served version, and records open ingests and unread disks.
