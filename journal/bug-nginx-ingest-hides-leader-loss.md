@@ -25,7 +25,8 @@ nginx repeats an ingest only within its first 9 s.
 
 ## Cost
 
-If a gateway dies later in a request, the client gets 502, which the SDK repeats.
+A 503 that takes over 9 s is returned even if only that gateway lacks a leader. The SDK repeats it. The limit also caused
+[a later bug](bug-nginx-ingest-fails-on-frozen-gateway.md).
 
 ## Tests
 
