@@ -34,8 +34,17 @@ With A down or restarted too, B and C cannot distinguish this history from one w
 grant. Recovering from both peers fails too: B reports version 1, restarts, and copies version 0 from A and C. A then
 reports version 1, the leader counts both reports, and B and C grant version 0.
 
-Writing `min_version` to disk was not built. Acknowledgments would wait for the grantors' disks, and a disk that was
-rolled back gives the first counterexample again.
+Restarting from the grantor's disk was tried in the same model checker, with each write durable before the next message:
+
+| On disk | Result |
+|---|---|
+| `min_version` | Breaks P3. A predictor proposes version 1 to A and B, and serves it. B restarts without its `max_version`. B and C then admit another predictor's request at version 0. |
+| `min_version` | Breaks P6. A and B have the countdown of a queued erasure. B restarts without it, and B and C grant past the deadline. |
+| Both versions and the countdown | No violation with current disks. But every proposal would wait for an `fsync`, so a stalled disk could stop predictions. |
+| The same, and one disk is rolled back | Breaks P2, as in steps 1 to 4. A2 allows that rollback. |
+| The same, and it also copies from both peers | Breaks P2, as recovering from both peers does. |
+
+So none was built. A grantor could trust its disk only if its supervisor has run since the write, which excludes the restart of a node.
 
 ## Cost
 

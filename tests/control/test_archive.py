@@ -81,6 +81,14 @@ def test_acknowledgment_outwaits_an_outage_and_the_health_degrades(driver):
     check_acknowledgment_follows_its_record(driver)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-archive-outage-delays-acknowledgment.md")
+def test_erasure_is_acknowledged_by_its_deadline_during_an_outage(driver):
+    for _ in range(9):
+        driver.now += driver.machine.config.erasure.deadline_seconds / 10
+        run_iteration(driver)
+    assert driver.get_erasure_state() == "acknowledged"
+
+
 def test_acknowledgment_waits_while_only_the_leader_sees_the_archive(driver):
     confirm_append(driver, *driver.take_commands(events.AppendToArchive))
     for _ in range(3):

@@ -1,6 +1,9 @@
 """The metadata store has every version that a predictor may need to start without a leader."""
 
+import pytest
+
 from expunge.control import versions
+from expunge.control.activation import VersionActivator
 from expunge.formats import EARLIER_VERSIONS_KEY
 from expunge.services.predictor.page_reader import read_version_pages
 from tests.storage.test_commit_log import FaultyStore
@@ -8,10 +11,9 @@ from tests.storage.test_corrupt_commit_log import iterate_corrupt_copies
 from tests.support.control import ControlDriver
 
 
-def commit_inactive_versions(monkeypatch):
-    """Return the store, the active version and the committed one, which the only predictor does not load."""
-    driver, store = ControlDriver(), FaultyStore()
-    machine, take_changes = driver.machine, driver.machine.write_batch.take_changes
+def create_serving_store(monkeypatch, machine):
+    """Return a store that receives the serving keys of the later commits of `machine`."""
+    store, take_changes = FaultyStore(), machine.write_batch.take_changes
 
     def store_changes():
         changes = take_changes()
@@ -19,6 +21,13 @@ def commit_inactive_versions(monkeypatch):
         return changes
 
     monkeypatch.setattr(machine.write_batch, "take_changes", store_changes)
+    return store
+
+
+def commit_inactive_versions(monkeypatch):
+    """Return the store, the active version and the committed one, which the only predictor does not load."""
+    driver = ControlDriver()
+    machine, store = driver.machine, create_serving_store(monkeypatch, driver.machine)
     active = machine.versions.create_snapshot()
     for shard_index in (0, 1):
         driver.poll_version(active.version)
@@ -50,3 +59,20 @@ async def test_earlier_versions_are_omitted_from_a_large_transaction(monkeypatch
     store, active, committed = commit_inactive_versions(monkeypatch)
     assert EARLIER_VERSIONS_KEY not in store.values
     assert await read_version_pages(store, [0], active.version) == committed
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-serving-store-lacks-active-version.md")
+async def test_store_has_the_active_version_after_a_failover(monkeypatch):
+    driver = ControlDriver()
+    active_version = driver.poll_version().applied_version
+    driver.erase(0)
+    # A leader that expects no predictor activates the committed version at once.
+    monkeypatch.setattr(
+        "expunge.control.machine.VersionActivator", lambda predictors, _, now: VersionActivator(predictors, 1, now)
+    )
+    driver.replace_leader()
+    store = create_serving_store(monkeypatch, driver.machine)
+    driver.poll_version(active_version)
+    driver.erase(1)
+    header, _ = await read_version_pages(store, [0], active_version)
+    assert header.version == active_version

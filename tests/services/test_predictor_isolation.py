@@ -97,9 +97,19 @@ class BlockedScoring:
         self._gates[voter_count].set()
 
 
+RESTART_LIMIT_BUG = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-serving-slow-request-fails-under-erasures.md"
+)
+
+
 @pytest.mark.parametrize("input_count", [1, 3])
-@pytest.mark.parametrize("erasure_count", [1, MAX_RESTART_COUNT + 1])
-async def test_slow_request_restarts_instead_of_ending_the_lease(tmp_path, monkeypatch, input_count, erasure_count):
+@pytest.mark.parametrize(
+    ("erasure_count", "expected_status"),
+    [(1, 200), (MAX_RESTART_COUNT + 1, 503), pytest.param(MAX_RESTART_COUNT + 1, 200, marks=RESTART_LIMIT_BUG)],
+)
+async def test_slow_request_restarts_instead_of_ending_the_lease(
+    tmp_path, monkeypatch, input_count, erasure_count, expected_status
+):
     # The pin is revoked at the first refusal, so that the test needs no short lease.
     monkeypatch.setattr(versions, "PIN_REVOCATION_LEASE_FRACTION", 1)
     texts = [f"{word} " * 10_000 for word in ("free", "money", "hello")][:input_count]
@@ -116,8 +126,9 @@ async def test_slow_request_restarts_instead_of_ending_the_lease(tmp_path, monke
         blocked.release_ensemble(len(plane.voters))
         response = await slow_request
         reply = response.parse_json()
-        if erasure_count > MAX_RESTART_COUNT:
-            assert response.status == 503 and "send fewer inputs" in reply["error"]
+        assert response.status == expected_status
+        if expected_status == 503:
+            assert "send fewer inputs" in reply["error"]
         else:
             assert (reply["version"], reply["scores"]) == (version, plane.compute_scores(texts))
         assert (await running.predict_texts()).status == 200
