@@ -1,0 +1,24 @@
+# A served model learns a correction that ingest reported as expired
+
+After the cutoff advances, a shard that has yet to apply it stores and learns a new correction that is dated before the cutoff, although
+ingest counts it as `expired` (RE22). The record leaves the model and the disks when that shard applies the cutoff.
+
+Status: open.
+
+## Found by
+
+The independent test of the core.
+
+## How it showed
+
+While the expiry of shard 0 ran, an ingest for shard 3 answered `expired: 1`. That shard's `record_count` then rose from 1 to 2, and its served
+digest changed. With `revision` 0, neither changed.
+
+## Cause
+
+`encode_batch` keeps the whole of an expired record with a revision above 0, so that a job can create its marker. A train job filters
+its batches by the shard's cutoff, which `create_snapshot` gives it, and not by the cutoff of the ingest.
+
+## Tests
+
+- `tests/system/test_expired_corrections.py`
