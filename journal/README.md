@@ -174,6 +174,7 @@ iteration, individual erasure and ingest job.
 - [Without an archive, a second restore of one backup can lower the versions](bug-restore-twice-lowers-the-epoch.md)
 - [An old record that was corrected before retention was enabled never expires](bug-retention-earlier-undated-correction.md)
 - [A served model learns a correction that ingest reported as expired](bug-retention-expired-correction-is-trained.md)
+- [After a move of the bucket, a node with the old endpoint acknowledges records](bug-s3-confirmation-outlives-a-move.md)
 - [Predictions stop if grantors restart while no leader can commit](bug-serving-restarted-grantors.md)
 - [A slow prediction request gets 503 under frequent erasures](bug-serving-slow-request-fails-under-erasures.md)
 - [Without a leader, a restarted predictor waits if the metadata store lacks the active version](bug-serving-store-lacks-active-version.md)
