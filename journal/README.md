@@ -366,7 +366,9 @@ iteration, individual erasure and ingest job.
 - [A valid list with an address in a comment was refused](bug-lists-quoted-address-is-refused.md)
 - [`erase --results` counts two spellings of one user twice](bug-lists-results-count-a-user-twice.md)
 - [`erase --file` refused the second of two requests as a total](bug-lists-second-request-is-refused.md)
+- [A typographic dash before a space is read as a user id](bug-lists-spaced-dash-is-an-id.md)
 - [`erase --file` erased the numbers of subtotals, and misread two kinds of joined files](bug-lists-subtotals-are-erased.md)
+- [The counts of a summary below a list are erased](bug-lists-summary-below-numeric-ids.md)
 - [`erase --file` erased a subtotal that sums its group](bug-lists-summed-subtotal-is-erased.md)
 - [`erase --file` misread joined tables of lower-case words, and a swapped first row](bug-lists-swapped-columns-of-one-form.md)
 - [`erase --file` took an unusual id above the header for a title](bug-lists-unusual-id-above-header.md)

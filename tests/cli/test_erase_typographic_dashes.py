@@ -7,7 +7,9 @@ from expunge.errors import InvalidInputError
 
 
 @pytest.mark.parametrize("verbatim_ids", [False, True])
-@pytest.mark.parametrize("flag", ["\u2014dry-run", "\u2013record-id=m1", "\u2013-preview", "\u2011\u2011dry-run"])
+@pytest.mark.parametrize(
+    "flag", ["\u2014", "\u2014dry-run", "\u2013record-id=m1", "\u2013-preview", "\u2011\u2011dry-run"]
+)
 def test_flag_with_a_typographic_dash_is_refused(flag, verbatim_ids):
     with pytest.raises(InvalidInputError, match="user id 2 looks like a flag"):
         read_user_chunks(["16", flag], [], UserFileOptions(verbatim_ids=verbatim_ids))

@@ -28,7 +28,7 @@ class UserFileOptions(UserIdMapping):
 DEFAULT_USER_FILE_OPTIONS = UserFileOptions()
 # Word processors replace the hyphens of a flag with these.
 _TYPOGRAPHIC_DASHES = "\u2010-\u2015\u2212\ufe58\ufe63\uff0d"
-_TYPOGRAPHIC_FLAG = re.compile(f"[{_TYPOGRAPHIC_DASHES}][-{_TYPOGRAPHIC_DASHES}]*[A-Za-z]")
+_TYPOGRAPHIC_FLAG = re.compile(f"[{_TYPOGRAPHIC_DASHES}][-{_TYPOGRAPHIC_DASHES}]*(?:[A-Za-z]|$)")
 _LIST_FILE_NAME = re.compile(r"-|.*\.(?:csv|tsv|txt|jsonl?|xlsx?|parquet)(?:\.gz)?", re.IGNORECASE)
 
 

@@ -9,6 +9,7 @@ from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 from expunge.data.id_forms import MAX_LENGTH_DIFFERENCE, STRUCTURED_TEXT, compute_coarse_form
+from expunge.data.id_lists import UserIdEntry
 
 DELIMITERS = ",\t;|"
 REQUEST_ADVICE = "If it is a request, delete it and pass its id as an argument"
@@ -16,6 +17,8 @@ _MAX_COMPARED_ROWS = 5
 _MAX_COMPARED_CELLS = 20
 # A column with more distinct values, such as one of display names, names some users by chance.
 _MAX_NOTE_COUNT = 20
+# A list with more words mixes user names and numbers.
+_MAX_HEADING_COUNT = 6
 
 
 class Row(NamedTuple):
@@ -33,6 +36,18 @@ class Ambiguity(NamedTuple):
     confirming_ids: Sequence[str] = ()
     # The list is also accepted if at least as many of these are known as of `other_ids`.
     competing_ids: Sequence[str] = ()
+
+
+def find_headings_among_numbers(entries: Sequence[UserIdEntry]) -> Iterator[Ambiguity]:
+    """Yield an item for each of a few words between numeric ids. It may be the heading of a table of counts."""
+    indexes = [index for index, entry in enumerate(entries) if not entry.user_id.isdecimal()]
+    if len(indexes) > min(_MAX_HEADING_COUNT, len(entries) // 2):
+        return
+    for index in indexes:
+        user_id, line_number = entries[index]
+        if 0 < index < len(entries) - 1 and index + 1 not in indexes and not STRUCTURED_TEXT.search(user_id):
+            message = f"line {line_number} may be the heading of a second table; delete that table. {REQUEST_ADVICE}"
+            yield Ambiguity(message, None, [user_id])
 
 
 def find_column_changes(requests: Sequence[Row], id_index: int) -> Iterator[Ambiguity]:

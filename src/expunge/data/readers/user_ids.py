@@ -19,7 +19,14 @@ from typing import NamedTuple
 from expunge.data.id_forms import STRUCTURED_TEXT, compute_coarse_form, sample_by_form
 from expunge.data.id_lists import HEADING, SUBJECT_PATTERN, UserIdEntry, check_listed_ids
 from expunge.data.ids import trim_id
-from expunge.data.list_ambiguities import DELIMITERS, REQUEST_ADVICE, Ambiguity, Row, find_column_changes
+from expunge.data.list_ambiguities import (
+    DELIMITERS,
+    REQUEST_ADVICE,
+    Ambiguity,
+    Row,
+    find_column_changes,
+    find_headings_among_numbers,
+)
 from expunge.data.readers.columns import match_selector, normalize_name, resolve_numeric_selectors
 from expunge.data.readers.formats import get_format_suffix
 from expunge.data.readers.request_tables import (
@@ -67,7 +74,9 @@ def read_user_ids(path: Path, mapping: UserIdMapping) -> UserIdFile:
         file = _read_table(text, mapping, is_table) or _read_lines(text, mapping)
         if not file.entries:
             raise InvalidInputError("the file holds no user id")
-        return file
+        if mapping.verbatim_ids:
+            return file
+        return file._replace(ambiguities=[*file.ambiguities, *find_headings_among_numbers(file.entries)])
     except InvalidInputError as error:
         raise InvalidInputError(f"{path}: {error}") from None
 

@@ -1,0 +1,30 @@
+# The counts of a summary below a list are erased
+
+With `Month,Count` and `2026-01,5` below a list of numeric ids, `erase` erases user 5 and exits with 0 (ER12).
+
+Status: fixed.
+
+## Found by
+
+The independent test of the clients.
+
+## How it showed
+
+Users 5 and 7, who had not asked, were erased. With the labels `January` and `February`, the list was refused.
+
+## Cause
+
+No check refused a word among numeric ids unless it was a known heading, or the ids moved to another column. A label with a digit has
+the form of a request's date.
+
+## Fix
+
+A word between numeric ids stops the list unless it is a known user. The check applies to lists with at most six ids that are not numbers.
+
+## Cost
+
+A list of numbers with a few user names that have no records yet is refused. Those go into arguments, or the list takes `--verbatim-ids`.
+
+## Tests
+
+- `tests/cli/test_list_summaries.py`
