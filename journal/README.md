@@ -170,7 +170,6 @@ iteration, individual erasure and ingest job.
 - [An old member does not join a cluster that was restored on new machines](bug-quorum-old-machine-does-not-join.md)
 - [After a restore, an ensemble whose training hangs cannot be deleted](bug-restore-blocks-deletion-of-hung-ensemble.md)
 - [Without an archive, the merge of a late disk promotes a deleted ensemble](bug-restore-late-disk-without-archive.md)
-- [A restore with a replaced member does not ask for `--allow-two-ledgers`](bug-restore-replacement-skips-consent.md)
 - [Without an archive, a second restore of one backup can lower the versions](bug-restore-twice-lowers-the-epoch.md)
 - [An old record that was corrected before retention was enabled never expires](bug-retention-earlier-undated-correction.md)
 - [A served model learns a correction that ingest reported as expired](bug-retention-expired-correction-is-trained.md)
@@ -440,6 +439,7 @@ iteration, individual erasure and ingest job.
 - [Without an archive, a restore can change the times of a purged erasure](bug-restore-purge-without-an-archive.md)
 - [A restore reads a bucket prefix that the nodes have just left](bug-restore-reads-abandoned-prefix.md)
 - [A restore brings erased users back after a start on empty disks without the archive](bug-restore-records-of-a-lost-ledger.md)
+- [A restore with a replaced member does not ask for `--allow-two-ledgers`](bug-restore-replacement-skips-consent.md)
 - [Replacements that started before the survivor restored into a new bucket prefix](bug-restore-replacements-create-prefix.md)
 - [A restore's report omits lost records](bug-restore-report-omits-lost-records.md)
 - [A restore reports no loss although whole shards are gone](bug-restore-report-omits-lost-shards.md)

@@ -3,7 +3,7 @@
 If an empty machine replaces one lost member of three under its name and address, `restore --config` runs without `--allow-two-ledgers`. If another member was rolled
 back too, and there is no ledger archive, an erased user can return without a flag or a warning. Keep a ledger archive.
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -21,11 +21,16 @@ ledger directories. `replace_lost_members` also removed an absent member before 
 
 ## Fix
 
-`replace_lost_members` now requires the flag, which covers a replacement with a new name or address. It changes the record only afterwards.
-No fix was attempted for the old address, where nothing tells the restore that the answering ledger started empty.
+`replace_lost_members` requires the flag, which covers a replacement with a new name or address. It changes the record only afterwards.
+At the old address, the ledger does not show that it started empty, but the store does: its directory has `awaits-restore`. The restore
+counts such a member as lost.
+
+## Cost
+
+A restore with an empty replacement of one member needs the flag that the manual names. A machine that was first started without `--restore`,
+or that has lost only its ledger directory, has no such file, and counts as a survivor.
 
 ## Tests
 
-`tests/cluster/test_member_replacement.py` and the case `bcd` of the test below show the partial fix. Expected to fail:
-
-- tests/system/test_replacement_consent.py::test_restore_with_a_replaced_member_needs_allow_two_ledgers[abc]
+- `tests/cluster/test_member_replacement.py`
+- tests/system/test_replacement_consent.py::test_restore_with_a_replaced_member_needs_allow_two_ledgers

@@ -9,12 +9,8 @@ from tests.support.disks import create_canary
 from tests.support.waiting import wait_until
 from tests.system.test_cluster_identity import NodeSet
 
-OPEN_BUG = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-restore-replacement-skips-consent.md"
-)
 
-
-@pytest.mark.parametrize("names", ["bcd", pytest.param("abc", marks=OPEN_BUG)])
+@pytest.mark.parametrize("names", ["bcd", "abc"])
 def test_restore_with_a_replaced_member_needs_allow_two_ledgers(tmp_path, names):
     with ExitStack() as resources:
         nodes = NodeSet(tmp_path, resources)
@@ -31,3 +27,5 @@ def test_restore_with_a_replaced_member_needs_allow_two_ledgers(tmp_path, names)
         wait_until(lambda: all(list((tmp_path / name).glob("*/logs/store.log")) for name in names))
         result = run_expunge("restore", "--config", tmp_path / "c.toml", "--from-disks")
         assert result.returncode == 1 and "--allow-two-ledgers" in result.stderr, result.stderr
+        result = run_expunge("restore", "--config", tmp_path / "c.toml", "--from-disks", "--allow-two-ledgers")
+        assert result.returncode == 0, result.stderr

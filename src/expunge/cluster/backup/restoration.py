@@ -76,6 +76,7 @@ LedgerLoss = Literal["none", "one_node", "all_nodes"]
 
 # A leader that any standby does not hear from commits four times a second.
 LEADER_SILENCE_SECONDS = 0.6
+TWO_LEDGERS_ADVICE = "pass --allow-two-ledgers if no other node was rolled back"
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -140,6 +141,8 @@ class Restoration:
         self._quorum_nodes = settings.get_initial_quorum().members
         self._copies = LedgerCopies(identity.key_fingerprint)
         self._displaced_archives: list[LedgerArchive] = []
+        # The members whose ledgers have answered.
+        self._ledger_nodes: list[NodeConfig] = []
 
     async def read_sources(self, stored_specification: TrainingSpecification | None = None) -> None:
         """Read the ledgers and list the disks. Raise InvalidInputError for any fault that shows without the metadata.
@@ -148,6 +151,7 @@ class Restoration:
         """
         nodes, self._disks = await asyncio.gather(self._read_node_ledger(), self._scan_disks())
         backup, inventory, options = self._read_backup(), self._disks.create_inventory(), self._options
+        self._check_emptied_members()
         self._check_interrupted_attempts()
         self._check_specifications(stored_specification, nodes, backup, inventory)
         if backup is None and inventory.last_attempt_id == 0 and not nodes.commit_number:
@@ -369,7 +373,20 @@ class Restoration:
                     f"the ledger does not answer on {absent_names}: start `expunge node --restore` there"
                     + (", or pass --allow-two-ledgers if the machine is lost" if has_majority else "")
                 )
+        self._ledger_nodes = nodes
         return await self._copies.read_nodes(Ledger(self._pool, nodes), reads_all_nodes=True)
+
+    def _check_emptied_members(self) -> None:
+        """An empty member answers with a copy of its peers' ledgers. The plan checks for the loss of a majority."""
+        empty_nodes = {node for node, disk in self._disks.descriptions.items() if not disk.model_version}
+        survivors, member_count = set(self._ledger_nodes) - empty_nodes, len(self._quorum_nodes)
+        lost_names = [node.name for node in self._quorum_nodes if node not in survivors]
+        if (
+            self._options.accepted_loss == "none"
+            and len(lost_names) > count_tolerated_absences(member_count)
+            and len(survivors) >= compute_majority_size(member_count)
+        ):
+            raise InvalidInputError(f"the ledger was lost on {lost_names}: {TWO_LEDGERS_ADVICE}")
 
     def _read_backup(self) -> BackupContents | None:
         if (backup := self._backup) is None:

@@ -9,7 +9,14 @@ from expunge.catalog import FOUNDING_ENSEMBLE_ID
 from expunge.cluster.backup.directory import Backup
 from expunge.cluster.backup.member_replacement import replace_lost_members
 from expunge.cluster.backup.metadata_recovery import connect_to_metadata, start_local_metadata
-from expunge.cluster.backup.restoration import LedgerLoss, Restoration, RestoreObserver, RestoreOptions, describe_disks
+from expunge.cluster.backup.restoration import (
+    TWO_LEDGERS_ADVICE,
+    LedgerLoss,
+    Restoration,
+    RestoreObserver,
+    RestoreOptions,
+    describe_disks,
+)
 from expunge.cluster.deployment import Deployment, read_model_version, read_stored_cluster, store_deployment
 from expunge.cluster.ports import is_listening
 from expunge.cluster.quorum_keeper import fetch_current_quorum
@@ -121,9 +128,7 @@ def _check_ledger_directories(deployment: Deployment, accepted_loss: LedgerLoss)
     if accepted_loss != "all_nodes" and len(nodes) - len(names) < compute_majority_size(len(nodes)):
         raise InvalidInputError(f"the ledger is missing on {names}, so {LOST_LEDGER_ADVICE}")
     if accepted_loss == "none" and len(names) > count_tolerated_absences(len(nodes)):
-        raise InvalidInputError(
-            f"the ledger is missing on {names}: pass --allow-two-ledgers if no other node was rolled back"
-        )
+        raise InvalidInputError(f"the ledger is missing on {names}: {TWO_LEDGERS_ADVICE}")
 
 
 async def _check_cluster_is_stopped(settings: ProcessSettings) -> None:
