@@ -379,6 +379,7 @@ iteration, individual erasure and ingest job.
 - [Behind nginx, erasures hang on a frozen node, and one client's 503s fail the others](bug-nginx-frozen-node-and-503.md)
 - [Behind nginx, a queued erasure of many string ids timed out](bug-nginx-id-search-outlasts-read-timeout.md)
 - [Behind nginx, an ingest gets 504 if its gateway freezes](bug-nginx-ingest-fails-on-frozen-gateway.md)
+- [Behind nginx, every third ingest gets 503 while one node is cut off](bug-nginx-ingest-fails-on-isolated-gateway.md)
 - [Behind nginx, an ingest without a leader reports a timeout of the gateways](bug-nginx-ingest-hides-leader-loss.md)
 - [nginx does not repeat an ingest whose gateway dies](bug-nginx-ingest-is-not-repeated.md)
 - [Behind nginx, `erase` times out while its erasure is queued](bug-nginx-long-poll-times-out.md)

@@ -15,15 +15,15 @@ A TLS listener replaced one of three gateways, and accepted a 5 MB ingest. The c
 
 ## Cause
 
-That fix limits nginx's retries to a request's first 9 s, and the read timeout is 2 minutes. Unlike `/`, the route had no `error_page`.
+That fix limited nginx's retries to a request's first 9 s, and the read timeout is 2 minutes. Unlike `/`, the route had no `error_page`.
 
 ## Fix
 
-After its own 502 or 504, nginx sends the ingest once more, with the timeout of an hour. A gateway's 503 is still returned at once.
+An `error_page` fixed it at first. [The next fix](bug-nginx-ingest-fails-on-isolated-gateway.md) removed both that and the limit.
 
 ## Cost
 
-An ingest that is silent for over 2 minutes starts a second time.
+An ingest that is silent for over 2 minutes is sent to the next gateway.
 
 ## Tests
 

@@ -25,8 +25,8 @@ nginx repeats an ingest only within its first 9 s.
 
 ## Cost
 
-A 503 that takes over 9 s is returned even if only that gateway lacks a leader. The SDK repeats it. The limit also caused
-[a later bug](bug-nginx-ingest-fails-on-frozen-gateway.md).
+The limit made ingests fail on a [frozen](bug-nginx-ingest-fails-on-frozen-gateway.md) or an
+[isolated](bug-nginx-ingest-fails-on-isolated-gateway.md) gateway. The fix for the latter replaces it.
 
 ## Tests
 

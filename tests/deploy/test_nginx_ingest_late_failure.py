@@ -1,4 +1,4 @@
-"""The shipped nginx configuration repeats an ingest whose gateway fails after `proxy_next_upstream_timeout`."""
+"""The shipped nginx configuration repeats an ingest whose gateway fails after holding it for 10 s or more."""
 
 import json
 import socket
@@ -20,9 +20,8 @@ cluster = test_nginx.cluster
 def test_ingest_reaches_another_gateway_after_a_late_failure(cluster, tmp_path, fault):
     port, context = find_free_port(), ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
     context.load_cert_chain(cluster.ca_file.with_name("certificate.pem"), cluster.ca_file.with_name("key.pem"))
-    config = create_server_config(cluster, port).replace("next_upstream_timeout 9s", "next_upstream_timeout 1s")
-    config = config.replace("proxy_read_timeout 2m", "proxy_read_timeout 5s")
-    config = config.replace("proxy_connect_timeout 1s", "proxy_connect_timeout 30s")
+    config = create_server_config(cluster, port).replace("proxy_read_timeout 2m", "proxy_read_timeout 15s")
+    config = config.replace("proxy_connect_timeout 1s", "proxy_connect_timeout 30s; proxy_send_timeout 15s")
     with socket.create_server(("127.0.0.1", 0)) as listener, ThreadPoolExecutor(1) as executor:
         listener.settimeout(WAIT_SECONDS)
         # `listener` replaces the first gateway.
@@ -33,7 +32,7 @@ def test_ingest_reaches_another_gateway_after_a_late_failure(cluster, tmp_path, 
             with context.wrap_socket(listener.accept()[0], server_side=True) as connection:
                 assert connection.recv(1024).startswith(b"POST /v1/records")
                 if fault == "close":
-                    wait([call], 2)
+                    wait([call], 10)
                     connection.close()
                 reply = call.result()
     assert reply.status == 200, reply.body

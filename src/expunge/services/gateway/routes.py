@@ -59,6 +59,9 @@ SPECIFICATION_TIMEOUT_SECONDS = 1
 ASYNC_REPLY_SECONDS = 14
 # It still gets this long after a longer wait.
 MIN_ID_SEARCH_SECONDS = 3
+# deploy/nginx.conf sends this header, because it repeats a 503 on other gateways.
+PROBE_LEADER_HEADER = "Expunge-Probe-Leader"
+PROBE_LEADER_TIMEOUT_SECONDS = 4
 # RFC 7240: preferences are separated by commas, and a value may be quoted.
 _PREFERRED_ASYNC = re.compile(r"(?:^|,)\s*respond-async\s*(?:[,;]|$)")
 _PREFERRED_WAIT = re.compile(r'(?:^|[,;])\s*wait\s*=\s*"?([0-9]{1,6})')
@@ -83,7 +86,11 @@ _ERASURE_CONTRACT = Contract(
     },
     other_statuses={202: "The erasure is durable and queued. This is no acknowledgment."},
 )
-_INGEST_CONTRACT = Contract(api.IngestResult, [RecordsBody, api.ARROW_CONTENT_TYPE])
+_INGEST_CONTRACT = Contract(
+    api.IngestResult,
+    [RecordsBody, api.ARROW_CONTENT_TYPE],
+    headers={PROBE_LEADER_HEADER: f"For a proxy: gives 503 if no leader answers in {PROBE_LEADER_TIMEOUT_SECONDS} s."},
+)
 
 
 class CoreRoutes:
@@ -203,6 +210,8 @@ class CoreRoutes:
             max_bytes = api.MAX_ARROW_BODY_BYTES if is_arrow else api.MAX_JSON_BODY_BYTES
             body = await read_body(request, max_bytes, reservation.start_upload)
             await reservation.finish_upload(len(body))
+            if PROBE_LEADER_HEADER in request.headers:
+                await self._context.leader.call(protocol.ProbeLeader(), PROBE_LEADER_TIMEOUT_SECONDS)
             ingestor, reserve_bytes = self.ingestor, reservation.reserve_bytes
             result = await (ingestor.ingest_arrow(body, reserve_bytes) if is_arrow else ingestor.ingest_json(body))
         return create_json_response(result)
