@@ -162,9 +162,11 @@ iteration, individual erasure and ingest job.
 - [After a loss of checkpoints, a backup can identify a purged user](bug-backup-lost-checkpoints-identify-purged-user.md)
 - [The search for damaged spellings of an erased id is partial](bug-ids-damaged-spelling-search-is-partial.md)
 - [A data file that was copied out of a Delta table imports with its deleted rows](bug-import-copied-delta-file.md)
+- [`import --rejects-file` reads a second table in the column order of the first](bug-import-second-header-swaps-ids.md)
 - [A compact date of ten digits is read as a Unix time](bug-import-ten-digit-date-is-misread.md)
 - [A single rounded id string in a request is accepted](bug-ingest-accepts-few-rounded-ids.md)
 - [A plug-in's constructor runs beside another plug-in's training](bug-jobs-plug-in-constructor-runs-at-once.md)
+- [`erase --file` reads a row of column numbers as a request](bug-lists-column-numbers-are-erased.md)
 - [`erase --file` misreads a line that has exactly the form of another kind](bug-lists-line-has-the-form-of-another-kind.md)
 - [`erase --file` refuses a request with an unusual name as a total](bug-lists-unusual-name-is-refused.md)
 - [An old member does not join a cluster that was restored on new machines](bug-quorum-old-machine-does-not-join.md)

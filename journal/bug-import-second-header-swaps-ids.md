@@ -1,0 +1,33 @@
+# `import --rejects-file` reads a second table in the column order of the first
+
+If a CSV file joins two tables with `user_id` and `record_id` in opposite orders, `import --rejects-file` rejects only the second header. The
+rows below it are stored under their record ids, so erasures miss them. Import each table as a file of its own.
+
+Status: open.
+
+## Found by
+
+The independent test of the clients.
+
+## How it showed
+
+On a running cluster, the import exited with 0, and the preview of a user of the second table matched no record. Without the flag,
+nothing is imported, and the error advises the flag.
+
+## Cause
+
+The reader of delimited text does not look for a second header, which is only a row with an invalid label.
+
+## Fix
+
+None was attempted.
+
+## Cost
+
+None.
+
+## Tests
+
+Expected to fail:
+
+- `tests/cli/test_second_header_rows.py::test_rows_below_a_reordered_header_keep_their_user_id`

@@ -1,0 +1,32 @@
+# `erase --file` reads a row of column numbers as a request
+
+If a row such as `1,2,3,4` numbers the columns below the header of a list, `erase` erases the user whose id is the position of the id column.
+Delete that row.
+
+Status: open.
+
+## Found by
+
+The independent test of the clients.
+
+## How it showed
+
+On a running cluster, a list with `user_id` in its third column erased user 3.
+
+## Cause
+
+`_is_numbering` counts from 0, and applies only to a header that is selected by position.
+
+## Fix
+
+None was attempted.
+
+## Cost
+
+None.
+
+## Tests
+
+Expected to fail:
+
+- `tests/cli/test_second_header_rows.py::test_row_of_column_numbers_erases_no_user`
