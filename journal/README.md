@@ -170,6 +170,7 @@ iteration, individual erasure and ingest job.
 - [`erase --file` misreads a line that has exactly the form of another kind](bug-lists-line-has-the-form-of-another-kind.md)
 - [`erase --file` refuses a request with an unusual name as a total](bug-lists-unusual-name-is-refused.md)
 - [An old member does not join a cluster that was restored on new machines](bug-quorum-old-machine-does-not-join.md)
+- [A report fails while an ensemble is deleted](bug-report-fails-during-a-deletion.md)
 - [After a restore, an ensemble whose training hangs cannot be deleted](bug-restore-blocks-deletion-of-hung-ensemble.md)
 - [Without an archive, the merge of a late disk promotes a deleted ensemble](bug-restore-late-disk-without-archive.md)
 - [Without an archive, a second restore of one backup can lower the versions](bug-restore-twice-lowers-the-epoch.md)

@@ -1,0 +1,23 @@
+# A report fails while an ensemble is deleted
+
+If an ensemble is deleted during a request for the erasure report, that request can get 404 with "the cluster has no such ensemble". Repeat it.
+
+Status: open.
+
+## Found by
+
+The independent test of the core.
+
+## How it showed
+
+One report of a run with faults got 404. With 16 clients that request reports, two of three deletions had that effect. All 490 reports
+before those deletions got 200.
+
+## Cause
+
+`get_report` in `services/gateway/privacy_routes.py` lists the ensembles, and then fetches the status of each by its name. It does not handle
+`NotFoundError`.
+
+## Tests
+
+- `tests/system/test_report_during_deletion.py`
