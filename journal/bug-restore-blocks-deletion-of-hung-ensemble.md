@@ -3,7 +3,7 @@
 If an unpromoted ensemble's plug-in hangs in the retrain for an erasure and the cluster is then restored, `ensemble delete` is refused, so
 that erasure is not `retrained` or purged. This lasts until three of the shard's jobs have timed out, which takes at least 35 minutes.
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -23,11 +23,14 @@ its shard has `has_failed_training`.
 
 ## Fix
 
-None yet. The deletion could proceed and set `has_partial_counts` where the promoted ensemble's counts are not known.
+The restore itself has removed and counted the records in every ensemble, so no retrain adds to those counts. It no longer sets
+`reset_sequence`, and the deletion does not wait. `drop_restored_results` in `control/erasures.py` sets `has_partial_counts` if the
+remaining results sum to less than before.
 
 ## Cost
 
-With such a fix, those erasures would have no counts.
+An erasure has no counts if only the deleted ensemble had counted its records, and the deletion comes between the restore and that
+ensemble's retrain. Before, such a deletion waited.
 
 ## Tests
 

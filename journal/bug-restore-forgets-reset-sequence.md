@@ -21,11 +21,12 @@ the deleted ensemble, and does not set `has_partial_counts`.
 
 ## Fix
 
-A restored shard counts as reset through every earlier erasure.
+A deletion that drops counts which no other ensemble has sets `has_partial_counts`. The first fix counted every restored shard as reset,
+which [blocked the deletion of a hung ensemble](bug-restore-blocks-deletion-of-hung-ensemble.md).
 
 ## Cost
 
-After a restore, the deletion of an ensemble also waits for its retrains of the erasures from before the restore.
+Such an erasure has no counts.
 
 ## Tests
 

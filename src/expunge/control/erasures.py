@@ -300,19 +300,28 @@ class ErasureTracker:
             self.untrained_shards.pop(shard.record.index, None)
 
     def drop_restored_results(self, shards: Iterable[Shard]) -> None:
-        """Drop a restore's results for the deleted `shards`. Without a digest, each says that no record remains."""
+        """Drop a restore's results for the deleted `shards`. Without a digest, each says that no record remains.
+
+        The restore has counted in every ensemble, so the counts become partial only if the other results sum to less.
+        """
+        original_sums: dict[Erasure, tuple[int, int]] = {}
         for shard, erasure in ((item, pending) for item in shards for pending in item.untrained if pending.results):
             erasure_id, index = erasure.record.status.id, shard.record.index
             if get_ensemble_id(index) != FOUNDING_ENSEMBLE_ID:
                 index = self._result_cipher.compute_pseudonym(erasure_id, index)
             if (position := self._restored_indexes.pop((erasure_id, index), None)) is None:
                 continue
+            if erasure not in original_sums and erasure.record.status.retrained_at is None:
+                original_sums[erasure] = _sum_results(erasure.record.status, erasure.results)
             self._write_batch.save(get_result_key(erasure.results[position]), None)
             last_result = erasure.results.pop()
             if position < len(erasure.results):
                 erasure.results[position] = last_result
                 if (erasure_id, last_result.shard_index) in self._restored_indexes:
                     self._restored_indexes[erasure_id, last_result.shard_index] = position
+        for erasure, sums in original_sums.items():
+            if _sum_results(erasure.record.status, erasure.results) != sums:
+                self._update_status(erasure, has_partial_counts=True)
 
     def mark_partial_counts(self, shards: Iterable[Shard], max_sequence: float) -> None:
         """Record that `shards` will never report on their pending erasures through `max_sequence`."""

@@ -217,5 +217,4 @@ def _create_shard_record(
         cutoff_day=cutoff_day,
         trained_cutoff_day=cutoff_day,
         undated_count=copy.undated_count,
-        reset_sequence=copy.ledger_head.sequence,  # A copy does not say whether its shard was reset.
     )
