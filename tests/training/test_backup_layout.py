@@ -113,3 +113,16 @@ def test_copy_omits_the_deltas_that_follow_an_unreadable_checkpoint(monkeypatch)
     shard.erase(last=[RECORDS[-1]["user_id"]])
     report = shard.train()
     assert (report.trained_slice_count, report.model.weights_digest) == (1, compute_expected_digest(RECORDS[:-1]))
+
+
+def test_copy_keeps_the_records_and_the_model_if_create_state_raises(monkeypatch):
+    def raise_error(model):
+        raise RuntimeError("this machine has no accelerator")
+
+    shard = train_with_durable_positions(monkeypatch, ONE_SHARD, (4, 9))
+    with monkeypatch.context() as patch:
+        patch.setattr(type(load_model(ONE_SHARD)), "create_state", raise_error)
+        *_, checkpoints = copy_for_backup(shard)
+    assert (checkpoints, shard.model.weights_digest) == ([], compute_expected_digest(RECORDS))
+    shard.erase(last=[RECORDS[-1]["user_id"]])
+    assert shard.train().model.weights_digest == compute_expected_digest(RECORDS[:-1])

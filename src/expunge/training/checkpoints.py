@@ -5,6 +5,8 @@ determines the training state, so a checkpoint is valid for any chain that conta
 Checkpoints are recomputable: one that cannot be read or written costs time only.
 """
 
+import logging
+
 from blake3 import blake3
 
 from expunge.data.shard_manifest import CheckpointEntry, ShardManifest
@@ -17,6 +19,8 @@ from expunge.training.context import JobContext
 from expunge.training.objects import Data
 from expunge.training.old_formats.delta_v1 import apply_delta_v1
 from expunge.training.state_delta import DELTA_MAGIC, DeltaEncoder, apply_delta, copy_state
+
+logger = logging.getLogger(__name__)
 
 # A full checkpoint bounds the deltas that one load reads: their size relative to the state, and their number.
 # The bound is lower before the last slice, where new records and new accounts make most jobs start.
@@ -155,8 +159,12 @@ class CanonicalCheckpointChain(CheckpointChain):
         # Slow slices make most checkpoints durable. The progress commits of a long retrain make only a few so.
         is_durable = 2 * sum(entry.is_durable for entry in entries) > len(entries)
         positions = {key: position for position, key in enumerate(self._keys)}
-        # Decoding changes the order of the arrays, which is part of an encoder's layout.
-        state = dict(sorted(self._create_writable_state().items())) if entries else {}
+        try:
+            # Decoding changes the order of the arrays, which is part of an encoder's layout.
+            state = dict(sorted(self._create_writable_state().items())) if entries else {}
+        except Exception as error:  # A plug-in may raise anything.
+            logger.warning("continuing without %d checkpoints: create_state raised %r", len(entries), error)
+            return
         self._encoder = self._create_encoder(state)
         for entry, data in read_checkpoints(self._context.objects, entries):
             follows_gap = positions[entry.chain_key] != self.position
