@@ -21,7 +21,12 @@ Fast checkpoints stay in one store's memory for 20 s. A shard whose model surviv
 
 ## Fix
 
-None yet.
+One attempt failed. A prototype made the copy train the slices whose checkpoints are missing, and a shard that had lost all 12 got them
+back. But the gateway then runs `train_slice`, and one untrained record on which a plug-in raises made the copy fail. The training
+can also outlast the pin of 60 s, and it reads the rewritten segments, which the gateway has already sent.
+
+Two others were rejected without a test. Omitting all checkpoints when one shard lacks some would affect nearly every backup under ingest or erasures.
+A background retrain after a store's start would only shorten the exposure.
 
 ## Cost
 
