@@ -171,8 +171,6 @@ iteration, individual erasure and ingest job.
 - [`erase --file` refuses a request with an unusual name as a total](bug-lists-unusual-name-is-refused.md)
 - [An old member does not join a cluster that was restored on new machines](bug-quorum-old-machine-does-not-join.md)
 - [A report fails while an ensemble is deleted](bug-report-fails-during-a-deletion.md)
-- [After a restore, an ensemble whose training hangs cannot be deleted](bug-restore-blocks-deletion-of-hung-ensemble.md)
-- [Without an archive, the merge of a late disk promotes a deleted ensemble](bug-restore-late-disk-without-archive.md)
 - [Without an archive, a second restore of one backup can lower the versions](bug-restore-twice-lowers-the-epoch.md)
 - [An old record that was corrected before retention was enabled never expires](bug-retention-earlier-undated-correction.md)
 - [A served model learns a correction that ingest reported as expired](bug-retention-expired-correction-is-trained.md)
@@ -211,6 +209,7 @@ iteration, individual erasure and ingest job.
 - [The checkpoints in a backup can identify a purged user](bug-backup-checkpoints-identify-purged-user.md)
 - [The segments in a backup can identify a purged user](bug-backup-delta-segments-identify-purged-user.md)
 - [A backup soon after a restore lacks acknowledged records](bug-backup-during-copy-jobs.md)
+- [A backup fails if a plug-in's `create_state` raises in the gateway](bug-backup-fails-if-create-state-raises.md)
 - [After a change of leader, `backup` succeeded without known unread records](bug-backup-forgets-unread-disk.md)
 - [A backup identifies purged users without the secrets](bug-backup-identifies-purged-users.md)
 - [A backup succeeds without the unread records](bug-backup-omits-unread-records.md)
@@ -416,6 +415,7 @@ iteration, individual erasure and ingest job.
 - [A recovery can drop a deadline miss from the report](bug-recovery-drops-late-acknowledgment.md)
 - [A recovery drops the counts of an erasure whose acknowledgment was being archived](bug-recovery-drops-results-of-pending-state.md)
 - [The report omits a deadline miss if the archive fails during an acknowledgment](bug-report-omits-miss-of-pending-state.md)
+- [After a restore, an ensemble whose training hangs cannot be deleted](bug-restore-blocks-deletion-of-hung-ensemble.md)
 - [A restore changes the cluster's plug-in version](bug-restore-changes-plug-in-version.md)
 - [A restore changes `purged_at` of every erasure](bug-restore-changes-purged-at.md)
 - [A restore that was killed after its commit left the lost members in an existing etcd](bug-restore-crash-keeps-stored-quorum.md)
@@ -429,6 +429,7 @@ iteration, individual erasure and ingest job.
 - [One interruption of a restore fills the disk](bug-restore-interruption-fills-disk.md)
 - [After a restore onto empty disks, an existing etcd imposes the lost members](bug-restore-keeps-stored-quorum.md)
 - [A restore that merges a late disk promotes a deleted ensemble](bug-restore-late-disk-reverts-promotion.md)
+- [Without an archive, the merge of a late disk promotes a deleted ensemble](bug-restore-late-disk-without-archive.md)
 - [An erasure loses `requested_at` with the metadata store](bug-restore-loses-requested-at.md)
 - [A restore could still merge the records of a lost ledger without the flag](bug-restore-lost-ledger-check-is-partial.md)
 - [A restore fails if a lost majority is replaced at new addresses](bug-restore-majority-at-new-addresses.md)

@@ -70,6 +70,8 @@ class Catalog(Struct, frozen=True, array_like=True):
     ensembles: tuple[EnsembleDefinition, ...]
     # The `revision` of the last creation, promotion or deletion, if a restore or the end of a build has replaced it.
     original_revision: int | None = None
+    # The Unix time of the last creation, promotion or deletion. It never decreases within a history.
+    changed_at: int = 0
 
     def get_precedence(self) -> tuple[int, int]:
         """Order catalogs by their last change. A restore does not make one newer than that of a later backup."""

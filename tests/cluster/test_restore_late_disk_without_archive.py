@@ -2,8 +2,6 @@
 
 import shutil
 
-import pytest
-
 from tests.cluster.test_restore_after_losses import restore_from_disks
 from tests.support.disks import create_canary, replace_directory
 from tests.support.ensembles import build_ensemble
@@ -12,7 +10,6 @@ from tests.support.system import create_config
 from tests.support.waiting import WAIT_SECONDS
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-restore-late-disk-without-archive.md")
 def test_merge_of_a_late_disk_keeps_the_promotion_without_an_archive(start_cluster, tmp_path):
     cluster = start_cluster(create_config(extra='[cluster]\nledger_archive = "none"\n'), node_count=3)
     with cluster.create_client() as client:
@@ -39,4 +36,9 @@ def test_merge_of_a_late_disk_keeps_the_promotion_without_an_archive(start_clust
         client.wait_until_settled(WAIT_SECONDS)
     cluster.stop()
     replace_directory(cluster.data_directory / "node-2", tmp_path / "late-disk")
-    assert restore_from_disks(cluster)["report"]["ensemble"] == "second"
+    result = restore_from_disks(cluster)
+    assert (result["report"]["ensemble"], result["report"]["previous_ensemble"]) == ("second", None)
+    cluster.start()
+    with cluster.create_client() as client:
+        client.wait_until_settled(WAIT_SECONDS)
+        assert client.erase(["late"], wait="retrained").matched_records == 1

@@ -237,3 +237,23 @@ def test_build_that_resumes_after_a_rollback_does_not_supersede_a_later_backup()
     finish_build()
     _, plan = plan_restore(collect_evidence(driver, backup=backup), put_records_in_first_shards(100, 100))
     assert plan.record.report.ensemble == "second"
+
+
+@pytest.mark.parametrize(("offset_seconds", "promoted_name"), [(-1, "second"), (0, "default"), (1, "default")])
+def test_catalog_with_a_higher_revision_only_supplies_records_if_it_changed_earlier(
+    driver, offset_seconds, promoted_name
+):
+    catalog, old_inventory = driver.machine.shards.catalog, collect_evidence(driver).inventory
+    driver.run_iteration(PromoteEnsemble("second"))
+    driver.run_iteration(DeleteEnsemble(0))
+    evidence, current = collect_evidence(driver), driver.machine.shards.catalog
+    changed_at = current.changed_at + offset_seconds
+    inventory = dataclasses.replace(
+        evidence.inventory,
+        catalogs=[replace(catalog, revision=current.revision + 1, original_revision=None, changed_at=changed_at)],
+        manifests={**old_inventory.manifests, **evidence.inventory.manifests},
+        readable_keys={*old_inventory.readable_keys, *evidence.inventory.readable_keys, OLD_KEY},
+    )
+    _, plan = plan_restore(dataclasses.replace(evidence, inventory=inventory), put_records_in_first_shards(100, 100))
+    assert plan.record.report.ensemble == promoted_name
+    assert plan.shards.catalog.find_ensemble(0) is not None

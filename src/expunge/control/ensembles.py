@@ -251,6 +251,8 @@ class EnsembleManager:
 
     def _change_catalog(self, catalog: Catalog, original_revision: int | None = None) -> None:
         self.history.record_replaced_catalog(self._shards.catalog, self._versions.header.version)
+        if original_revision is None:
+            catalog = replace(catalog, changed_at=max(catalog.changed_at, int(self._header.saved_at)))
         self._shards.apply_catalog(
             replace(catalog, revision=self._versions.header.version + 1, original_revision=original_revision)
         )

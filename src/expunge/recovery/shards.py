@@ -84,9 +84,10 @@ def plan_shards(evidence: Evidence, history: History) -> ShardPlan:
     catalogs = [old_state.shards.catalog, resolve_catalog(None, evidence.config)]
     # Any later catalog than the last commit's describes unread objects.
     catalogs += [] if consent.discards_unread_data and _is_metadata_current(evidence) else inventory.catalogs
-    # A cluster that was founded again has lower revisions than its lost history, but ensemble ids follow the clock.
-    last_id = old_state.shards.catalog.last_id
-    newest = max((item for item in catalogs if item.last_id >= last_id), key=Catalog.get_precedence)
+    # A lost history that no archive has revealed can have higher revisions, but these two fields follow the clock.
+    last_id, changed_at = old_state.shards.catalog.last_id, old_state.shards.catalog.changed_at
+    candidates = (item for item in catalogs if item.last_id >= last_id and item.changed_at >= changed_at)
+    newest = max(candidates, key=Catalog.get_precedence)
     if evidence.backup:
         catalogs.append(evidence.backup.catalog)
         newest = max(newest, evidence.backup.catalog, key=Catalog.get_precedence)
@@ -164,8 +165,11 @@ class _ShardAssessor:
         ]
         self.is_metadata_current = _is_metadata_current(evidence)
         # Only the last commit tells the unswept records of a deleted ensemble from the unread ones of a lost history.
+        # It cannot if the disks have a catalog with a higher precedence than `newest`, which is from such a history.
+        has_lost_catalog = any(item.get_precedence() > newest.get_precedence() for item in evidence.inventory.catalogs)
         self.has_unread_objects = _has_unread_objects(evidence) or (
-            not (self.is_metadata_current or evidence.consent.discards_unread_data)
+            (has_lost_catalog or not self.is_metadata_current)
+            and not evidence.consent.discards_unread_data
             and _has_records_outside_catalog(evidence.inventory, newest)
         )
         # Even an old state that may not be the last one names what the disks should hold, unless they are newer.
@@ -301,6 +305,7 @@ def _renumber_catalog(catalog: Catalog, catalogs: list[Catalog], first_number: i
         last_id=last_id,
         ensembles=tuple(ensembles),
         original_revision=original_revision or None,
+        changed_at=max(item.changed_at for item in catalogs),
     )
 
 
