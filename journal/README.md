@@ -134,6 +134,7 @@ iteration, individual erasure and ingest job.
 - [What the fault harness found](fault-harness-findings.md)
 - [Damage and slow faults in the harness](damage-and-slow-faults.md)
 - [Stricter checks, recoveries and the shipped defaults in the harness](stricter-checks.md)
+- [Review of the changes to fault tests](fault-test-review.md)
 - [Operator faults in the fault harness](operator-faults.md)
 - [The independent check of the promises](promise-check.md)
 - [Verdicts on suspected bugs](suspected-bugs.md)
@@ -175,6 +176,7 @@ iteration, individual erasure and ingest job.
 - [An old record that was corrected before retention was enabled never expires](bug-retention-earlier-undated-correction.md)
 - [A served model learns a correction that ingest reported as expired](bug-retention-expired-correction-is-trained.md)
 - [After a move of the bucket, a node with the old endpoint acknowledges records](bug-s3-confirmation-outlives-a-move.md)
+- [An upgraded node uploads to another bucket while its peers are silent](bug-s3-upgraded-node-skips-the-probe.md)
 - [Predictions stop if grantors restart while no leader can commit](bug-serving-restarted-grantors.md)
 - [A slow prediction request gets 503 under frequent erasures](bug-serving-slow-request-fails-under-erasures.md)
 - [Without a leader, a restarted predictor waits if the metadata store lacks the active version](bug-serving-store-lacks-active-version.md)

@@ -20,11 +20,12 @@ A slower machine ingests for longer, so the check measured speed.
 
 ## Fix
 
-Each window is compared with the lower recall of the settled ensembles before and after the wave. The limit, the windows and the workload are unchanged.
+The reference starts at the recall before the wave, and rises with the best earlier window up to the recall after it. A first version took the lower of the two
+ensembles, and so missed a loss of the recall that ingest had added. The limit, the windows and the workload are unchanged.
 
 ## Cost
 
-A late window that loses only the recall that ingest has added is not reported.
+Recall that rises late, and never falls, is not reported.
 
 ## Tests
 

@@ -20,7 +20,7 @@ as it must.
 ## Fix
 
 The three nodes do not list the late one, and the test waits for an acknowledged erasure before it starts that node. Waiting alone failed, because a
-recovery waits for the store of each listed node.
+recovery waits for the store of each listed node. A second test keeps the original order, and ends early if the cluster asks for a restore.
 
 ## Cost
 
@@ -29,3 +29,4 @@ None.
 ## Tests
 
 - `tests/system/test_member_from_abandoned_history.py::test_member_that_was_removed_after_the_snapshot_rejoins_the_recovered_quorum`
+- `tests/system/test_member_from_abandoned_history.py::test_member_that_was_removed_after_the_snapshot_starts_during_the_recovery`

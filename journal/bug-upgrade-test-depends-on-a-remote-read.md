@@ -20,13 +20,14 @@ have one copy and are recomputable, so by design a job waits only 1 s for them, 
 
 ## Fix
 
-Only one node of the test runs a trainer, so the release's checkpoint files are on the job's own disk. No assertion or limit has changed.
+In one variant of the test, only one node runs a trainer, so the release's checkpoint files are on the job's own disk. No assertion or limit has changed.
+The other variant trains on every node, and accepts a longer retrain only if the job has logged one of those two messages.
 
 Rejected: a longer timeout, or reading from a failed store. Each job of a wave would then wait for a frozen machine.
 
 ## Cost
 
-The test no longer reads an old checkpoint from another node. If the migration has already copied the checkpoints into the store's memory, the
+The test runs twice. If the migration has already copied the checkpoints into the store's memory, the
 job reads them by a call to its own store, which still has the timeout of 1 s.
 
 ## Tests

@@ -121,20 +121,27 @@ def compute_recall_ratios(
 
     The windows are consecutive runs of requests, and the requests with the fewest voters. Both sides of a ratio use the
     same messages, which removes most sampling noise, and no probe request disturbs the latencies.
-    With `initial_scores`, the reference is the lower of both, because the settled ensemble has learned later records.
+    The settled ensemble has learned later records. So with `initial_scores`, the reference starts at their recall, and
+    rises with the best earlier window until it is that of `settled_scores`.
     """
     answered = select_answered(records)
     windows = np.array_split(answered, max(len(answered) // RECALL_WINDOW_REQUESTS, 1))
     windows.append(answered[np.argsort(answered["voter_count"], kind="stable")[:RECALL_WINDOW_REQUESTS]])
     ratios = []
+    # For each window, the time of its last request and its recall relative to `settled_scores`.
+    settled_ratios: list[tuple[int, np.ndarray]] = []
     for window in windows:
         indexes, rows = np.unique(window["message_index"], return_index=True)
         served_counts = count_detected(labels[indexes], window["score"][rows], fixed_threshold)
-        settled_counts = count_detected(labels[indexes], settled_scores[indexes], fixed_threshold)
+        settled_counts = np.maximum(count_detected(labels[indexes], settled_scores[indexes], fixed_threshold), 1)
+        reference_counts = settled_counts
         if initial_scores is not None:
             initial_counts = count_detected(labels[indexes], initial_scores[indexes], fixed_threshold)
-            settled_counts = np.minimum(settled_counts, initial_counts)
-        ratios.append(served_counts / np.maximum(settled_counts, 1))
+            start_time = window["scheduled_at"].min()
+            earlier_counts = [ratio * settled_counts for end_time, ratio in settled_ratios if end_time <= start_time]
+            reference_counts = np.minimum(settled_counts, np.max([initial_counts, *earlier_counts], axis=0))
+            settled_ratios.append((window["scheduled_at"].max(), served_counts / settled_counts))
+        ratios.append(served_counts / np.maximum(reference_counts, 1))
     return RecallRatios(*np.min(ratios, axis=0).round(4).tolist())
 
 

@@ -113,6 +113,15 @@ def test_recall_is_not_measured_against_later_training(
     assert bool(checks.check_recall(ratios, 0.9)) == is_violation
 
 
+@pytest.mark.parametrize(("start_index", "end_index"), [(60_000, 80_000), (55_000, 65_000)])
+def test_loss_of_the_recall_that_ingest_has_added_fails(records: np.ndarray, start_index: int, end_index: int) -> None:
+    records["score"][:20_000] *= 0.92
+    records["score"][start_index:end_index] *= 0.92
+    records["voter_count"][start_index : start_index + checks.RECALL_WINDOW_REQUESTS] = 12
+    ratios = checks.compute_recall_ratios(records, LABELS, SCORES, 0.9, initial_scores=0.92 * SCORES)
+    assert any("at_fixed_threshold" in violation for violation in checks.check_recall(ratios, 0.9))
+
+
 def test_low_vote_that_spans_two_windows_fails(records: np.ndarray) -> None:
     records["voter_count"][35_000:45_000] = 4
     records["score"][35_000:45_000] = 0.5

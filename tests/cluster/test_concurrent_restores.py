@@ -2,12 +2,12 @@
 
 import contextlib
 import json
+import shutil
 import subprocess
 import sys
 
 from expunge.cluster.temporary import EXPUNGE_COMMAND
 from tests.support.commands import get_json_output
-from tests.support.disks import delete_all_objects
 from tests.support.restores import RECORDS, check_cluster, run_nodes, write_cluster_config
 
 # Runs another command to its end before the first call of an asynchronous method.
@@ -42,7 +42,7 @@ def test_restore_that_another_one_overtakes_changes_nothing(tmp_path):
             get_json_output("backup", "--data-directory", node_directory, "--output", tmp_path / "backup")
         for point in INTERLEAVING_POINTS:
             # Only the other restore has the records, in objects that it writes after this one has listed the disk.
-            delete_all_objects(node_directory / "a")
+            shutil.rmtree(node_directory / "a" / "objects")
             with run_nodes(tmp_path, names, "--restore"):
                 command = [sys.executable, "-c", INTERLEAVING_COMMAND, point, json.dumps(other_command)]
                 result = subprocess.run([*command, *arguments, "--from-disks"], capture_output=True, text=True)

@@ -4,7 +4,7 @@ import shutil
 
 from expunge.cluster.archive_location import TEMPORARY_ARCHIVE_NAME
 from tests.support.commands import get_json_output
-from tests.support.disks import create_canary, delete_all_objects, find_canary, replace_directory
+from tests.support.disks import create_canary, declare_disks_destroyed, find_canary, replace_directory
 from tests.support.ensembles import build_ensemble, check_ensembles
 from tests.support.restores import RECORDS, run_backup, run_restore, start_with_backup
 from tests.support.system import remove_users
@@ -15,9 +15,10 @@ def test_restores_keep_every_ensemble(start_cluster, tmp_path):
     cluster = start_with_backup(start_cluster, tmp_path / "first-backup")
     records, erased_ids = [*RECORDS, create_canary("late")], ["u0", "u1"]
 
-    def check_cluster(expected_records, expected_names):
+    def check_cluster(expected_records, expected_names, lost_disk_count=0):
         cluster.start()
         with cluster.create_client() as client:
+            declare_disks_destroyed(client, lost_disk_count)
             check_ensembles(client, remove_users(expected_records, erased_ids), expected_names)
             assert client.get_status().ensemble == "second"
             wait_until(lambda: client.get_status().unpurged_erasures == 0)
@@ -25,8 +26,8 @@ def test_restores_keep_every_ensemble(start_cluster, tmp_path):
 
     def delete_objects():
         cluster.stop()
-        for directory in cluster.data_directory.glob("node-*"):
-            delete_all_objects(directory)
+        for directory in cluster.data_directory.glob("node-*/objects"):
+            shutil.rmtree(directory)
 
     def restore_without_metadata():
         cluster.stop()
@@ -43,7 +44,7 @@ def test_restores_keep_every_ensemble(start_cluster, tmp_path):
     delete_objects()
     # The backup has the models of both ensembles, so only the shard of the later erasure is dropped.
     assert run_restore(cluster, tmp_path / "backup", "--discard-unread")["voting_shards"] == 6
-    check_cluster(records, ["default", "second"])
+    check_cluster(records, ["default", "second"], lost_disk_count=3)
 
     # Every disk goes back to before an erasure, which the ledger archive has without its routes.
     cluster.stop()
@@ -77,7 +78,7 @@ def test_restores_keep_every_ensemble(start_cluster, tmp_path):
         assert client.erase(["u3"], wait="retrained").matched_records == expected_count > 0
     erased_ids.append("u3")
     cluster.stop()
-    check_cluster(RECORDS, ["default", "second"])
+    check_cluster(RECORDS, ["default", "second"], lost_disk_count=3)
 
     # Without any copy of the catalog, the segments of the second ensemble are kept as unread.
     cluster.stop()

@@ -13,7 +13,6 @@ from tests.support.commands import get_json_output, run_expunge
 from tests.support.disks import (
     create_canary,
     declare_disks_destroyed,
-    delete_all_objects,
     find_canary,
     replace_directory,
 )
@@ -177,7 +176,7 @@ def test_repeated_restore_reports_a_lost_erasure_until_it_is_sent_again(start_cl
 def test_restore_that_is_killed_before_its_report_leaves_a_health_problem(start_cluster, tmp_path):
     cluster = start_with_backup(start_cluster, tmp_path / "backup", NO_ARCHIVE_CONFIG, node_count=1)
     cluster.stop()
-    delete_all_objects(cluster.data_directory / "node-0")
+    shutil.rmtree(cluster.data_directory / "node-0" / "objects")
     arguments = ["restore", "--backup", tmp_path / "backup", "--data-directory", cluster.data_directory]
     crash_point = "expunge.cli.commands.restore.print_result"
     assert subprocess.run([sys.executable, "-c", CRASHING_COMMAND, crash_point, *arguments]).returncode == 9

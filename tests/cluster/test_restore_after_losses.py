@@ -15,7 +15,6 @@ from tests.support.commands import get_json_output
 from tests.support.disks import (
     create_canary,
     declare_disks_destroyed,
-    delete_all_objects,
     find_canary,
     list_metadata_directories,
     read_files,
@@ -228,7 +227,7 @@ def test_locked_metadata_is_not_replaced_and_corrupt_metadata_is_renamed(start_c
     shutil.copytree(ledger_directory, tmp_path / "ledger")
     replace_directory(ledger_directory, tmp_path / "old-ledger")
     # Without the manifests, only the metadata shows that the ledger is old.
-    delete_all_objects(cluster.data_directory / "node-0")
+    shutil.rmtree(cluster.data_directory / "node-0" / "objects")
     path = cluster.data_directory / "metadata" / "metadata.sqlite3"
     for locking_mode in ("EXCLUSIVE", "NORMAL"):
         with contextlib.closing(sqlite3.connect(path, isolation_level=None)) as connection:

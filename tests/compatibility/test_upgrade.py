@@ -1,5 +1,7 @@
 """A cluster of three machines that an earlier release created is stopped and upgraded, as the changelog describes."""
 
+import re
+
 import psutil
 import pytest
 
@@ -45,12 +47,21 @@ def check_worker_is_refused(cluster, build_directory):
     assert result.returncode == 1 and "install the cluster's release on the worker" in result.stderr, result.stderr
 
 
+def count_unanswered_checkpoint_reads(cluster, shard_index):
+    """Count the reads whose store timed out, or was avoided after a failed call. A missing or invalid file is none."""
+    pattern = f"continuing without checkpoints of shard-{shard_index}/.*(did not answer|1 of 0 nodes must succeed)"
+    paths = [path for name in NODE_NAMES for path in cluster.get_data_directory(name).glob("*/logs/trainer*.log")]
+    assert paths
+    return sum(len(re.findall(pattern, path.read_text())) for path in paths)
+
+
+@pytest.mark.parametrize("cluster_class", [SingleTrainerCluster, MachineCluster])
 @pytest.mark.parametrize("release", RELEASED_COMMITS)
-def test_upgrade_keeps_records_erasures_and_checkpoints(tmp_path, release):
+def test_upgrade_keeps_records_erasures_and_checkpoints(tmp_path, release, cluster_class):
     released_directory = extract_released_build(release, tmp_path / "released")
     # A file of 0.1.0 names no model, so the upgraded nodes must take it from the stored specification.
     model_table = "" if release == "0.1.0" else '[model]\nname = "logistic"\n'
-    with SingleTrainerCluster(tmp_path, extra_tables=model_table, build_directory=released_directory) as cluster:
+    with cluster_class(tmp_path, extra_tables=model_table, build_directory=released_directory) as cluster:
         cluster.start_nodes()
         children = psutil.Process(cluster.supervisors["a"].pid).children()
         assert {child.environ()["PYTHONPATH"] for child in children} == {str(released_directory / "src")}
@@ -80,8 +91,13 @@ def test_upgrade_keeps_records_erasures_and_checkpoints(tmp_path, release):
             if release != "0.1.0":
                 check_worker_is_refused(cluster, released_directory)
 
+            shard_index = get_shard_index(LAST_SLICE_USER_ID)
+            unanswered_count = count_unanswered_checkpoint_reads(cluster, shard_index)
             assert client.erase([LAST_SLICE_USER_ID], wait="purged").matched_records == 1
-            assert client.get_status().shards[get_shard_index(LAST_SLICE_USER_ID)].last_trained_slice_count == 1
+            assert client.get_status().shards[shard_index].last_trained_slice_count == 1 or (
+                cluster_class is MachineCluster
+                and count_unanswered_checkpoint_reads(cluster, shard_index) > unanswered_count
+            )
             remaining_records = remove_users(create_records(), ["u0", LAST_SLICE_USER_ID])
             assert get_settled_digests(client) == compute_expected_digests(remaining_records)
             assert all(client.audit_shard(index).is_match for index in range(SHARD_COUNT))

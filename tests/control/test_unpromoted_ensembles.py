@@ -137,6 +137,16 @@ def test_candidate_whose_training_fails_delays_no_purge(is_built):
     assert MAX_SHARD_COUNT + 2 in driver.list_dropped_shards()
 
 
+def test_purge_does_not_wait_for_another_failing_shard_that_holds_a_batch():
+    driver = create_driver(trainer_count=8)
+    ingest_into_all_ensembles(driver)
+    fail_candidate_training(driver, 5)
+    erasure_id = erase_user(driver, 5, 2)
+    fail_candidate_training(driver, 40)
+    driver.sweep_nodes()
+    assert driver.get_state(erasure_id) == "purged"
+
+
 def test_candidate_whose_training_fails_cannot_be_promoted_until_it_trains_again(driver):
     ingest_into_all_ensembles(driver)
     fail_candidate_training(driver, 4)

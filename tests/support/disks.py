@@ -60,12 +60,6 @@ def replace_directory(directory: Path, source: Path | None) -> None:
         shutil.copytree(source, directory)
 
 
-def delete_all_objects(node_directory: Path) -> None:
-    """Keep the id of the objects directory, so that the node still has the same disk."""
-    for directory in filter(Path.is_dir, (node_directory / "objects").iterdir()):
-        shutil.rmtree(directory)
-
-
 def list_unswept_directory_ids(client: Client) -> list[str]:
     messages = [problem.message for problem in client.get_status().problems if problem.code == "unswept_directory"]
     return re.findall(r"`expunge remove-node (\S+@\w+)`", " ".join(messages))

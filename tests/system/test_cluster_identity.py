@@ -88,9 +88,9 @@ class NodeSet:
         for name in names:
             shutil.rmtree(self.directory / name)
 
-    def create_client(self):
+    def create_client(self, timeout_seconds=WAIT_SECONDS):
         url = f"http://127.0.0.1:{self.ports[self.client_name]}"
-        return Client([url], self._secrets.token, timeout_seconds=WAIT_SECONDS)
+        return Client([url], self._secrets.token, timeout_seconds=timeout_seconds)
 
     def run_command(self, *arguments):
         return get_json_output(*arguments, "--data-directory", self.directory / self.client_name)

@@ -10,6 +10,8 @@ from tests.support.model_plugins import ByteModel
 from tests.support.system import create_config
 from tests.support.waiting import WAIT_SECONDS, wait_until
 
+REWRITE_TIMEOUT_SECONDS = 40
+
 
 class FailingModel(ByteModel):
     """Training fails while the file `failure_path` exists."""
@@ -53,7 +55,7 @@ def test_failing_shard_without_an_erasure_applies_the_cutoff(cluster, tmp_path):
     (tmp_path / "failure").touch()
     with cluster.create_client() as client:
         client.confirm_retention(200)
-        wait_until(lambda: client.get_status().retention.pending_shards == 0)
+        wait_until(lambda: client.get_status().retention.pending_shards == 0, REWRITE_TIMEOUT_SECONDS)
 
 
 def test_erasure_is_purged_although_another_failing_shard_holds_its_batch(cluster, tmp_path):
@@ -61,4 +63,4 @@ def test_erasure_is_purged_although_another_failing_shard_holds_its_batch(cluste
         build_failing_ensemble(client, tmp_path / "failure", shard_count=2)
         client.wait_until_trained(client.ingest(create_dated_records(1)).batch_number, WAIT_SECONDS)
         erasure_id = client.erase(["u5"]).id
-        wait_until(lambda: client.get_erasure(erasure_id).state == "purged")
+        wait_until(lambda: client.get_erasure(erasure_id).state == "purged", REWRITE_TIMEOUT_SECONDS)

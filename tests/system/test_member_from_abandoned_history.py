@@ -5,6 +5,7 @@ from contextlib import ExitStack
 
 import pytest
 
+from expunge.errors import ExpungeError
 from expunge.storage.quorum_view import QUORUM_FILE_NAME, read_quorum_file
 from tests.support.commands import get_json_output
 from tests.support.disks import replace_directory
@@ -118,6 +119,33 @@ def test_member_that_was_removed_after_the_snapshot_rejoins_the_recovered_quorum
     erase_user(nodes, "u2")
     nodes.stop_nodes("a")
     assert [count_suppressed_records(nodes, user_id) for user_id in ("u0", "u1", "u2", "u3")] == [1, 1, 1, 1]
+
+
+def test_member_that_was_removed_after_the_snapshot_starts_during_the_recovery(nodes):
+    def read_history_number(name):
+        return read_quorum_file(nodes.directory / name / QUORUM_FILE_NAME).quorum.history_number
+
+    def get_problem_code():
+        with nodes.create_client(timeout_seconds=2) as client:
+            try:
+                client.get_status()
+            except ExpungeError as error:
+                return error.code
+
+    nodes.start_nodes("abcd", "abcd")
+    change_quorum(nodes, "add", "d")
+    take_snapshots(nodes, "abcd", "abc")
+    nodes.start_nodes("abcd", "abcd")
+    change_quorum(nodes, "remove", "d")
+    roll_back_nodes(nodes, "abcd", "abc")
+    nodes.start_nodes("abc", "abcd")
+    wait_until(lambda: min(map(read_history_number, "abc")) > read_history_number("d"))
+    check_returning_nodes(nodes, "d", "abcd", "abcd")
+    if "metadata_rolled_back" in wait_until(lambda: {get_problem_code()} & {None, "metadata_rolled_back"}):
+        return  # The recovery has read the later disk of d, so it requires a restore.
+    erase_user(nodes, "u2")
+    nodes.stop_nodes("a")
+    assert [count_suppressed_records(nodes, user_id) for user_id in ("u0", "u1", "u2")] == [1, 1, 1]
 
 
 def test_recovered_quorum_stays_intact_on_an_existing_etcd_that_was_rolled_back_too(nodes, tmp_path):
