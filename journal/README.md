@@ -175,7 +175,6 @@ iteration, individual erasure and ingest job.
 - [Without an archive, a second restore of one backup can lower the versions](bug-restore-twice-lowers-the-epoch.md)
 - [An old record that was corrected before retention was enabled never expires](bug-retention-earlier-undated-correction.md)
 - [A served model learns a correction that ingest reported as expired](bug-retention-expired-correction-is-trained.md)
-- [After a move of the bucket, a node with the old endpoint acknowledges records](bug-s3-confirmation-outlives-a-move.md)
 - [An upgraded node uploads to another bucket while its peers are silent](bug-s3-upgraded-node-skips-the-probe.md)
 - [Predictions stop if grantors restart while no leader can commit](bug-serving-restarted-grantors.md)
 - [A slow prediction request gets 503 under frequent erasures](bug-serving-slow-request-fails-under-erasures.md)
@@ -470,6 +469,7 @@ iteration, individual erasure and ingest job.
 - [One start without the data disk applied an unconfirmed retention limit](bug-retention-unmounted-start-confirms-limit.md)
 - [A rollback changes the times of an unpurged erasure](bug-rollback-changes-acknowledged-at.md)
 - [A rollback test starts its late node during the recovery](bug-rollback-test-starts-a-node-during-the-recovery.md)
+- [After a move of the bucket, a node with the old endpoint acknowledges records](bug-s3-confirmation-outlives-a-move.md)
 - [Another program's key in the S3 prefix stops ingest](bug-s3-foreign-key-fails-listings.md)
 - [A node with another bucket acknowledges records until its probe is answered](bug-s3-node-runs-before-its-probe.md)
 - [The bucket probe can ask the members of an abandoned history](bug-s3-probe-asks-abandoned-quorum.md)

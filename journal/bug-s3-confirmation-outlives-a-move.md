@@ -3,7 +3,7 @@
 If the bucket was copied to another S3 server, a node that keeps the old endpoint and starts before its peers can acknowledge records that no other
 node can read, until its next probe (P7). Copy its new objects to the bucket of the cluster.
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -21,14 +21,12 @@ does not record which endpoints the peers had then. So [an earlier bug](bug-s3-n
 
 ## Fix
 
-None yet.
+The file also names the endpoint of each peer that saw the probe. If one of them reports another endpoint, the store probes again.
 
 ## Cost
 
-None.
+The first upload after a start waits up to 2 s for the reports of the peers.
 
 ## Tests
-
-Expected to fail:
 
 - `tests/system/test_outdated_bucket_confirmation.py`

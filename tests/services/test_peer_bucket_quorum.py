@@ -12,7 +12,7 @@ async def test_probe_ignores_a_higher_generation_of_an_abandoned_history(tmp_pat
     nodes = tuple(NodeConfig(name, base_port=20000 + 10 * index) for index, name in enumerate("abcde"))
     removed_nodes = (NodeConfig("x", base_port=20100), NodeConfig("y", base_port=20110))
     quorums = [Quorum(1, nodes[:3], history_number=2), Quorum(9, (nodes[3], *removed_nodes), history_number=1)]
-    reports = [peer_storage.StorageReport(quorum, "", None, "", "") for quorum in quorums]
+    reports = [peer_storage.StorageReport(quorum, "", None, "", "", "a") for quorum in quorums]
 
     async def answer_probes(pool, peers, *_):
         return {peer: True for peer in peers if peer in nodes}

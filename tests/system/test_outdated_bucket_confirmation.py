@@ -2,8 +2,6 @@
 
 from contextlib import ExitStack
 
-import pytest
-
 from expunge.services.peer_storage import CONFIRMED_BUCKET_FILE_NAME
 from tests.support.mock_s3 import run_mock_s3
 from tests.support.waiting import wait_until
@@ -16,7 +14,6 @@ def refuse_probes(request):
     return (403, "AccessDenied") if request.command == "PUT" and "-probes/" in request.key else None
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-s3-confirmation-outlives-a-move.md")
 def test_store_uploads_nothing_to_a_bucket_that_its_peers_have_left(tmp_path, mock_s3):
     with run_mock_s3() as new_s3, ExitStack() as resources:
         nodes = NodeSet(tmp_path, resources)

@@ -6,6 +6,8 @@ from collections import Counter
 from collections.abc import Iterable
 from pathlib import Path
 
+import msgspec
+
 from expunge.config import BucketPrefix, ClusterConfig, NodeConfig, ProcessSettings, Quorum, Secrets
 from expunge.control.quorum import compute_majority_size
 from expunge.errors import InvalidInputError, UnavailableError
@@ -22,7 +24,7 @@ POLL_INTERVAL_SECONDS = 0.5
 PROBE_TIMEOUT_SECONDS = 1.5
 # Uploads wait for this probe, so it must pass on a slow bucket too.
 UPLOAD_PROBE_TIMEOUT_SECONDS = 10
-# In the data directory. It names the endpoint and the bucket of the last probe that a majority has seen.
+# In the data directory. It holds a BucketConfirmation, as JSON.
 CONFIRMED_BUCKET_FILE_NAME = "confirmed-bucket"
 PROBE_RETRY_SECONDS = 5
 
@@ -34,6 +36,15 @@ class StorageReport(Message, frozen=True):
     bucket_prefix: BucketPrefix | None
     archive_location: str
     bucket_endpoint: str | None
+    node_name: str
+
+
+class BucketConfirmation(msgspec.Struct, frozen=True):
+    """The last probe that a majority has seen. It holds until this node or one of those peers changes its endpoint."""
+
+    bucket: str
+    # By the name of each peer that saw the probe.
+    peer_endpoints: dict[str, str | None]
 
 
 class GetStorageReport(Request[StorageReport], frozen=True):
@@ -55,6 +66,7 @@ def create_storage_report(settings: ProcessSettings) -> StorageReport:
         settings.bucket_prefix,
         create_archive_record(settings).location,
         s3.endpoint if s3 else None,
+        settings.node.name,
     )
 
 
@@ -65,6 +77,12 @@ async def fetch_storage_reports(
     async with RpcPool(secrets.internal_token, cluster.tls) as pool:
         reports = await pool.call_nodes(nodes, "supervisor", GetStorageReport(), PEER_TIMEOUT_SECONDS)
     return [report for report in reports.values() if report.quorum.is_founded()]
+
+
+async def _fetch_peer_reports(settings: ProcessSettings) -> list[StorageReport]:
+    """The members of the quorum are asked too, because every configured peer may have been replaced."""
+    nodes = {*settings.config.cluster.nodes, *open_quorum_view(settings).get_quorum().members} - {settings.node}
+    return await fetch_storage_reports(settings.config.cluster, settings.secrets, nodes)
 
 
 async def check_peer_archive(settings: ProcessSettings) -> None:
@@ -96,7 +114,7 @@ async def check_peer_bucket(settings: ProcessSettings, timeout_seconds: float = 
         return True
     from expunge.storage.bucket_owners import BucketProbes
 
-    if not (reports := await fetch_storage_reports(cluster, settings.secrets, set(cluster.nodes) - {settings.node})):
+    if not (reports := await _fetch_peer_reports(settings)):
         return False
     members = max((report.quorum for report in reports), key=Quorum.get_rank).members
     peers, majority_size = set(members) - {settings.node}, compute_majority_size(len(members))
@@ -116,26 +134,33 @@ async def check_peer_bucket(settings: ProcessSettings, timeout_seconds: float = 
         )
     if sum(replies.values()) + (settings.node in members) < majority_size:
         return False
+    endpoints = {report.node_name: report.bucket_endpoint for report in reports}
+    peer_endpoints = {node.name: endpoints.get(node.name) for node in replies if replies[node]}
+    data = msgspec.json.encode(BucketConfirmation(str(cluster.s3), peer_endpoints))
     with contextlib.suppress(OSError):  # Without the file, the store repeats the probe.
         path = Path(settings.node_directory).with_name(CONFIRMED_BUCKET_FILE_NAME)
-        await asyncio.to_thread(path.write_text, str(cluster.s3))
+        await asyncio.to_thread(path.write_bytes, data)
     return True
 
 
-def _read_confirmed_bucket(settings: ProcessSettings) -> str | None:
-    with contextlib.suppress(OSError):
-        return Path(settings.node_directory).with_name(CONFIRMED_BUCKET_FILE_NAME).read_text(errors="replace")
+def _read_bucket_confirmation(settings: ProcessSettings) -> BucketConfirmation | None:
+    path = Path(settings.node_directory).with_name(CONFIRMED_BUCKET_FILE_NAME)
+    with contextlib.suppress(OSError, msgspec.DecodeError, UnicodeDecodeError):
+        return msgspec.json.decode(path.read_bytes(), type=BucketConfirmation)
     return None
 
 
 async def check_upload_endpoint(settings: ProcessSettings, endpoint: str) -> None:
     """Raise UnavailableError if a peer has another endpoint, until a probe shows that both lead to one bucket."""
     cluster = settings.config.cluster
-    if (confirmed_bucket := await asyncio.to_thread(_read_confirmed_bucket, settings)) == str(cluster.s3):
-        return
-    reports = await fetch_storage_reports(cluster, settings.secrets, set(cluster.nodes) - {settings.node})
-    # Every listed peer may have been replaced, so their silence stops only a node whose own endpoint has changed.
-    if all(report.bucket_endpoint == endpoint for report in reports) and (reports or not confirmed_bucket):
+    reports = await _fetch_peer_reports(settings)
+    confirmation = await asyncio.to_thread(_read_bucket_confirmation, settings)
+    if confirmation and confirmation.bucket == str(cluster.s3):
+        endpoints = {report.node_name: report.bucket_endpoint for report in reports}
+        if all(endpoints.get(name, value) == value for name, value in confirmation.peer_endpoints.items()):
+            return
+    is_only_member = open_quorum_view(settings).get_quorum().members == (settings.node,)
+    if all(report.bucket_endpoint == endpoint for report in reports) and (reports or is_only_member):
         return
     # The supervisor reports a failed probe, and stops the node.
     with contextlib.suppress(InvalidInputError):
