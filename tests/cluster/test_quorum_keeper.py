@@ -16,7 +16,7 @@ from expunge.errors import DiskFullError, ForbiddenError, InvalidInputError
 from expunge.storage.archive_ownership import is_archive_owner
 from expunge.storage.bucket_owners import is_prefix_owner
 from expunge.storage.owner import create_hosts_location
-from expunge.storage.quorum_view import QUORUM_KEY
+from expunge.storage.quorum_view import QUORUM_KEY, JoinRestoredCluster
 from tests.storage.test_commit_log import FaultyStore
 from tests.support.disks import read_files
 
@@ -179,6 +179,60 @@ def test_stale_node_adopts_the_descendants_of_its_record_and_no_copy():
         copy_quorum = copy_quorum.create_next_generation(copy_quorum.members, None)
     for quorum in (*records[1:], replace(records[-1], founding_members=())):
         assert select_newest_quorum(quorum, [copy_quorum]) == quorum
+
+
+def create_nodes(names):
+    return tuple(NodeConfig(name, base_port=ord(name) * PORTS_PER_NODE) for name in names)
+
+
+def create_keeper(directory, listed_names, is_empty=False, is_restoring=False):
+    """Return the keeper of node a. Unless `is_empty`, its disk has the first generation of a, b and c."""
+    config = Config(cluster=ClusterConfig(nodes=create_nodes(listed_names), quorum_size=3))
+    deployment = Deployment(directory, config, generate_secrets(), node_name="a", is_restoring=is_restoring)
+    if not is_empty:
+        write_quorum_file(deployment, Quorum(1, create_nodes("abc")))
+    return QuorumKeeper(deployment)
+
+
+@pytest.fixture
+def peer_records(monkeypatch):
+    """The record of each running supervisor, by its node's name."""
+    records = {}
+
+    async def fetch_records(pool, quorum, nodes):
+        return {node: records[node.name] for node in nodes if node.name in records}
+
+    monkeypatch.setattr("expunge.cluster.quorum_keeper.fetch_quorum_records", fetch_records)
+    return records
+
+
+@pytest.mark.parametrize(
+    ("listed_names", "generation", "is_adopted"),
+    [("defa", 4, True), ("defa", 1, False), ("defab", 4, False), ("dea", 4, False)],
+)
+async def test_other_founding_members_need_a_configuration_without_the_own_quorum(
+    tmp_path, peer_records, listed_names, generation, is_adopted
+):
+    keeper, members = create_keeper(tmp_path, listed_names), create_nodes("def")
+    peer_records["d"] = Quorum(generation, members, history_number=7, founding_members=members)
+    await keeper._exchange_with_one_member()
+    assert (keeper.quorum == peer_records["d"]) == is_adopted
+
+
+async def test_restore_replaces_an_old_record_with_a_higher_rank(tmp_path):
+    keeper = create_keeper(tmp_path, "defab", is_restoring=True)
+    await keeper.adopt_quorum(replace(keeper.quorum, history_number=9))
+    await keeper.join_restored_cluster(JoinRestoredCluster(quorum := Quorum(4, create_nodes("def"), history_number=7)))
+    assert (keeper.quorum, keeper.abandoned_record_count) == (quorum, 1)
+
+
+@pytest.mark.parametrize(
+    ("listed_names", "is_restoring"), [("defa", False), ("abcd", True), ("abde", True), ("abcdef", True)]
+)
+async def test_restore_of_a_copy_does_not_change_the_quorum(tmp_path, listed_names, is_restoring):
+    keeper = create_keeper(tmp_path, listed_names, is_restoring=is_restoring)
+    await keeper.join_restored_cluster(JoinRestoredCluster(Quorum(1, create_nodes("def"), history_number=7)))
+    assert keeper.quorum.members == create_nodes("abc")
 
 
 def test_empty_node_prefers_the_record_of_its_proposed_members():

@@ -19,10 +19,11 @@ from msgspec.structs import replace
 
 from expunge.cluster.deployment import Deployment, write_quorum_file
 from expunge.config import FIRST_QUORUM_GENERATION, NodeConfig, Quorum
+from expunge.control.quorum import compute_majority_size
 from expunge.errors import ExpungeError, ForbiddenError, UnavailableError
 from expunge.storage.durability import create_disk_error, sync_path
 from expunge.storage.metadata import MetadataStore
-from expunge.storage.quorum_view import QUORUM_KEY, DeclareDiskCurrent, ExchangeQuorum
+from expunge.storage.quorum_view import QUORUM_KEY, DeclareDiskCurrent, ExchangeQuorum, JoinRestoredCluster
 from expunge.transport.rpc import RpcPool
 
 logger = logging.getLogger(__name__)
@@ -50,17 +51,17 @@ class QuorumKeeper:
         self._file_lock = asyncio.Lock()
         self._start_commit_deadline = 0.0
 
-    async def adopt_quorum(self, quorum: Quorum) -> None:
-        """Store `quorum` if it is newer. It is durable before any process acts on it."""
+    async def adopt_quorum(self, quorum: Quorum, ignores_rank: bool = False) -> None:
+        """Store `quorum` if it is newer, or with `ignores_rank`. It is durable before any process acts on it."""
         deployment = self._deployment
         if deployment.node_name is None and not set(quorum.members) <= set(deployment.config.cluster.nodes):
             # A copy of this data directory has the same secrets, and has stored this cluster's addresses.
             raise ForbiddenError(f"the members {quorum.members} are not nodes of this cluster of `expunge up`")
         async with self._file_lock:
-            if quorum.get_rank() <= self.quorum.get_rank():
+            if quorum.get_rank() <= self.quorum.get_rank() and not ignores_rank:
                 return
             is_changed = self._has_other_content(quorum)
-            is_abandoned = is_changed and quorum.generation <= self.quorum.generation
+            is_abandoned = is_changed and (ignores_rank or quorum.generation <= self.quorum.generation)
             try:
                 await self._write_file(quorum, self.is_disk_declared_current, resets_etcd_member=is_abandoned)
             except UnavailableError as error:
@@ -120,6 +121,19 @@ class QuorumKeeper:
             raise ForbiddenError(f"none of the members {quorum.members} is in this node's quorum or configuration")
         await self._adopt_peer_quorum(select_newest_quorum(self.quorum, [quorum]))
 
+    async def join_restored_cluster(self, request: JoinRestoredCluster) -> None:
+        """Adopt the record of a restore if `nodes` lists all of its members, and not all of this node's."""
+        nodes = set(self._deployment.config.cluster.nodes)
+        is_replacement = nodes.issuperset(request.quorum.members) and not nodes.issuperset(self.quorum.members)
+        is_disjoint = set(request.quorum.list_nodes()).isdisjoint(self.quorum.list_nodes())
+        if is_replacement and is_disjoint and self._deployment.is_restoring:
+            # A majority of the old members raises its own history number when it starts for the restore.
+            await self.adopt_quorum(request.quorum, ignores_rank=True)
+
+    def _is_majority_configured(self, quorum: Quorum) -> bool:
+        configured_members = set(quorum.members) & set(self._deployment.config.cluster.nodes)
+        return len(configured_members) >= compute_majority_size(len(quorum.members))
+
     async def declare_disk_current(self, request: DeclareDiskCurrent) -> None:
         async with self._file_lock:
             await self._write_file(self.quorum, is_trusted=True)
@@ -160,7 +174,12 @@ class QuorumKeeper:
             if await self.exchange_quorum([peer]):
                 return
         # Every member that this node knows may have been replaced while it was down.
-        await self.exchange_quorum(self._deployment.config.cluster.nodes)
+        nodes = set(self._deployment.config.cluster.nodes)
+        for record in (await self.exchange_quorum(nodes)).values():
+            # A restore on new machines has other founding members, so only `nodes` distinguishes it from a rehearsal.
+            is_replacement = set(record.members) <= nodes and not self._is_majority_configured(self.quorum)
+            if is_replacement and record.generation > self.quorum.generation:
+                await self._adopt_peer_quorum(record)
 
     async def _try_founding(self) -> list[str]:
         """Found the quorum if no node knows one and all its members propose the same. Return those that do not."""

@@ -16,7 +16,7 @@ from expunge.services.peer_storage import (
     create_storage_report,
     find_bucket_probe,
 )
-from expunge.storage.quorum_view import DeclareDiskCurrent, ExchangeQuorum, SupervisorReport
+from expunge.storage.quorum_view import DeclareDiskCurrent, ExchangeQuorum, JoinRestoredCluster, SupervisorReport
 from expunge.transport.rpc import RpcServer
 
 if TYPE_CHECKING:
@@ -50,6 +50,7 @@ async def serve_supervisor_port(
         deployment.config.cluster.tls,
         {
             ExchangeQuorum: exchange_quorum,
+            JoinRestoredCluster: keeper.join_restored_cluster,
             GetStorageReport: get_storage_report,
             FindBucketProbe: lambda probe: find_bucket_probe(deployment.config.cluster, deployment.secrets, probe),
             DeclareDiskCurrent: keeper.declare_disk_current,

@@ -36,7 +36,10 @@ from expunge.storage.commit_log import LeadershipLostError, read_position
 from expunge.storage.object_backends import open_bucket
 from expunge.storage.object_inventory import find_last_attempt_id
 from expunge.storage.object_protocol import DiskDescription
+from expunge.storage.quorum_view import JoinRestoredCluster
 from expunge.transport.rpc import RpcPool
+
+JOIN_TIMEOUT_SECONDS = 5
 
 
 def restore_deployment(
@@ -187,6 +190,10 @@ async def _restore_with_running_processes(
                 f"this restore did not commit: {error}. If another restore is running, let it finish. Unless the"
                 " cluster then starts, run one restore again"
             ) from error
+        # A disk from before a restore on new machines has a quorum whose members are all lost.
+        await pool.call_nodes(
+            deployment.config.cluster.nodes, "supervisor", JoinRestoredCluster(quorum), JOIN_TIMEOUT_SECONDS
+        )
 
 
 async def _restore_with_own_processes(
