@@ -10,7 +10,12 @@ from msgspec.structs import replace
 
 from expunge.cluster.credentials import generate_secrets, write_secrets
 from expunge.cluster.deployment import Deployment, resolve_node_deployment, store_deployment, write_quorum_file
-from expunge.cluster.quorum_keeper import START_COUNTERS_FILE_NAME, QuorumKeeper, select_newest_quorum
+from expunge.cluster.quorum_keeper import (
+    START_COUNTERS_FILE_NAME,
+    QuorumKeeper,
+    fetch_current_quorum,
+    select_newest_quorum,
+)
 from expunge.config import PORTS_PER_NODE, BucketPrefix, ClusterConfig, Config, NodeConfig, Quorum, load_config
 from expunge.errors import DiskFullError, ForbiddenError, InvalidInputError
 from expunge.storage.archive_ownership import is_archive_owner
@@ -233,6 +238,17 @@ async def test_restore_of_a_copy_does_not_change_the_quorum(tmp_path, listed_nam
     keeper = create_keeper(tmp_path, listed_names, is_restoring=is_restoring)
     await keeper.join_restored_cluster(JoinRestoredCluster(Quorum(1, create_nodes("def"), history_number=7)))
     assert keeper.quorum.members == create_nodes("abc")
+
+
+@pytest.mark.parametrize(("member_names", "expected_name"), [("abc", "d"), ("abcd", "a")])
+async def test_command_prefers_the_configured_quorum_to_an_unrelated_one(
+    tmp_path, peer_records, member_names, expected_name
+):
+    peer_records["a"] = Quorum(1, create_nodes(member_names), history_number=7)
+    peer_records["d"] = Quorum(1, create_nodes("def"), history_number=5)
+    config = Config(cluster=ClusterConfig(nodes=create_nodes("defab")))
+    quorum = await fetch_current_quorum(Deployment(tmp_path, config, generate_secrets(), node_name="d"))
+    assert quorum == peer_records[expected_name]
 
 
 def test_empty_node_prefers_the_record_of_its_proposed_members():

@@ -245,4 +245,7 @@ async def fetch_current_quorum(deployment: Deployment) -> Quorum:
     async with RpcPool(deployment.secrets.internal_token, deployment.config.cluster.tls) as pool:
         nodes = {*deployment.config.cluster.nodes, *quorum.members}
         records = await fetch_quorum_records(pool, quorum, nodes)
+    if not quorum.is_founded():
+        # The proposal may also include old members of the cluster from which the configured one was restored.
+        quorum = _select_overlapping_quorum(quorum, (item for item in records.values() if set(item.members) <= nodes))
     return select_newest_quorum(quorum, records.values())
