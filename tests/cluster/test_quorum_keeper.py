@@ -251,6 +251,36 @@ async def test_command_prefers_the_configured_quorum_to_an_unrelated_one(
     assert quorum == peer_records[expected_name]
 
 
+@pytest.mark.parametrize("is_empty", [False, True])
+@pytest.mark.parametrize(
+    ("listed_names", "sender_name", "is_restoring", "is_adopted"),
+    [("abcd", "d", False, False), ("abcde", "d", False, True), ("abc", "b", False, True), ("abcd", "d", True, True)],
+)
+async def test_record_without_comparable_founding_members_needs_more_than_one_listed_address(
+    tmp_path, peer_records, is_empty, listed_names, sender_name, is_restoring, is_adopted
+):
+    keeper = create_keeper(tmp_path, listed_names, is_empty, is_restoring)
+    peer_records[sender_name] = Quorum(4, create_nodes("def"), history_number=7)
+    await keeper.exchange_quorum(create_nodes(listed_names))
+    assert (keeper.quorum == peer_records[sender_name]) == is_adopted
+
+
+async def test_empty_members_found_no_quorum_beside_a_listed_one(tmp_path, peer_records):
+    keeper = create_keeper(tmp_path, "abcd", is_empty=True)
+    peer_records.update(dict.fromkeys("abc", keeper.quorum), d=Quorum(1, create_nodes("def")))
+    await keeper._try_founding()
+    assert keeper.quorum == peer_records["d"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-quorum-empty-node-proposes-rehearsal.md")
+async def test_empty_node_ignores_a_copy_on_a_proposed_member(tmp_path, peer_records):
+    config = Config(cluster=ClusterConfig(nodes=create_nodes("abcde")))
+    keeper = QuorumKeeper(Deployment(tmp_path, config, generate_secrets(), node_name="a"))
+    peer_records.update(a=keeper.quorum, d=Quorum(1, create_nodes("dfg")))
+    await keeper._try_founding()
+    assert not keeper.quorum.is_founded()
+
+
 def test_empty_node_prefers_the_record_of_its_proposed_members():
     nodes = tuple(map(NodeConfig, "abcdef"))
     original_quorum, copy_quorum = Quorum(1, nodes[:3], history_number=5), Quorum(1, nodes[3:], history_number=7)

@@ -8,6 +8,7 @@ from expunge.cluster.ports import reserve_ports
 from expunge.storage.quorum_view import QUORUM_FILE_NAME, read_quorum_file
 from tests.support.waiting import wait_until
 from tests.system.test_cluster_identity import NodeSet
+from tests.system.test_restore_with_late_survivor import read_prefix_name
 
 
 @pytest.fixture
@@ -49,3 +50,22 @@ def test_member_that_starts_alone_ignores_a_copy_with_a_higher_generation(nodes)
         assert read_quorum(nodes, "a").members == members, "a has adopted the quorum of the copy"
         nodes.start_nodes("bc", "abcd")
         assert [read_quorum(nodes, name).members for name in "abc"] == [members] * 3
+
+
+def test_empty_member_that_reaches_only_a_copy_waits_for_its_peers(nodes, garage):
+    bucket_keys = garage.format_config().removeprefix("[cluster]\n")
+    nodes.cluster_keys += bucket_keys
+    nodes.start_nodes("abc", "abcd")
+    members = read_quorum(nodes, "a").members
+    nodes.stop_nodes("abc")
+    nodes.wipe_nodes("a")
+    original_keys, nodes.cluster_keys = nodes.cluster_keys, 'ledger_archive = "none"\n' + bucket_keys
+    nodes.start_nodes("dex", "dex")
+    nodes.cluster_keys = original_keys
+    nodes.launch_nodes("a", "abcd")
+    wait_until(lambda: any(text in nodes.read_log("a") for text in ("waiting for ['b', 'c']", "members are d")))
+    assert "members are d" not in nodes.read_log("a"), "a has adopted the quorum of the copy"
+    assert read_prefix_name(nodes, "a") == read_prefix_name(nodes, "b")
+    nodes.start_nodes("bc", "abcd")
+    wait_until(lambda: nodes.is_listening("a"))
+    assert read_quorum(nodes, "a").members == members

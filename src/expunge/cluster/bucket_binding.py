@@ -91,7 +91,12 @@ class BucketBinder:
         other_owner = self._find_other_owner(name, owners, binding) if name else None
         if name and not other_owner:
             return self._claim_prefix(name, owners)
-        if (peer_name := self._fetch_peer_prefix(owners)) and (name in (None, peer_name) or is_restoring):
+        peer_name = self._fetch_peer_prefix(owners)
+        # A peer whose quorum has no majority in `nodes` may be a rehearsal on a removed machine.
+        is_peer_unlisted = peer_name and not self._location.has_majority_of(owners[peer_name])
+        if is_peer_unlisted and owned_name and name is None and not is_restoring:
+            return self._claim_prefix(owned_name, owners)
+        if peer_name and (name in (None, peer_name) or is_restoring):
             return self._claim_prefix(peer_name, owners)
         if other_owner and not is_restoring:
             raise InvalidInputError(

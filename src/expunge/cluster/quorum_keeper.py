@@ -143,8 +143,17 @@ class QuorumKeeper:
     async def exchange_quorum(self, nodes: Iterable[NodeConfig]) -> dict[NodeConfig, Quorum]:
         """Return the record of each of `nodes` that answers, after adopting the newest."""
         records = await fetch_quorum_records(self.pool, self.quorum, nodes)
-        await self._adopt_peer_quorum(select_newest_quorum(self.quorum, records.values()))
+        candidates = [record for sender, record in records.items() if not self._may_be_rehearsal(sender, record)]
+        await self._adopt_peer_quorum(select_newest_quorum(self.quorum, candidates))
         return records
+
+    def _may_be_rehearsal(self, sender: NodeConfig, record: Quorum) -> bool:
+        """Return whether only the address of `sender`, which may have left the cluster, links `record` to this node."""
+        # A restore waits for every configured node, and the only survivor's record may name none of them.
+        if self._deployment.is_restoring or (record.founding_members and self.quorum.is_founded()):
+            return False
+        is_unrelated = {sender, *record.list_nodes()}.isdisjoint(self.quorum.list_nodes())
+        return is_unrelated and not self._is_majority_configured(record)
 
     async def exchange_with_non_members(self) -> None:
         """Every member may have a record of the same abandoned history. A configured address may also run a copy."""
@@ -190,8 +199,12 @@ class QuorumKeeper:
             # The only disk that survived, and that knows the real members, may be that of any node.
             absent_nodes = set(self._deployment.config.cluster.nodes) - {*records, *proposal.members}
             missing_names += sorted(node.name for node in absent_nodes)
-        if not missing_names:
-            await self.adopt_quorum(Quorum(FIRST_QUORUM_GENERATION, proposal.members))
+        if not missing_names and not self.quorum.is_founded():
+            # No member knows another record, so one that `exchange_quorum` has ignored may be this cluster's.
+            newest = select_newest_quorum(proposal, records.values())
+            await self.adopt_quorum(
+                newest if newest.is_founded() else Quorum(FIRST_QUORUM_GENERATION, proposal.members)
+            )
         return missing_names
 
     async def _write_file(self, quorum: Quorum, is_trusted: bool, resets_etcd_member: bool = False) -> None:
