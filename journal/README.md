@@ -170,7 +170,7 @@ iteration, individual erasure and ingest job.
 - [`erase --file` reads a row of column numbers as a request](bug-lists-column-numbers-are-erased.md)
 - [`erase --file` misreads a line that has exactly the form of another kind](bug-lists-line-has-the-form-of-another-kind.md)
 - [`erase --file` refuses a request with an unusual name as a total](bug-lists-unusual-name-is-refused.md)
-- [An old member does not join a cluster that was restored on new machines](bug-quorum-old-machine-does-not-join.md)
+- [An empty node can join a rehearsal that runs on one of the first five entries of `nodes`](bug-quorum-empty-node-proposes-rehearsal.md)
 - [A report fails while an ensemble is deleted](bug-report-fails-during-a-deletion.md)
 - [Without an archive, a second restore of one backup can lower the versions](bug-restore-twice-lowers-the-epoch.md)
 - [An old record that was corrected before retention was enabled never expires](bug-retention-earlier-undated-correction.md)
@@ -398,9 +398,11 @@ iteration, individual erasure and ingest job.
 - [A restarted member adopts the quorum of a rehearsal](bug-quorum-adopts-record-of-rehearsal.md)
 - [With one link cut, `quorum add` stopped a predictor that was serving](bug-quorum-change-stops-cut-predictor.md)
 - [With your own etcd, one node's configuration replaced the quorum on every node](bug-quorum-configuration-moves-members.md)
+- [A node that reached only one listed address joined the rehearsal there](bug-quorum-empty-node-joins-rehearsal.md)
 - [A stall of the leader refuses a quorum change](bug-quorum-leader-stall-refuses-change.md)
 - [A member that was added after the snapshot damages the recovered cluster](bug-quorum-member-from-abandoned-history.md)
 - [A cluster that moves as a whole starts a second archive](bug-quorum-moved-cluster-splits-archive.md)
+- [An old member does not join a cluster that was restored on new machines](bug-quorum-old-machine-does-not-join.md)
 - [`quorum remove` could remove the majority of etcd or of the grantors](bug-quorum-removal-ignores-stopped-services.md)
 - [A machine that was lost during a removal blocked every later quorum change](bug-quorum-second-loss-blocks-changes.md)
 - [One of two nodes cannot change its address](bug-quorum-two-nodes-cannot-move.md)
@@ -451,6 +453,7 @@ iteration, individual erasure and ingest job.
 - [A restore reports no loss although whole shards are gone](bug-restore-report-omits-lost-shards.md)
 - [A build that resumes after a rollback keeps a deleted ensemble promoted](bug-restore-resumed-build-supersedes-backup.md)
 - [A restore merges two ensembles that have one id](bug-restore-reused-ensemble-id.md)
+- [A merge of two old disks ran under their lost quorum](bug-restore-selects-quorum-of-old-members.md)
 - [A restore without a ledger or an archive does not warn of lost erasures](bug-restore-silent-about-unknown-erasures.md)
 - [A restore's space check omits uncompacted batches](bug-restore-space-check-omits-batches.md)
 - [A restore of two ensembles passes its space check and runs out of space](bug-restore-space-check-omits-ensemble-copy.md)
