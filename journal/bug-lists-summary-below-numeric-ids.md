@@ -20,6 +20,8 @@ the form of a request's date.
 ## Fix
 
 A word between numeric ids stops the list unless it is a known user. The check applies to lists with at most six ids that are not numbers.
+The first fix took an erased id for a known user, so a sheet whose heading an earlier release had erased was misread again. An erased word
+now counts only if the last 20 ids below it are erased too, as in a repeated command.
 
 ## Cost
 

@@ -62,17 +62,21 @@ def check_ambiguities(client: Client, chunks: Sequence[UserChunk]) -> None:
     """
     ambiguities = [ambiguity for chunk in chunks for ambiguity in chunk.ambiguities]
     texts = {
-        text for item in ambiguities for text in (*(item.other_ids or ()), *item.confirming_ids, *item.competing_ids)
+        text
+        for item in ambiguities
+        for text in (*(item.other_ids or ()), *item.confirming_ids, *item.competing_ids, *item.dependent_ids)
     }
     try:
-        known_ids = find_known_users(client, texts).keys()
+        record_counts = find_known_users(client, texts)
     except UnavailableError as error:
         if message := next((item.message for item in ambiguities if item.confirming_ids), None):
             raise InvalidInputError(f"{message} (the records could not be read to decide this: {error})") from None
         raise
+    known_ids = record_counts.keys()
     unlisted_ids = known_ids - {user_id for chunk in chunks for user_id in chunk.user_ids}
-    for message, other_ids, confirming_ids, competing_ids in ambiguities:
-        if known_ids.isdisjoint(confirming_ids) and (
+    for message, other_ids, confirming_ids, competing_ids, dependent_ids in ambiguities:
+        min_record_count = int(any(record_counts.get(user_id) != 0 for user_id in dependent_ids))
+        if all(record_counts.get(user_id, -1) < min_record_count for user_id in confirming_ids) and (
             other_ids is None or len(unlisted_ids.intersection(other_ids)) > len(known_ids & competing_ids)
         ):
             raise InvalidInputError(message)

@@ -105,11 +105,11 @@ def run_command(arguments: Sequence[str]) -> int:
     return exit_status
 
 
-def main() -> None:
+def main() -> int:
     select_kernel_cache()
     # A command must train the same weights as a trainer. The numerical libraries read these when they are imported.
     os.environ.update(dict.fromkeys(THREAD_COUNT_VARIABLES, "1"))
     exit_status = run_command(sys.argv[1:])
     # The garbage collections of the interpreter's shutdown take over half a second once Numba is loaded.
     gc.freeze()
-    sys.exit(exit_status)
+    return exit_status

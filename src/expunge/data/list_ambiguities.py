@@ -36,6 +36,8 @@ class Ambiguity(NamedTuple):
     confirming_ids: Sequence[str] = ()
     # The list is also accepted if at least as many of these are known as of `other_ids`.
     competing_ids: Sequence[str] = ()
+    # Unless all of these are erased, a confirming id needs records: an earlier misreading may have erased it.
+    dependent_ids: Sequence[str] = ()
 
 
 def find_headings_among_numbers(entries: Sequence[UserIdEntry]) -> Iterator[Ambiguity]:
@@ -47,7 +49,8 @@ def find_headings_among_numbers(entries: Sequence[UserIdEntry]) -> Iterator[Ambi
         user_id, line_number = entries[index]
         if 0 < index < len(entries) - 1 and index + 1 not in indexes and not STRUCTURED_TEXT.search(user_id):
             message = f"line {line_number} may be the heading of a second table; delete that table. {REQUEST_ADVICE}"
-            yield Ambiguity(message, None, [user_id])
+            last_ids = [entry.user_id for entry in entries[index + 1 :][-_MAX_COMPARED_CELLS:]]
+            yield Ambiguity(message, None, [user_id], dependent_ids=last_ids)
 
 
 def find_column_changes(requests: Sequence[Row], id_index: int) -> Iterator[Ambiguity]:

@@ -13,12 +13,13 @@ from typing import TYPE_CHECKING, NamedTuple
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 import pyarrow.csv
 from numpy.typing import NDArray
 
 from expunge.api import MAX_TEXT_BYTES
 from expunge.data.readers.blocks import BLOCK_BYTES, BlockParser, ParsedBlock, RejectedRow
-from expunge.data.readers.columns import ColumnFinder, count_known_names, list_ignored_columns
+from expunge.data.readers.columns import ColumnFinder, count_known_names, list_ignored_columns, normalize_name
 from expunge.data.readers.delimited_rows import END_OFFSET, FIELD_COUNT, NEXT_LINE_INDEX, scan_rows
 from expunge.data.readers.escapes import has_export_columns, has_export_dialect
 from expunge.data.readers.text_files import ENCODING_ADVICE, MAX_ROW_BYTES, open_text_file
@@ -32,6 +33,8 @@ if TYPE_CHECKING:
 _DELIMITERS = ",\t;|"
 _HEADER_SEARCH_BYTES = 1024**2
 _MAX_TITLE_LINES = 50
+# Those of the user id, the label, and a text or a feature.
+_MIN_HEADING_COUNT = 3
 _QUOTING_ADVICE = 'write a quote inside a quoted field as "", or give --no-quoting if quotes are ordinary text'
 _ESCAPE_ADVICE = 'the file has the backslash escape \\", as Spark writes it; give --backslash-escapes'
 # Programs often write these formats without any quoting, unlike CSV.
@@ -176,6 +179,7 @@ def _parse_block(layout: _Layout, data: bytes, rows: NDArray[np.int64], first_li
         return ParsedBlock({}, line_numbers[:0], malformed_rows)
     if not is_complete.all():
         row_texts = row_texts.filter(is_complete)
+    _check_no_reordered_header(row_texts, line_numbers[is_complete], layout)
     used_names = list({f"f{index}" for indexes in layout.columns.values() for index in indexes})
     content = row_texts.buffers()[2][: np.diff(offsets)[is_complete].sum()]
     if content[:3].to_pybytes() == codecs.BOM_UTF8:
@@ -218,6 +222,28 @@ def _check_encoding(row_texts: pa.Array, data: bytes, first_line_number: int) ->
             line_number = first_line_number + len(data[: error.start + 1].splitlines()) - 1
             raise InvalidInputError(f"line {line_number}: {ENCODING_ADVICE}") from None
         raise
+
+
+def _check_no_reordered_header(row_texts: pa.Array, line_numbers: NDArray[np.int64], layout: _Layout) -> None:
+    """Refuse the header of a joined file with another column order. Its records may be valid in both orders."""
+    headings = list(map(normalize_name, layout.header.names))
+    used_indexes = [index for indexes in layout.columns.values() for index in indexes]
+    id_heading = "".join(headings[index] for index in layout.columns.get("user_id", ()))
+    if not any(map(str.isalpha, id_heading)):
+        return
+    heading_pattern = "[ _-]*".join(rf"\x{{{ord(character):x}}}" for character in id_heading)
+    delimiter_pattern = rf"\x{{{ord(layout.header.delimiter):x}}}"
+    pattern = rf'(?i)(^|{delimiter_pattern})[\x{{feff}} "]*{heading_pattern}[\s"]*({delimiter_pattern}|$)'
+    for row_index in np.flatnonzero(pc.match_substring_regex(row_texts, pattern)):
+        lines = row_texts[row_index].as_py().encode().removeprefix(codecs.BOM_UTF8).splitlines(keepends=True)
+        with suppress(csv.Error):
+            cells = list(map(normalize_name, next(_create_reader(lines, layout.header.delimiter, layout.mapping))))
+            is_header = id_heading in cells and len(set(cells).intersection(headings) - {""}) >= _MIN_HEADING_COUNT
+            if is_header and any(cells[index : index + 1] != [headings[index]] for index in used_indexes):
+                raise InvalidInputError(
+                    f"line {line_numbers[row_index]} is a header with another column order; import each table as a"
+                    " file of its own"
+                )
 
 
 def _check_multiline_rows(row_texts: pa.Array, line_numbers: NDArray[np.int64], header: _Header) -> None:

@@ -176,6 +176,7 @@ def _read_table(text: str, mapping: UserIdMapping, is_required: bool) -> UserIdF
     ambiguities += _check_no_joined_heading(entries, names[0].strip() if len(names) == 1 else "")
     ambiguities += _check_no_second_header(names, request_rows, column_index)
     if column_count > 1:
+        _check_no_column_numbers(request_rows, column_index)
         ambiguities += find_column_changes(request_rows, column_index)
     check_not_records(names, request_rows, column_index)
     _check_requests(entries, request_rows, column_index, mapping, is_table=True)
@@ -228,6 +229,19 @@ def _check_unnamed_header(header: Row, requests: list[Row], id_index: int, mappi
 def _is_numbering(cells: list[str]) -> bool:
     """Return whether `cells` are their own indexes, after an empty cell if the table has an index column."""
     return all(cell == str(index) for index, cell in enumerate(cells if cells[0] else cells[1:]))
+
+
+def _check_no_column_numbers(requests: list[Row], id_index: int) -> None:
+    """Refuse a first row `1,2,3`. With two columns, it is a request if the next id has another number beside it."""
+    cells, line_number = requests[0]
+    if len(requests) == 1 or any(cell.strip() != str(number) for number, cell in enumerate(cells, start=1)):
+        return
+    other_index = int(id_index == 0)
+    next_cell = requests[1].cells[other_index].strip()
+    if len(cells) > 2 or not next_cell.isdecimal() or next_cell == cells[other_index].strip():
+        raise InvalidInputError(
+            f"line {line_number} looks like the numbers of the columns; delete it. {REQUEST_ADVICE}"
+        )
 
 
 def _compare_delimiters(

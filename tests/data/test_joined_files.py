@@ -1,0 +1,27 @@
+"""Record files that `cat` has joined."""
+
+import pytest
+
+from expunge.errors import InvalidInputError
+from tests.data.test_dropped_input import read_table
+
+FIRST_TABLE = "user_id,record_id,text,label\nann,m1,hi,0\n"
+
+
+@pytest.mark.parametrize("delimiter", ",\t|")
+@pytest.mark.parametrize("header", ["record_id,user_id,text,label", '\ufeff"id","User ID","Text","Label"\r'])
+def test_header_with_another_column_order_is_a_fault_of_the_whole_file(tmp_path, header, delimiter):
+    (path := tmp_path / "records.csv").write_text(f"{FIRST_TABLE}{header}\nm2,bob,ho,1\n".replace(",", delimiter))
+    with pytest.raises(InvalidInputError, match="line 3 is a header with another column order"):
+        read_table(path)
+
+
+def test_repeated_header_is_an_invalid_row(tmp_path):
+    (path := tmp_path / "records.csv").write_text(FIRST_TABLE * 2)
+    with pytest.raises(InvalidInputError, match="label"):
+        read_table(path)
+
+
+def test_text_may_quote_the_headings(tmp_path):
+    (path := tmp_path / "records.csv").write_text(FIRST_TABLE + 'bob,m2,"label,user_id,text",1\ncy,m3,user_id,1\n')
+    assert read_table(path)["user_id"].to_pylist() == ["ann", "bob", "cy"]
