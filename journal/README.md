@@ -163,11 +163,9 @@ iteration, individual erasure and ingest job.
 - [After a loss of checkpoints, a backup can identify a purged user](bug-backup-lost-checkpoints-identify-purged-user.md)
 - [The search for damaged spellings of an erased id is partial](bug-ids-damaged-spelling-search-is-partial.md)
 - [A data file that was copied out of a Delta table imports with its deleted rows](bug-import-copied-delta-file.md)
-- [`import --rejects-file` reads a second table in the column order of the first](bug-import-second-header-swaps-ids.md)
 - [A compact date of ten digits is read as a Unix time](bug-import-ten-digit-date-is-misread.md)
 - [A single rounded id string in a request is accepted](bug-ingest-accepts-few-rounded-ids.md)
 - [A plug-in's constructor runs beside another plug-in's training](bug-jobs-plug-in-constructor-runs-at-once.md)
-- [`erase --file` reads a row of column numbers as a request](bug-lists-column-numbers-are-erased.md)
 - [`erase --file` misreads a line that has exactly the form of another kind](bug-lists-line-has-the-form-of-another-kind.md)
 - [`erase --file` refuses a request with an unusual name as a total](bug-lists-unusual-name-is-refused.md)
 - [An empty node can join a rehearsal that runs on one of the first five entries of `nodes`](bug-quorum-empty-node-proposes-rehearsal.md)
@@ -175,7 +173,6 @@ iteration, individual erasure and ingest job.
 - [Without an archive, a second restore of one backup can lower the versions](bug-restore-twice-lowers-the-epoch.md)
 - [An old record that was corrected before retention was enabled never expires](bug-retention-earlier-undated-correction.md)
 - [A served model learns a correction that ingest reported as expired](bug-retention-expired-correction-is-trained.md)
-- [An upgraded node uploads to another bucket while its peers are silent](bug-s3-upgraded-node-skips-the-probe.md)
 - [Predictions stop if grantors restart while no leader can commit](bug-serving-restarted-grantors.md)
 - [A slow prediction request gets 503 under frequent erasures](bug-serving-slow-request-fails-under-erasures.md)
 - [Without a leader, a restarted predictor waits if the metadata store lacks the active version](bug-serving-store-lacks-active-version.md)
@@ -220,6 +217,7 @@ iteration, individual erasure and ingest job.
 - [A copy of a 0.1.0 directory on the same ports takes the original's bucket prefix](bug-bucket-released-copy-on-same-ports.md)
 - [`init-certificates` keeps a certificate after its node's host has changed](bug-certificates-kept-after-host-change.md)
 - [`init-certificates` creates a second authority if `ca.secret` is absent](bug-certificates-renewal-creates-another-authority.md)
+- [A command can abort at its exit after a request to a bucket](bug-cli-aborts-after-a-bucket-request.md)
 - [`erase` took a flag with a typographic dash for a user id](bug-cli-flag-with-typographic-dash.md)
 - [Most integer flags rounded a fraction](bug-cli-other-flags-round.md)
 - [The SDK refuses the rows of SQLAlchemy as a table](bug-client-refuses-sqlalchemy-results.md)
@@ -235,6 +233,7 @@ iteration, individual erasure and ingest job.
 - [A restore did not record the disks that it wrote to](bug-disks-restore-records-no-disk.md)
 - [A node that had started with two entries in `nodes` refused a third](bug-disks-two-listed-nodes-cannot-grow.md)
 - [Erasures were `purged` while an unmounted disk held the text](bug-disks-unmounted-disk-counted-as-destroyed.md)
+- [The runbook for a lost archive stops at an unnamed problem](bug-docs-lost-archive-runbook-stops.md)
 - [A new ensemble reuses the id of unread records](bug-ensemble-reuses-id-of-unread-data.md)
 - [`audit --ensemble` passes a build that has no model](bug-ensembles-audit-passes-empty-build.md)
 - [`ensemble create` accepts a changed file for an existing name](bug-ensembles-create-accepts-changed-file.md)
@@ -302,6 +301,7 @@ iteration, individual erasure and ingest job.
 - [`import` refuses the export of records that ingest accepted](bug-import-refuses-exports.md)
 - [A repeated column name in a Parquet file ends in a traceback](bug-import-repeated-parquet-column.md)
 - [Under retention, an import that passed its validation stops partway](bug-import-retention-refuses-after-validation.md)
+- [`import --rejects-file` reads a second table in the column order of the first](bug-import-second-header-swaps-ids.md)
 - [`import` skips a dangling symbolic link without a word](bug-import-skips-dangling-link.md)
 - [`import` skips record files without a word, and stores rows that are marked as removed](bug-import-skips-files-and-keeps-removed-rows.md)
 - [An import onto slow disks stores nothing](bug-import-slow-disks.md)
@@ -352,6 +352,7 @@ iteration, individual erasure and ingest job.
 - [`erase --file` refused a title that starts with a year](bug-lists-ambiguous-ordinary-list-is-refused.md)
 - [An argument with two ids erased neither](bug-lists-argument-with-two-ids.md)
 - [`erase --file` failed on a bzip2 list, and misnamed gzip on standard input](bug-lists-bzip2-list-fails.md)
+- [`erase --file` reads a row of column numbers as a request](bug-lists-column-numbers-are-erased.md)
 - [`erase --file` refused a list with `user_id` as a value](bug-lists-column-of-id-types-is-refused.md)
 - [`erase --file` erased the number of a footer below full names](bug-lists-footer-below-full-names-is-erased.md)
 - [`erase --file` took a header for an id](bug-lists-header-is-erased-as-an-id.md)
@@ -479,6 +480,7 @@ iteration, individual erasure and ingest job.
 - [With several endpoints, the bucket probe stops uploads to a slow bucket](bug-s3-probe-stops-uploads-to-slow-bucket.md)
 - [A node joins with another bucket of the same name](bug-s3-same-bucket-name-at-another-endpoint.md)
 - [A store skips the bucket probe if no peer answers](bug-s3-silent-peers-skip-the-probe.md)
+- [An upgraded node uploads to another bucket while its peers are silent](bug-s3-upgraded-node-skips-the-probe.md)
 - [Thousands of concurrent `erase` calls deliver no erasure](bug-sdk-concurrent-erasures.md)
 - [`Client.erase` of a data frame erased its column labels](bug-sdk-data-frame-erases-column-labels.md)
 - [Predictor discovery keeps queued SDK calls from timing out](bug-sdk-discovery-defers-timeouts.md)

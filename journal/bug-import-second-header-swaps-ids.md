@@ -3,7 +3,7 @@
 If a CSV file joins two tables with `user_id` and `record_id` in opposite orders, `import --rejects-file` rejects only the second header. The
 rows below it are stored under their record ids, so erasures miss them. Import each table as a file of its own.
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -20,14 +20,13 @@ The reader of delimited text does not look for a second header, which is only a 
 
 ## Fix
 
-None was attempted.
+A row that has the id's heading and two others, and moves a column that is read, stops the import.
 
 ## Cost
 
-None.
+One regular expression for each row of a CSV or TSV file.
 
 ## Tests
 
-Expected to fail:
-
-- `tests/cli/test_second_header_rows.py::test_rows_below_a_reordered_header_keep_their_user_id`
+- `tests/data/test_joined_files.py`
+- `tests/cli/test_second_header_rows.py`

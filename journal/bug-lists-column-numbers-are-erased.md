@@ -3,7 +3,7 @@
 If a row such as `1,2,3,4` numbers the columns below the header of a list, `erase` erases the user whose id is the position of the id column.
 Delete that row.
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -19,14 +19,13 @@ On a running cluster, a list with `user_id` in its third column erased user 3.
 
 ## Fix
 
-None was attempted.
+A first row that counts its columns from 1 is refused. With two columns, it is accepted if the next row has another number beside its id.
 
 ## Cost
 
-None.
+A real first request `1,2,3` must be passed as an argument.
 
 ## Tests
 
-Expected to fail:
-
-- `tests/cli/test_second_header_rows.py::test_row_of_column_numbers_erases_no_user`
+- `tests/cli/test_list_summaries.py::test_row_of_column_numbers_is_refused`
+- `tests/cli/test_second_header_rows.py`

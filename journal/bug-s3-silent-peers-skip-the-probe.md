@@ -23,7 +23,7 @@ A store whose endpoint differs from [the recorded one](bug-s3-probe-stops-upload
 
 ## Cost
 
-A node that has never passed a probe still uploads then, because every node in its configuration may have been replaced.
+None. The first fix missed [a node that has never passed a probe](bug-s3-upgraded-node-skips-the-probe.md).
 
 ## Tests
 

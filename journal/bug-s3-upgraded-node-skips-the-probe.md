@@ -3,7 +3,7 @@
 If a node's first start after an upgrade from 0.6.0 has an S3 endpoint with a copy of the bucket, and no peer's supervisor answers, it acknowledges records
 that the cluster's bucket lacks (P7). Copy its objects to the bucket of the cluster.
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -19,14 +19,13 @@ In two runs of two, three supervisors were paused when the fourth node was upgra
 
 ## Fix
 
-None was attempted.
+A store without a recorded probe uploads nothing while its peers are silent, unless it is the only member. It also asks the members of the
+quorum, so a node whose configured peers were all replaced still gets an answer.
 
 ## Cost
 
-None.
+Such a store's first upload needs the supervisor of a peer.
 
 ## Tests
 
-Expected to fail:
-
-- `tests/system/test_unconfirmed_bucket.py::test_upgraded_store_uploads_nothing_to_another_bucket_while_its_peers_are_silent`
+- `tests/system/test_unconfirmed_bucket.py`

@@ -2,8 +2,6 @@
 
 import contextlib
 
-import pytest
-
 from expunge.config import EnsembleConfig
 from expunge.data.readers import RecordMapping, read_blocks
 from expunge.errors import InvalidInputError
@@ -14,7 +12,6 @@ client = test_erasure_lists.client
 erase_list = test_erasure_lists.erase_list
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-lists-column-numbers-are-erased.md")
 def test_row_of_column_numbers_erases_no_user(client, erase_list):
     requests = ["Ann Lee,1511", "Bob Kim,2817", "Cem Oz,1423", "Dan Wu,2921", "Eva Li,1777"]
     rows = [f"{number},{request},2026-01-05\n" for number, request in enumerate(requests, start=1)]
@@ -23,7 +20,6 @@ def test_row_of_column_numbers_erases_no_user(client, erase_list):
     assert "3" not in client.erased_ids
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-import-second-header-swaps-ids.md")
 def test_rows_below_a_reordered_header_keep_their_user_id(tmp_path):
     path = tmp_path / "records.csv"
     path.write_text("user_id,record_id,text,label\nu1,m1,first,0\nrecord_id,user_id,text,label\nm2,u2,second,1\n")

@@ -4,7 +4,6 @@ import signal
 from contextlib import ExitStack, suppress
 
 import psutil
-import pytest
 
 from expunge.errors import UnavailableError
 from tests.support.mock_s3 import run_mock_s3
@@ -13,9 +12,7 @@ from tests.system.test_cluster_identity import NodeSet
 from tests.system.test_upload_endpoint_check import RECORD, has_record, set_endpoint
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="journal/bug-s3-upgraded-node-skips-the-probe.md")
 def test_upgraded_store_uploads_nothing_to_another_bucket_while_its_peers_are_silent(tmp_path, mock_s3):
-    """Not strict: if the store of d is slow, the gateway may write through another."""
     with run_mock_s3() as other_s3, ExitStack() as resources:
         nodes = NodeSet(tmp_path, resources)
         nodes.client_name = "d"
