@@ -51,6 +51,10 @@ MAX_RETAINED_MODEL_SECONDS = 300
 MAX_COPY_BATCH_COUNT = MAX_UNCOMPACTED_BATCHES // 2
 
 
+def _get_last_result_time(shard: Shard) -> float:
+    return max(shard.last_training_time, shard.retry_time)
+
+
 class BackgroundDispatcher:
     """Serves one revision of the catalog. The queues are hints: an entry is checked again when it gets a slot."""
 
@@ -129,6 +133,11 @@ class BackgroundDispatcher:
             retrain_count -= self._start_overdue_copies()
         if self._now >= self._rewrite_wait_time + WAVE_PAUSE_SECONDS:
             self._start_rewrites(1)  # The promoted ensemble's rewrites may never leave a free slot.
+        if retrain_count and self._trainers.count_slots("train") == 1:
+            for shard, attempt in self._list_running_jobs().items():
+                if attempt.job.kind != "copy":
+                    timeout_seconds = scheduler.get_blocking_job_timeout_seconds(self._config, shard)
+                    self._transitions.fail_job_if_hung(shard, attempt, timeout_seconds, self._now)
 
         running, guaranteed_count = self._list_running_jobs(), self._count_guaranteed_slots()
         is_overdue = self._now >= self._first_preemption_time + WAVE_PAUSE_SECONDS
@@ -206,7 +215,7 @@ class BackgroundDispatcher:
         """The lowest is preempted last. By start time alone, the same shards could lose their jobs to every wave."""
         started_in_wave = self._wave_start_time is not None and attempt.start_time > self._wave_start_time
         is_urgent = attempt.job.kind == "copy" or (attempt.job.kind == "audit" and shard.retained_model is not None)
-        last_result_time = -math.inf if is_urgent else max(shard.last_training_time, shard.retry_time)
+        last_result_time = -math.inf if is_urgent else _get_last_result_time(shard)
         return attempt is not self._protected_attempt, started_in_wave, last_result_time
 
     def _count_protected_jobs(self, running: Iterable[Attempt]) -> int:
@@ -227,8 +236,23 @@ class BackgroundDispatcher:
         earning_seconds = self._now - self._starvation_time - WAVE_PAUSE_SECONDS
         earned_seconds = earning_seconds * WAVE_SLOT_SHARE * self._trainers.count_slots("train")
         is_granted = earned_seconds >= self._used_slot_seconds + self._trainers.estimate_job_seconds(self._shards[0])
+        if is_granted and self._trainers.count_slots("train") == 1 and (shard := self._find_starved_shard()):
+            self._erasure_jobs.prepend_shard(shard, self._now)
+            is_granted = not running  # The grant waits for that shard's job.
         self._protected_attempt = running[0] if is_granted and running else None
         return is_granted
+
+    def _find_starved_shard(self) -> Shard | None:
+        """Return the shard of the due retrain with the oldest result, unless the running job is as urgent.
+
+        Each preemption rotates the queue, so under periodic erasures the same shards could get every grant.
+        """
+        running = self._list_running_jobs()
+        if any(attempt.job.kind != "train" or not shard.untrained for shard, attempt in running.items()):
+            return None
+        due_shards = filter(self._is_erasure_job_due, self._shards)
+        shard = min(itertools.chain(running, due_shards), key=_get_last_result_time, default=None)
+        return None if shard in running else shard
 
     def _list_running_jobs(self) -> dict[Shard, Attempt]:
         """Return the jobs of this dispatcher that hold a training slot, oldest first."""

@@ -59,6 +59,10 @@ class JobQueue:
             period_index = int(now // _URGENCY_PERIOD_SECONDS)
             self.add_shard(shard, JobPriority(period_index, False, now, shard.record.index), now)
 
+    def prepend_shard(self, shard: Shard, now: float) -> None:
+        """Queue `shard` before the appended ones, or move it there."""
+        self.add_shard(shard, JobPriority(-1, False, 0, shard.record.index), now)
+
     def add_shard(self, shard: Shard, priority: JobPriority, now: float) -> None:
         """Queue `shard`, or change its priority."""
         if entry := self._entries.get(shard.record.index):

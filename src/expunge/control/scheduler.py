@@ -187,10 +187,18 @@ def _has_new_individual_erasure(shard: Shard, job_sequence: int, now: float) -> 
     return now - received_time <= MIN_RESTART_SECONDS
 
 
+def _get_first_job_timeout_seconds(shard: Shard) -> float:
+    return max(MIN_JOB_TIMEOUT_SECONDS, JOB_TIMEOUT_RETRAIN_COUNT * shard.full_training_seconds)
+
+
 def get_job_timeout_seconds(shard: Shard) -> float:
     """Return how long a job may run without progress. It doubles, since a first training's duration is not known."""
-    timeout_seconds = max(MIN_JOB_TIMEOUT_SECONDS, JOB_TIMEOUT_RETRAIN_COUNT * shard.full_training_seconds)
-    return timeout_seconds * 2.0**shard.timeout_count
+    return _get_first_job_timeout_seconds(shard) * 2.0**shard.timeout_count
+
+
+def get_blocking_job_timeout_seconds(config: Config, shard: Shard) -> float:
+    """Return the timeout of an unpromoted job that keeps promoted retrains from the only slot. It never doubles."""
+    return max(_get_first_job_timeout_seconds(shard), config.erasure.deadline_seconds / 2)
 
 
 def get_restart_delay_seconds(shard: Shard) -> float:

@@ -470,14 +470,16 @@ class ShardTransitions:
             attempt = shard.attempt
             if attempt is None or attempt.result is not None:
                 continue
-            timeout_seconds = get_job_timeout_seconds(shard)
-            if now > max(attempt.start_time, attempt.progress_time) + timeout_seconds:
-                message = f"the {attempt.job.kind} job on {attempt.trainer_id} made no progress: {timeout_seconds=:.0f}"
-                self.record_failure(shard, attempt, message, now)
-                # Each other job that hangs on that node would lose a whole timeout too.
-                node_name = self._trainers.trainers[attempt.trainer_id].node_name
-                self._trainers.penalize_node(node_name, now, HUNG_NODE_PENALTY_SECONDS)
-                shard.timeout_count += 1
+            self.fail_job_if_hung(shard, attempt, get_job_timeout_seconds(shard), now)
+
+    def fail_job_if_hung(self, shard: Shard, attempt: Attempt, timeout_seconds: float, now: float) -> None:
+        if now > max(attempt.start_time, attempt.progress_time) + timeout_seconds:
+            message = f"the {attempt.job.kind} job on {attempt.trainer_id} made no progress: {timeout_seconds=:.0f}"
+            self.record_failure(shard, attempt, message, now)
+            # Each other job that hangs on that node would lose a whole timeout too.
+            node_name = self._trainers.trainers[attempt.trainer_id].node_name
+            self._trainers.penalize_node(node_name, now, HUNG_NODE_PENALTY_SECONDS)
+            shard.timeout_count += 1
 
     def _replace_model(self, shard: Shard, model: ModelReference | None) -> None:
         if model != shard.record.model:
