@@ -330,10 +330,12 @@ iteration, individual erasure and ingest job.
 - [On a disk that ingest has filled, erasures do not finish](bug-jobs-full-disk-blocks-erasures.md)
 - [A slow build that holds the GIL delays the promoted ensemble](bug-jobs-gil-blocks-other-ensembles.md)
 - [One hung plug-in call delays every later replacement of a lost trainer](bug-jobs-hung-call-raises-trainer-timeout.md)
+- [A hung unpromoted job holds the only slot for longer than the deadline](bug-jobs-hung-job-holds-only-slot.md)
 - [New records took over 10 s to reach the vote of a large ensemble](bug-jobs-ingest-to-vote.md)
 - [With a second ensemble and live ingest, no erasure is purged](bug-jobs-live-ingest-blocks-unpromoted-purge.md)
 - [Under live ingest, a wave is never purged](bug-jobs-live-ingest-blocks-wave-purge.md)
 - [A job that holds the GIL or kills its trainer repeats for ever, without an error](bug-jobs-lost-trainer-repeats-job.md)
+- [With one slot, periodic erasures starve some unpromoted shards](bug-jobs-one-slot-starves-unpromoted-shard.md)
 - [Periodic erasures stop a build, `retrained` and every purge](bug-jobs-periodic-erasures-stop-unpromoted-jobs.md)
 - [A wave trains one plug-in beside another](bug-jobs-pipelined-plug-ins-train-at-once.md)
 - [A plug-in's warm-up trains beside another plug-in](bug-jobs-plug-in-warm-up-trains-at-once.md)

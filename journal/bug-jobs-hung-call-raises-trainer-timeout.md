@@ -24,6 +24,10 @@ another node, ends the wait sooner.
 
 A report expires after 30 s. That covers the retry after a restart, and a call that returns is reported by its own trainer.
 
+A crashing shard is retried after 30 s too, so its attempt can be lost after 3 s again. A valid plug-in that held the GIL for 10 s or 40 s
+still finished on one slot. Keeping 5 s of an expired report was tried and rejected: a hung plug-in then held the only slot for a second
+timeout, and a purge took 840 s instead of 360 s.
+
 ## Cost
 
 While a call still hangs, and for 30 s afterwards, a lost trainer with a job of that ensemble is replaced later.
