@@ -361,6 +361,7 @@ iteration, individual erasure and ingest job.
 - [`erase --file` took a heading with a space above `auth0|` ids for a title](bug-lists-heading-with-a-space-above-bar-ids.md)
 - [`erase --file` refused a list because one id ended like its heading](bug-lists-id-that-ends-like-the-heading.md)
 - [`erase --file` skipped an id that is joined to another word](bug-lists-joined-id-is-skipped.md)
+- [Two ids that `cat` has joined are erased as one](bug-lists-joined-ids-match-nobody.md)
 - [`erase --file` missed a user whose id was joined to a lower-case heading](bug-lists-joined-lower-case-heading.md)
 - [`erase --file` misreads joined tables of user names, punctuated ids and some footers](bug-lists-joined-names-and-footers-are-misread.md)
 - [`erase --file` misread a number with an unknown label](bug-lists-labeled-number-is-misread.md)
@@ -368,6 +369,7 @@ iteration, individual erasure and ingest job.
 - [`erase --file` refused lists with a column of contacts or display names](bug-lists-mixed-columns-are-refused.md)
 - [`erase --file` refuses ordinary lists](bug-lists-ordinary-lists-are-refused.md)
 - [`erase --file` erased users who were not listed](bug-lists-other-users-are-erased.md)
+- [`--trim-ids` turns a padded flag into a user id](bug-lists-padded-flag-is-an-id.md)
 - [A valid list with an address in a comment was refused](bug-lists-quoted-address-is-refused.md)
 - [`erase --results` counts two spellings of one user twice](bug-lists-results-count-a-user-twice.md)
 - [`erase --file` refused the second of two requests as a total](bug-lists-second-request-is-refused.md)

@@ -19,3 +19,8 @@ def test_id_that_starts_with_a_dash_is_accepted_in_a_file(tmp_path):
     (path := tmp_path / "ids.txt").write_text("\u2014ann\n", encoding="utf-8")
     (chunk,) = read_user_chunks(["jean\u2013luc", "-7"], [path], UserFileOptions())
     assert chunk.user_ids == ["jean\u2013luc", "-7", "\u2014ann"]
+
+
+def test_flag_after_a_non_breaking_space_is_refused():
+    with pytest.raises(InvalidInputError, match="user id 2 looks like a flag"):
+        read_user_chunks(["16", "\u00a0--dry-run"], [], UserFileOptions(trim_ids=True))

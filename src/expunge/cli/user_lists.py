@@ -73,6 +73,8 @@ def _read_arguments(arguments: Sequence[str], mapping: UserIdMapping) -> list[Us
                 f"user id {position} looks like a flag, but starts with a typographic dash; type two hyphens instead,"
                 " or list it in a --file if it is an id"
             )
+        if user_id.startswith("--") and not arguments[position - 1].startswith("--"):
+            raise InvalidInputError(f"user id {position} looks like a flag; delete the invisible character before it")
     if mapping.verbatim_ids:
         return entries
     for user_id, position in entries:

@@ -4,6 +4,7 @@ The form of the ids decides where it can, because a listed user need not be stor
 `Ambiguity`, which the cluster's users decide. This module imports no Arrow.
 """
 
+import re
 from collections import Counter
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
@@ -19,6 +20,9 @@ _MAX_COMPARED_CELLS = 20
 _MAX_NOTE_COUNT = 20
 # A list with more words mixes user names and numbers.
 _MAX_HEADING_COUNT = 6
+# Shorter user names and numbers have twice the length of another by chance.
+_MIN_FIXED_LENGTH = 16
+_TWO_ADDRESSES = re.compile(r"@[^@.]+\.[^@]+@")
 
 
 class Row(NamedTuple):
@@ -51,6 +55,16 @@ def find_headings_among_numbers(entries: Sequence[UserIdEntry]) -> Iterator[Ambi
             message = f"line {line_number} may be the heading of a second table; delete that table. {REQUEST_ADVICE}"
             last_ids = [entry.user_id for entry in entries[index + 1 :][-_MAX_COMPARED_CELLS:]]
             yield Ambiguity(message, None, [user_id], dependent_ids=last_ids)
+
+
+def find_joined_ids(entries: Sequence[UserIdEntry]) -> Iterator[Ambiguity]:
+    """Yield an item for each id that has two addresses, or twice the fixed length of the other ids."""
+    min_length, *other_lengths = sorted({len(entry.user_id) for entry in entries})
+    has_fixed_length = min_length >= _MIN_FIXED_LENGTH and other_lengths == [2 * min_length]
+    for user_id, line_number in entries:
+        if (has_fixed_length and len(user_id) > min_length) or _TWO_ADDRESSES.search(user_id):
+            message = f"line {line_number} may hold two ids without a line break; separate them. {REQUEST_ADVICE}"
+            yield Ambiguity(message, None, [user_id])
 
 
 def find_column_changes(requests: Sequence[Row], id_index: int) -> Iterator[Ambiguity]:

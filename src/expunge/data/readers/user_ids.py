@@ -26,6 +26,7 @@ from expunge.data.list_ambiguities import (
     Row,
     find_column_changes,
     find_headings_among_numbers,
+    find_joined_ids,
 )
 from expunge.data.readers.columns import match_selector, normalize_name, resolve_numeric_selectors
 from expunge.data.readers.formats import get_format_suffix
@@ -76,7 +77,8 @@ def read_user_ids(path: Path, mapping: UserIdMapping) -> UserIdFile:
             raise InvalidInputError("the file holds no user id")
         if mapping.verbatim_ids:
             return file
-        return file._replace(ambiguities=[*file.ambiguities, *find_headings_among_numbers(file.entries)])
+        ambiguities = [*file.ambiguities, *find_headings_among_numbers(file.entries), *find_joined_ids(file.entries)]
+        return file._replace(ambiguities=ambiguities)
     except InvalidInputError as error:
         raise InvalidInputError(f"{path}: {error}") from None
 
@@ -338,10 +340,10 @@ def _check_no_joined_heading(entries: list[UserIdEntry], heading: str) -> list[A
     if has_fixed_length or not heading[:1].isalpha():
         return []
     ambiguities = []
-    for entry in find_matches(f".{re.escape(heading)}"):
-        prefix = entry.user_id.removesuffix(heading)
-        # A heading in lower case, such as `id` or `user`, can end a user name, so `prefix` must be a known user.
-        other_ids = [prefix] if heading.islower() and not prefix[-1:].isdecimal() else None
+    for entry in find_matches(f".(?i:{re.escape(heading)})"):
+        prefix, suffix = entry.user_id[: -len(heading)], entry.user_id[-len(heading) :]
+        # A heading in lower or another case, such as `id`, can end a user name, so `prefix` must be a known user.
+        other_ids = [prefix] if suffix != heading or (heading.islower() and not prefix[-1:].isdecimal()) else None
         ambiguities.append(Ambiguity(describe_match(entry), other_ids, [entry.user_id]))
     return ambiguities
 
