@@ -170,9 +170,11 @@ iteration, individual erasure and ingest job.
 - [`erase --file` refuses a request with an unusual name as a total](bug-lists-unusual-name-is-refused.md)
 - [An empty node can join a rehearsal that runs on one of the first five entries of `nodes`](bug-quorum-empty-node-proposes-rehearsal.md)
 - [A report fails while an ensemble is deleted](bug-report-fails-during-a-deletion.md)
+- [Without an archive, a backup of a lost history promotes a deleted ensemble](bug-restore-backup-reverts-promotion.md)
 - [Without an archive, a second restore of one backup can lower the versions](bug-restore-twice-lowers-the-epoch.md)
 - [An old record that was corrected before retention was enabled never expires](bug-retention-earlier-undated-correction.md)
 - [A served model learns a correction that ingest reported as expired](bug-retention-expired-correction-is-trained.md)
+- [After a move of the bucket, a node with the old endpoint uploads while its peers are silent](bug-s3-confirmation-holds-without-reports.md)
 - [Predictions stop if grantors restart while no leader can commit](bug-serving-restarted-grantors.md)
 - [A slow prediction request gets 503 under frequent erasures](bug-serving-slow-request-fails-under-erasures.md)
 - [Without a leader, a restarted predictor waits if the metadata store lacks the active version](bug-serving-store-lacks-active-version.md)
