@@ -1,8 +1,8 @@
 # A report fails while an ensemble is deleted
 
-If an ensemble is deleted during a request for the erasure report, that request can get 404 with "the cluster has no such ensemble". Repeat it.
+If an ensemble is deleted during a request for the erasure report, that request could get 404 with "the cluster has no such ensemble".
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -15,8 +15,17 @@ before those deletions got 200.
 
 ## Cause
 
-`get_report` in `services/gateway/privacy_routes.py` lists the ensembles, and then fetches the status of each by its name. It does not handle
+`get_report` in `services/gateway/privacy_routes.py` lists the ensembles, and then fetches the status of each by its name. It did not handle
 `NotFoundError`.
+
+## Fix
+
+The report omits the audits of an ensemble that was deleted after it was listed. No other gateway or predictor route fetches each listed
+ensemble by its name. `expunge backup` does: a deletion can fail it with an error, and it must then be repeated. That is unchanged.
+
+## Cost
+
+None.
 
 ## Tests
 

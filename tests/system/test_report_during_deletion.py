@@ -3,17 +3,15 @@
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-
 from tests.support.ensembles import build_ensemble
 from tests.support.system import create_config, create_records, send_request
 from tests.support.waiting import wait_until
 
 THREAD_COUNT = 16
+# A report must be between two calls to the leader when a deletion is committed, so there are several deletions.
+ENSEMBLE_NAMES = ("second", "third")
 
 
-# Not strict, because a report must be between two calls to the leader when the deletion is committed.
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="journal/bug-report-fails-during-a-deletion.md")
 def test_report_is_not_refused_while_an_ensemble_is_deleted(start_cluster):
     cluster, status_codes, stop = start_cluster(create_config(), node_count=1), [], threading.Event()
     description = cluster.read_description()
@@ -25,11 +23,13 @@ def test_report_is_not_refused_while_an_ensemble_is_deleted(start_cluster):
 
     with cluster.create_client() as client, ThreadPoolExecutor(THREAD_COUNT) as executor:
         client.ingest(create_records(24))
-        build_ensemble(client, "next")
+        for name in ENSEMBLE_NAMES:
+            build_ensemble(client, name)
         futures = [executor.submit(request_reports) for _ in range(THREAD_COUNT)]
         try:
             wait_until(lambda: len(status_codes) >= 10 * THREAD_COUNT)
-            client.delete_ensemble("next")
+            for name in reversed(ENSEMBLE_NAMES):
+                client.delete_ensemble(name)
         finally:
             stop.set()
         for future in futures:

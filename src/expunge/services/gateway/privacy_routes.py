@@ -1,6 +1,7 @@
 """The gateway's routes for receipts, previews, results, reports and access requests. User ids travel in bodies only."""
 
 import asyncio
+import contextlib
 import ipaddress
 import logging
 import math
@@ -19,7 +20,7 @@ from starlette.responses import Response
 from expunge import api, protocol
 from expunge.data.arrow_records import encode_arrow_records
 from expunge.data.records import concatenate_records, get_record_schema, select_record_columns
-from expunge.errors import InvalidInputError
+from expunge.errors import InvalidInputError, NotFoundError
 from expunge.formats import ErasureStatus
 from expunge.privacy.bodies import (
     MAX_RECEIPT_USERS,
@@ -207,7 +208,10 @@ class PrivacyRoutes:
         await context.check_ledger()
         finished = await context.ledger.list_erasure_statuses(start_time, end_time)
         cluster = await self._fetch_status(None)
-        others = [await self._fetch_status(item.name) for item in cluster.ensembles if item.name != cluster.ensemble]
+        others = []
+        for name in (item.name for item in cluster.ensembles if item.name != cluster.ensemble):
+            with contextlib.suppress(NotFoundError):  # The ensemble was deleted after `cluster` listed it.
+                others.append(await self._fetch_status(name))
         all_statuses = sorted(unfinished + finished, key=ErasureStatus.get_precedence)
         statuses = {item.id: item for item in all_statuses if start_time <= item.received_at < end_time}
         interval_seconds = context.settings.config.training.audit_interval_seconds
