@@ -169,11 +169,9 @@ iteration, individual erasure and ingest job.
 - [`erase --file` misreads a line that has exactly the form of another kind](bug-lists-line-has-the-form-of-another-kind.md)
 - [`erase --file` refuses a request with an unusual name as a total](bug-lists-unusual-name-is-refused.md)
 - [An empty node can join a rehearsal that runs on one of the first five entries of `nodes`](bug-quorum-empty-node-proposes-rehearsal.md)
-- [A report fails while an ensemble is deleted](bug-report-fails-during-a-deletion.md)
 - [Without an archive, a backup of a lost history promotes a deleted ensemble](bug-restore-backup-reverts-promotion.md)
 - [Without an archive, a second restore of one backup can lower the versions](bug-restore-twice-lowers-the-epoch.md)
 - [An old record that was corrected before retention was enabled never expires](bug-retention-earlier-undated-correction.md)
-- [A served model learns a correction that ingest reported as expired](bug-retention-expired-correction-is-trained.md)
 - [After a move of the bucket, a node with the old endpoint uploads while its peers are silent](bug-s3-confirmation-holds-without-reports.md)
 - [Predictions stop if grantors restart while no leader can commit](bug-serving-restarted-grantors.md)
 - [A slow prediction request gets 503 under frequent erasures](bug-serving-slow-request-fails-under-erasures.md)
@@ -424,6 +422,7 @@ iteration, individual erasure and ingest job.
 - [A receipt signs 0 matched records for a user whose records were unread](bug-receipts-unread-records.md)
 - [A recovery can drop a deadline miss from the report](bug-recovery-drops-late-acknowledgment.md)
 - [A recovery drops the counts of an erasure whose acknowledgment was being archived](bug-recovery-drops-results-of-pending-state.md)
+- [A report fails while an ensemble is deleted](bug-report-fails-during-a-deletion.md)
 - [The report omits a deadline miss if the archive fails during an acknowledgment](bug-report-omits-miss-of-pending-state.md)
 - [After a restore, an ensemble whose training hangs cannot be deleted](bug-restore-blocks-deletion-of-hung-ensemble.md)
 - [A restore changes the cluster's plug-in version](bug-restore-changes-plug-in-version.md)
@@ -471,6 +470,7 @@ iteration, individual erasure and ingest job.
 - [A restore on several machines needs the plug-in of a deleted ensemble](bug-restore-with-config-needs-deleted-plug-in.md)
 - [A clock that jumps ahead expires records early](bug-retention-clock-jump.md)
 - [Enabling retention deletes records with an unset date](bug-retention-earlier-unset-date.md)
+- [A served model learns a correction that ingest reported as expired](bug-retention-expired-correction-is-trained.md)
 - [An export directly after `confirm-retention` has expired records](bug-retention-export-after-confirmation.md)
 - [A failing shard of an unpromoted ensemble keeps expired records](bug-retention-failing-unpromoted-shard.md)
 - [Paused retention raises no alert](bug-retention-pause-raises-no-alert.md)

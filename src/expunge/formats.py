@@ -80,6 +80,8 @@ class BatchObject(Message, frozen=True):
 class Batch(Message, frozen=True):
     number: int
     object: BatchObject
+    # The retention cutoff of the ingest. A record dated before it is in the batch only for its marker.
+    cutoff_day: int = 0
 
 
 class ByteRange(Message, frozen=True):

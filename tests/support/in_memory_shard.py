@@ -153,14 +153,17 @@ class InMemoryShard:
         self.model: ModelReference | None = None
         self._attempt_ids = itertools.count(1)
 
-    def ingest(self, records: Sequence[Record] | pa.Table, filtered_sequence: int | None = None) -> None:
+    def ingest(
+        self, records: Sequence[Record] | pa.Table, filtered_sequence: int | None = None, cutoff_day: int = 0
+    ) -> None:
         ensemble = self.specification.ensemble
         table = records if isinstance(records, pa.Table) else create_table(records, ensemble)
         sequence = self.tombstones.sequence if filtered_sequence is None else filtered_sequence
-        batch = encode_batch(table, {0: ensemble}, self.key, self.tombstones, sequence)
+        batch = encode_batch(table, {0: ensemble}, self.key, self.tombstones, sequence, cutoff_day)
         reference = self.objects.put(f"batches/{next(self._attempt_ids)}-batch", batch.data)
         self.batch_number += 1
-        self.batches.append(Batch(self.batch_number, BatchObject(reference, batch.index_size, batch.index_digest)))
+        batch_object = BatchObject(reference, batch.index_size, batch.index_digest)
+        self.batches.append(Batch(self.batch_number, batch_object, cutoff_day))
 
     def erase(self, **erasures: Sequence[Target]) -> None:
         """Append one ledger entry. Each keyword is the id of an erasure."""

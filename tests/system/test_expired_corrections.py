@@ -2,14 +2,11 @@
 
 from datetime import UTC, datetime, timedelta
 
-import pytest
-
 from tests.support.system import SHARD_COUNT, get_shard_index
 from tests.support.waiting import WAIT_SECONDS, wait_until
 from tests.system.test_failing_unpromoted_rewrites import create_dated_records
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-retention-expired-correction-is-trained.md")
 def test_served_model_does_not_learn_a_correction_that_ingest_reported_as_expired(start_cluster):
     config = f'[model]\nname = "logistic"\n[ensemble]\nshard_count = {SHARD_COUNT}\n[training]\nslots_per_node = 2\n'
     cluster, last_index = start_cluster(config, node_count=1), SHARD_COUNT - 1

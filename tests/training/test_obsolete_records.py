@@ -105,6 +105,30 @@ def test_marker_stops_a_replay_after_its_record_has_expired(transfer):
     check_training(shard, [other])
 
 
+@pytest.mark.parametrize("first_job", ["train", "rewrite", "copy"])
+@pytest.mark.parametrize("new_record_count", [0, 200])
+def test_expired_correction_only_supersedes_while_the_shard_has_an_earlier_cutoff(
+    first_job, new_record_count, monkeypatch
+):
+    monkeypatch.setattr(batch_windows, "MAX_WINDOW_BYTES", 8000)
+    shard, original, other = InMemoryShard(), create_record("u1", 5, "r1"), create_record("u2", 0, "r1")
+    shard.ingest([original, other])
+    shard.train()
+    # These precede the correction, so that it is in a later window. The cutoff of its batch does not apply to them.
+    if new_records := [create_record(f"new{index}", 0) for index in range(new_record_count)]:
+        shard.ingest(new_records)
+    shard.ingest([create_record("u1", 1, "r1") | {"revision": 1}], cutoff_day=FIRST_DAY + 90)
+    if first_job == "rewrite":
+        shard.rewrite()
+    elif first_job == "copy":
+        shard = copy_shard(shard)
+    check_training(shard, [other, *new_records])
+    outcome = shard.audit()
+    assert outcome.served_digest == outcome.computed_digest
+    shard.ingest([original])
+    check_training(shard, [other, *new_records])
+
+
 @pytest.mark.parametrize("year", [1, 1753, 1970])
 def test_record_stored_with_an_unset_date_does_not_expire(year):
     shard, record = InMemoryShard(), create_record("u1", 0, "r1") | {"created_at": datetime(year, 1, 1, tzinfo=UTC)}

@@ -37,6 +37,7 @@ class OpenIngestAttempt:
     filtered_sequence: int
     expiry_time: float
     is_bulk: bool = False
+    cutoff_day: int = 0
     # The user prefixes of each entry that was admitted after `filtered_sequence`, in order.
     erased_prefixes: list[frozenset[int]] = field(default_factory=list)
 
@@ -78,8 +79,9 @@ class IngestTracker:
         )
         return sum(number >= first_number for number in self.batches)
 
-    def open_attempt(self, attempt_id: int, filtered_sequence: int, now: float, is_bulk: bool) -> None:
-        self.attempts[attempt_id] = OpenIngestAttempt(filtered_sequence, now + ATTEMPT_TIMEOUT_SECONDS, is_bulk)
+    def open_attempt(self, attempt_id: int, filtered_sequence: int, now: float, is_bulk: bool, cutoff_day: int) -> None:
+        expiry_time = now + ATTEMPT_TIMEOUT_SECONDS
+        self.attempts[attempt_id] = OpenIngestAttempt(filtered_sequence, expiry_time, is_bulk, cutoff_day)
 
     def close_attempt(self, attempt_id: int) -> OpenIngestAttempt:
         if attempt_id not in self.attempts:
@@ -93,9 +95,8 @@ class IngestTracker:
         self, batch_number: int, batch_object: BatchObject, request: CommitBatch, attempt: OpenIngestAttempt, now: float
     ) -> list[Shard]:
         """Return the shards that have records in the batch."""
-        record = BatchRecord(
-            Batch(batch_number, batch_object), attempt.filtered_sequence, request.shard_indexes, request.is_bulk
-        )
+        new_batch = Batch(batch_number, batch_object, attempt.cutoff_day)
+        record = BatchRecord(new_batch, attempt.filtered_sequence, request.shard_indexes, request.is_bulk)
         record.sealed_routes = self._cipher.seal_routes(request.routes, batch_object.reference.key)
         self._write_batch.save(get_batch_key(batch_number), record)
         shards = self._track_batch(record, now)

@@ -215,15 +215,10 @@ class ControlMachine:
             case protocol.OpenIngest():
                 self.ingest.check_capacity()
                 attempt_id = self._create_attempt_id()
-                self.ingest.open_attempt(attempt_id, self.header.ledger_head.sequence, self.now, request.is_bulk)
+                ledger_head, cutoff_day = self.header.ledger_head, self.retention.compute_due_cutoff(self.unix_time)
+                self.ingest.open_attempt(attempt_id, ledger_head.sequence, self.now, request.is_bulk, cutoff_day)
                 nodes = self.membership.list_storage_nodes()
-                return protocol.IngestAttempt(
-                    attempt_id,
-                    self.header.ledger_head,
-                    nodes,
-                    self.shards.stored_catalog,
-                    self.retention.compute_due_cutoff(self.unix_time),
-                )
+                return protocol.IngestAttempt(attempt_id, ledger_head, nodes, self.shards.stored_catalog, cutoff_day)
             case protocol.CommitBatch():
                 batch_number = self._commit_batch(request, self.ingest.close_attempt(request.attempt_id))
                 self.header.change_number += request.object is not None

@@ -13,7 +13,8 @@ import pyarrow as pa
 from msgspec.structs import replace
 
 from expunge.config import EnsembleConfig
-from expunge.data.columns import get_hashes
+from expunge.data.columns import get_contiguous_array, get_hashes
+from expunge.data.placement import create_expired_mask
 from expunge.data.record_order import MAX_KEY, MIN_KEY, RecordKey, append_slice_indexes, get_record_keys
 from expunge.data.records import get_record_schema, select_record_columns
 from expunge.data.revisions import create_markers
@@ -268,13 +269,24 @@ class ShardReader:
         def iterate_tables() -> Iterator[pa.Table]:
             for table in self._iterate_batch_records():
                 markers.append(create_markers(table, self._tombstones.key))
-                yield table
+                yield self._remove_expired_corrections(table)
 
         markers.extend(read_batch_markers(self._snapshot.batches, self._objects, self._batch_indexes))
         return collect_window(iterate_tables(), MIN_KEY, self._ensemble)
 
     def _read_window(self, start: RecordKey) -> BatchWindow:
-        return self._filter_window(collect_window(self._iterate_batch_records(), start, self._ensemble))
+        tables = map(self._remove_expired_corrections, self._iterate_batch_records())
+        return self._filter_window(collect_window(tables, start, self._ensemble))
+
+    def _remove_expired_corrections(self, table: pa.Table) -> pa.Table:
+        """Apply the `cutoff_day` of each batch to its rows of `table`. The shard's own cutoff may be earlier."""
+        batches = self._snapshot.batches
+        for cutoff_day in {batch.cutoff_day for batch in batches if batch.cutoff_day > self._snapshot.cutoff_day}:
+            if table.num_rows and (is_expired := create_expired_mask(table, cutoff_day)).any():
+                batch_numbers = [batch.number for batch in batches if batch.cutoff_day == cutoff_day]
+                has_cutoff = np.isin(np.asarray(get_contiguous_array(table["batch_number"])), batch_numbers)
+                table = table.take(np.flatnonzero(~(is_expired & has_cutoff)))
+        return table
 
     def _filter_window(self, window: BatchWindow) -> BatchWindow:
         if window.table is None or not (is_obsolete := self.record_filter.create_obsolete_mask(window.table)).any():
