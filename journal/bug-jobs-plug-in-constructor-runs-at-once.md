@@ -3,7 +3,7 @@
 With two plug-in ensembles that use a global random generator, a constructor that seeds it can change the other ensemble's served weights,
 which then fail their audit (P5). `check-model` passes such a plug-in. Give each slice a generator of its own.
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -18,6 +18,15 @@ trainer a job of each, and the promoted shard failed its audit. Without the call
 
 `_run_job` in `services/trainer/server.py` calls `_load_model` before it waits for the threads of other plug-ins. This is a cost of
 [the fix for the warm-up](bug-jobs-plug-in-warm-up-trains-at-once.md) that the manual does not state.
+
+## Fix
+
+A job loads its model on first use. A plug-in's import and constructor are part of its warm-up, after the wait for other plug-ins. A rewrite
+needed the model only to recognize an old format, which only the founding ensemble can have, and a trainer loads that one at its start.
+
+## Cost
+
+The import counts towards the 120 s for which a warm-up defers a restart of the trainer.
 
 ## Tests
 

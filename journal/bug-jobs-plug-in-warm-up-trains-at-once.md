@@ -27,7 +27,7 @@ A first attempt ordered the whole load. A rewrite needs the model too, so a purg
 
 ## Cost
 
-A plug-in's import and constructor still run beside other jobs, so they must not seed a global generator.
+None. This fix missed [a plug-in's import and constructor](bug-jobs-plug-in-constructor-runs-at-once.md).
 
 ## Tests
 

@@ -191,6 +191,8 @@ class InMemoryShard:
 
     def create_context(self, job: Job, **options: Any) -> JobContext:
         defaults = {"commit_checkpoints": self.commit_checkpoints, "model": load_model(self.specification)}
+        options = defaults | options
+        model = options.pop("model")
         return JobContext(
             job=job,
             specification=self.specification,
@@ -199,7 +201,8 @@ class InMemoryShard:
             audit_tombstones=AuditTombstones().extend_chain(
                 [list_erased_hashes(self.ledger_entries)], self.tombstones.head
             ),
-            **(defaults | options),
+            load_model=lambda: model,
+            **options,
         )
 
     def commit_checkpoints(self, manifest: ObjectReference) -> None:

@@ -21,8 +21,6 @@ class ConstructorSeededModel(SeededModel):
         np.random.seed(specification.ensemble.seed)
 
 
-# Not strict, because the second job can arrive before or after the long slice.
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="journal/bug-jobs-plug-in-constructor-runs-at-once.md")
 def test_constructor_of_a_plug_in_does_not_change_the_weights_of_another(start_cluster, tmp_path):
     pause_path, model_name = tmp_path / "pause", f"{__name__}:ConstructorSeededModel"
     config = f"""

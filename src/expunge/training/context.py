@@ -24,7 +24,8 @@ _ANNOUNCEMENT_SECONDS = 0.05
 class JobContext:
     job: Job
     specification: TrainingSpecification
-    model: Model
+    # May construct a plug-in, which only a train or audit job can do without disturbing another plug-in.
+    load_model: Callable[[], Model]
     objects: ObjectAccess
     # These end with the snapshot's `ledger_head`. An audit has only the second, and every other job only the first.
     tombstones: TombstoneIndex
@@ -39,6 +40,10 @@ class JobContext:
     cancellation: threading.Event = field(default_factory=threading.Event)
     min_slice_seconds: float = 0
     progress_interval_seconds: float = 2
+
+    @property
+    def model(self) -> Model:
+        return self.load_model()
 
     def check_cancellation(self, wait_seconds: float = 0) -> None:
         """Raise CancelledError if the job is cancelled now or within `wait_seconds`."""

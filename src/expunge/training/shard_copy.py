@@ -79,7 +79,7 @@ class ShardCopier(ObjectAccess):
         context = JobContext(
             job=Job(self.attempt_id, "rewrite", snapshot),
             specification=self.specification,
-            model=self.model,
+            load_model=lambda: self.model,
             objects=self,
             tombstones=self.tombstones,
             commit_checkpoints=lambda manifest: None,

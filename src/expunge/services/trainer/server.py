@@ -190,7 +190,13 @@ class Trainer:
     async def _run_job(self, job: Job) -> Request[None]:
         loop = asyncio.get_running_loop()
         ensemble = job.ensemble or self._founding_ensemble
-        model = self._models.get(ensemble.id) or await asyncio.to_thread(self._load_model, ensemble)
+
+        @functools.cache
+        def load_model() -> Model:
+            return self._models.get(ensemble.id) or self._load_model(ensemble)
+
+        if not is_plug_in(ensemble) and ensemble.id not in self._models:
+            await asyncio.to_thread(load_model)
         # A second job means a backlog, during which the other trainers occupy the cores too.
         is_inline = len(self._attempts) > 1 or job.is_pipelined
         io_class = _select_io_class(job, ensemble)
@@ -219,7 +225,7 @@ class Trainer:
         context = JobContext(
             job=job,
             specification=ensemble.specification,
-            model=model,
+            load_model=load_model,
             objects=objects,
             tombstones=await self._follower.load_index(LedgerHead() if is_audit else head),
             audit_tombstones=await self._audit_ledger.load_tombstones(head) if is_audit else AuditTombstones(),
@@ -255,8 +261,9 @@ class Trainer:
     def _warm_up_plug_in(self, ensemble: EnsembleDefinition) -> None:
         """The warm-up trains another instance of the plug-in, so it must not overlap any job of `ensemble`."""
         with self._warm_up_lock:
-            if ensemble.id in self._uncompiled_ids:
+            if ensemble.id in self._uncompiled_ids or ensemble.id not in self._models:
                 with self._watchdog.protect_warm_up(ensemble.id):
+                    self._load_model(ensemble)
                     compile_kernels(ensemble.specification)
                 self._uncompiled_ids.discard(ensemble.id)
 
@@ -275,7 +282,7 @@ class Trainer:
                 else:
                     compile_kernels(ensemble.specification)
                 if len(self._models) > MAX_ENSEMBLE_COUNT:
-                    del self._models[next(iter(self._models))]
+                    del self._models[next(key for key in self._models if key != FOUNDING_ENSEMBLE_ID)]
                 self._models[ensemble.id] = model
             return self._models[ensemble.id]
 

@@ -2,6 +2,7 @@
 
 from msgspec.structs import replace
 
+from expunge.catalog import MAX_SHARD_COUNT
 from expunge.formats import ModelReference
 from expunge.models.checksums import compute_voter_checksum
 from expunge.models.ensemble import create_fusion
@@ -13,6 +14,8 @@ from expunge.training.objects import Data
 
 
 def is_model_v1(context: JobContext, model: ModelReference) -> bool:
+    if context.job.snapshot.shard_index >= MAX_SHARD_COUNT:  # That format predates further ensembles.
+        return False
     return model.checksum is None and create_fusion(context.specification, context.model) is not None
 
 
