@@ -20,7 +20,8 @@ The reader of delimited text does not look for a second header, which is only a 
 
 ## Fix
 
-A row that has the id's heading and two others, and moves a column that is read, stops the import.
+A row without a valid label stops the import if it has two of the headings that are read, and moves one. The first attempt refused valid records
+whose values equal headings, and missed a header that continues the last row.
 
 ## Cost
 

@@ -20,6 +20,7 @@ On a running cluster, a list with `user_id` in its third column erased user 3.
 ## Fix
 
 A first row that counts its columns from 1 is refused. With two columns, it is accepted if the next row has another number beside its id.
+The first attempt missed such a row with an empty cell.
 
 ## Cost
 

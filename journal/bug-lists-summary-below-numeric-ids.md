@@ -25,7 +25,8 @@ now counts only if the last 20 ids below it are erased too, as in a repeated com
 
 ## Cost
 
-A list of numbers with a few user names that have no records yet is refused. Those go into arguments, or the list takes `--verbatim-ids`.
+A list of numbers with a few user names that have no records is refused. So is a list that has grown since such a name was erased, which
+looks like a summary that has grown. Those go into arguments, or the list takes `--verbatim-ids`.
 
 ## Tests
 

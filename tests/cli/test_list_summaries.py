@@ -22,8 +22,9 @@ def test_stored_user_name_among_numeric_ids_is_erased(erase_list):  # noqa: F811
 @pytest.mark.parametrize(
     "lines", [["No,name,user_id", "1,2,3", "1,Ann Lee,1511", "2,Bob Kim,2817"], ["No,user_id", "1,2", "1,15", "2,28"]]
 )
-def test_row_of_column_numbers_is_refused(erase_list, lines):  # noqa: F811
-    assert erase_list(lines, ["2", "3"]) == set()
+@pytest.mark.parametrize("template", ["{}", "{},", ",{}"])
+def test_row_of_column_numbers_is_refused(erase_list, lines, template):  # noqa: F811
+    assert erase_list(map(template.format, lines), ["2", "3"]) == set()
 
 
 def test_first_request_may_have_the_number_of_its_column(erase_list):  # noqa: F811

@@ -2,6 +2,8 @@
 
 import pytest
 
+from expunge.config import EnsembleConfig
+from expunge.data.readers import RecordMapping, read_records
 from expunge.errors import InvalidInputError
 from tests.data.test_dropped_input import read_table
 
@@ -25,3 +27,17 @@ def test_repeated_header_is_an_invalid_row(tmp_path):
 def test_text_may_quote_the_headings(tmp_path):
     (path := tmp_path / "records.csv").write_text(FIRST_TABLE + 'bob,m2,"label,user_id,text",1\ncy,m3,user_id,1\n')
     assert read_table(path)["user_id"].to_pylist() == ["ann", "bob", "cy"]
+
+
+@pytest.mark.parametrize("header", ["record_id,user_id,text,label", "\nrecord_id,sender,text,label"])
+def test_reordered_header_may_lack_a_line_break_or_a_heading(tmp_path, header):
+    (path := tmp_path / "records.csv").write_text(f"{FIRST_TABLE.rstrip()}{header}\nm2,bob,ho,1\n")
+    with pytest.raises(InvalidInputError, match="is a header with another column order"):
+        read_table(path)
+
+
+def test_values_of_a_valid_record_may_equal_headings(tmp_path):
+    text = "user,text,spam,reported_by,message_type,reason\nann,hi,1,user,text,spam\nbob,ho,true,user,text,spam\n"
+    (path := tmp_path / "records.csv").write_text(text)
+    mapping = RecordMapping(user_id_column="user", label_column="spam")
+    assert sum(map(len, read_records(path, EnsembleConfig(), mapping))) == 2

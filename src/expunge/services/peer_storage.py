@@ -155,12 +155,13 @@ async def check_upload_endpoint(settings: ProcessSettings, endpoint: str) -> Non
     cluster = settings.config.cluster
     reports = await _fetch_peer_reports(settings)
     confirmation = await asyncio.to_thread(_read_bucket_confirmation, settings)
-    if confirmation and confirmation.bucket == str(cluster.s3):
+    # Silent peers may have changed their endpoints.
+    has_evidence = bool(reports) or open_quorum_view(settings).get_quorum().members == (settings.node,)
+    if has_evidence and confirmation and confirmation.bucket == str(cluster.s3):
         endpoints = {report.node_name: report.bucket_endpoint for report in reports}
         if all(endpoints.get(name, value) == value for name, value in confirmation.peer_endpoints.items()):
             return
-    is_only_member = open_quorum_view(settings).get_quorum().members == (settings.node,)
-    if all(report.bucket_endpoint == endpoint for report in reports) and (reports or is_only_member):
+    if has_evidence and all(report.bucket_endpoint == endpoint for report in reports):
         return
     # The supervisor reports a failed probe, and stops the node.
     with contextlib.suppress(InvalidInputError):
@@ -230,6 +231,7 @@ async def check_common_prefix(settings: ProcessSettings, pool: RpcPool) -> None:
     if len(set(names.values())) > 1 and await asyncio.to_thread(any, map(records.has_objects, names.values())):
         raise InvalidInputError(
             f"the nodes use different bucket prefixes: {names}. A node whose prefix is empty joins the other within"
-            " seconds, so run the restore again. Otherwise stop each node with a wrong prefix, and start it with an"
-            " empty data directory beside a node that has the right one"
+            " seconds, so run the restore again. After `expunge adopt-prefix`, first restart each node with --restore."
+            " Otherwise stop each node with a wrong prefix, and start it with an empty data directory beside a node"
+            " that has the right one"
         )

@@ -33,8 +33,8 @@ if TYPE_CHECKING:
 _DELIMITERS = ",\t;|"
 _HEADER_SEARCH_BYTES = 1024**2
 _MAX_TITLE_LINES = 50
-# Those of the user id, the label, and a text or a feature.
-_MIN_HEADING_COUNT = 3
+# Two of their headings identify a second header.
+_HEADING_FIELDS = ("user_id", "record_id", "text", "label")
 _QUOTING_ADVICE = 'write a quote inside a quoted field as "", or give --no-quoting if quotes are ordinary text'
 _ESCAPE_ADVICE = 'the file has the backslash escape \\", as Spark writes it; give --backslash-escapes'
 # Programs often write these formats without any quoting, unlike CSV.
@@ -164,6 +164,7 @@ def _parse_block(layout: _Layout, data: bytes, rows: NDArray[np.int64], first_li
     if layout.header.delimiter in _UNQUOTED_DELIMITERS and not layout.mapping.multiline_quotes:
         is_multiline = np.diff(rows[:, NEXT_LINE_INDEX], prepend=0) > 1
         _check_multiline_rows(row_texts.filter(is_multiline), line_numbers[is_multiline], layout.header)
+    _check_no_reordered_header(row_texts, line_numbers, layout)
     field_counts = rows[:, FIELD_COUNT]
     is_complete = field_counts == column_count
     malformed_rows = [
@@ -179,7 +180,6 @@ def _parse_block(layout: _Layout, data: bytes, rows: NDArray[np.int64], first_li
         return ParsedBlock({}, line_numbers[:0], malformed_rows)
     if not is_complete.all():
         row_texts = row_texts.filter(is_complete)
-    _check_no_reordered_header(row_texts, line_numbers[is_complete], layout)
     used_names = list({f"f{index}" for indexes in layout.columns.values() for index in indexes})
     content = row_texts.buffers()[2][: np.diff(offsets)[is_complete].sum()]
     if content[:3].to_pybytes() == codecs.BOM_UTF8:
@@ -226,20 +226,25 @@ def _check_encoding(row_texts: pa.Array, data: bytes, first_line_number: int) ->
 
 def _check_no_reordered_header(row_texts: pa.Array, line_numbers: NDArray[np.int64], layout: _Layout) -> None:
     """Refuse the header of a joined file with another column order. Its records may be valid in both orders."""
-    headings = list(map(normalize_name, layout.header.names))
-    used_indexes = [index for indexes in layout.columns.values() for index in indexes]
-    id_heading = "".join(headings[index] for index in layout.columns.get("user_id", ()))
-    if not any(map(str.isalpha, id_heading)):
+    names, delimiter = layout.header.names, layout.header.delimiter
+    indexes = [index for field in _HEADING_FIELDS for index in layout.columns.get(field, ())]
+    headings = {normalize_name(names[index]): index for index in indexes if any(map(str.isalpha, names[index]))}
+    if len(headings) < 2:
         return
-    heading_pattern = "[ _-]*".join(rf"\x{{{ord(character):x}}}" for character in id_heading)
-    delimiter_pattern = rf"\x{{{ord(layout.header.delimiter):x}}}"
-    pattern = rf'(?i)(^|{delimiter_pattern})[\x{{feff}} "]*{heading_pattern}[\s"]*({delimiter_pattern}|$)'
+    any_heading = "|".join("[ _-]*".join(rf"\x{{{ord(item):x}}}" for item in heading) for heading in headings)
+    cell, separator = rf'[\x{{feff}} "]*({any_heading})[\s"]*', rf"\x{{{ord(delimiter):x}}}"
+    pattern = rf"(?i)(^|{separator}){cell}({separator}.*)?{separator}{cell}({separator}|$)"
+    labels = LabelConverter(layout.mapping)
     for row_index in np.flatnonzero(pc.match_substring_regex(row_texts, pattern)):
         lines = row_texts[row_index].as_py().encode().removeprefix(codecs.BOM_UTF8).splitlines(keepends=True)
         with suppress(csv.Error):
-            cells = list(map(normalize_name, next(_create_reader(lines, layout.header.delimiter, layout.mapping))))
-            is_header = id_heading in cells and len(set(cells).intersection(headings) - {""}) >= _MIN_HEADING_COUNT
-            if is_header and any(cells[index : index + 1] != [headings[index]] for index in used_indexes):
+            # Without a final line break, the first file's last row precedes the header.
+            cells = next(_create_reader(lines, delimiter, layout.mapping))[-len(names) :]
+            if len(cells) < len(names) or not all(any(map(str.isalpha, cells[index])) for index in indexes):
+                continue
+            positions = {name: index for index, name in enumerate(map(normalize_name, cells)) if name in headings}
+            is_record = any(labels.is_valid_label(cells[index]) for index in layout.columns.get("label", ()))
+            if not is_record and len(positions) > 1 and not positions.items() <= headings.items():
                 raise InvalidInputError(
                     f"line {line_numbers[row_index]} is a header with another column order; import each table as a"
                     " file of its own"

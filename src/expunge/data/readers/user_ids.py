@@ -236,11 +236,12 @@ def _is_numbering(cells: list[str]) -> bool:
 def _check_no_column_numbers(requests: list[Row], id_index: int) -> None:
     """Refuse a first row `1,2,3`. With two columns, it is a request if the next id has another number beside it."""
     cells, line_number = requests[0]
-    if len(requests) == 1 or any(cell.strip() != str(number) for number, cell in enumerate(cells, start=1)):
+    numbers = {index: cell.strip() for index, cell in enumerate(cells) if cell.strip()}
+    if min(len(requests), len(numbers)) < 2 or list(numbers.values()) != list(map(str, range(1, len(numbers) + 1))):
         return
-    other_index = int(id_index == 0)
+    other_index = min(numbers.keys() - {id_index})
     next_cell = requests[1].cells[other_index].strip()
-    if len(cells) > 2 or not next_cell.isdecimal() or next_cell == cells[other_index].strip():
+    if len(numbers) > 2 or not next_cell.isdecimal() or next_cell == numbers[other_index]:
         raise InvalidInputError(
             f"line {line_number} looks like the numbers of the columns; delete it. {REQUEST_ADVICE}"
         )
