@@ -163,16 +163,16 @@ iteration, individual erasure and ingest job.
 - [After a loss of checkpoints, a backup can identify a purged user](bug-backup-lost-checkpoints-identify-purged-user.md)
 - [The search for damaged spellings of an erased id is partial](bug-ids-damaged-spelling-search-is-partial.md)
 - [A data file that was copied out of a Delta table imports with its deleted rows](bug-import-copied-delta-file.md)
+- [A quoted CSV file of one user is read as an export of 0.2.0](bug-import-quoted-file-is-an-old-export.md)
 - [A compact date of ten digits is read as a Unix time](bug-import-ten-digit-date-is-misread.md)
 - [A single rounded id string in a request is accepted](bug-ingest-accepts-few-rounded-ids.md)
-- [A plug-in's constructor runs beside another plug-in's training](bug-jobs-plug-in-constructor-runs-at-once.md)
+- [A build's hanging job keeps the only slot from a wave](bug-jobs-protected-job-blocks-only-slot.md)
 - [`erase --file` misreads a line that has exactly the form of another kind](bug-lists-line-has-the-form-of-another-kind.md)
 - [`erase --file` refuses a request with an unusual name as a total](bug-lists-unusual-name-is-refused.md)
 - [An empty node can join a rehearsal that runs on one of the first five entries of `nodes`](bug-quorum-empty-node-proposes-rehearsal.md)
 - [Without an archive, a backup of a lost history promotes a deleted ensemble](bug-restore-backup-reverts-promotion.md)
 - [Without an archive, a second restore of one backup can lower the versions](bug-restore-twice-lowers-the-epoch.md)
 - [An old record that was corrected before retention was enabled never expires](bug-retention-earlier-undated-correction.md)
-- [After a move of the bucket, a node with the old endpoint uploads while its peers are silent](bug-s3-confirmation-holds-without-reports.md)
 - [Predictions stop if grantors restart while no leader can commit](bug-serving-restarted-grantors.md)
 - [A slow prediction request gets 503 under frequent erasures](bug-serving-slow-request-fails-under-erasures.md)
 - [Without a leader, a restarted predictor waits if the metadata store lacks the active version](bug-serving-store-lacks-active-version.md)
@@ -338,6 +338,7 @@ iteration, individual erasure and ingest job.
 - [With one slot, periodic erasures starve some unpromoted shards](bug-jobs-one-slot-starves-unpromoted-shard.md)
 - [Periodic erasures stop a build, `retrained` and every purge](bug-jobs-periodic-erasures-stop-unpromoted-jobs.md)
 - [A wave trains one plug-in beside another](bug-jobs-pipelined-plug-ins-train-at-once.md)
+- [A plug-in's constructor runs beside another plug-in's training](bug-jobs-plug-in-constructor-runs-at-once.md)
 - [A plug-in's warm-up trains beside another plug-in](bug-jobs-plug-in-warm-up-trains-at-once.md)
 - [A slow build stops the training of the promoted ensemble](bug-jobs-slow-build-blocks-training.md)
 - [Erasures restart a trainer again and again during a slow warm-up](bug-jobs-slow-warm-up-restarts-trainer.md)
@@ -448,6 +449,7 @@ iteration, individual erasure and ingest job.
 - [An erasure directly after a restore never gets its counts](bug-restore-null-counts.md)
 - [An old disk keeps a purged user's checkpoint after a restore](bug-restore-old-disk-keeps-checkpoint.md)
 - [A restore promoted the ensemble of a lost history](bug-restore-prefers-catalog-of-lost-history.md)
+- [A restore promises that nodes join an adopted prefix](bug-restore-prefix-advice-omits-restart.md)
 - [A restore promotes a deleted ensemble](bug-restore-promotes-deleted-ensemble.md)
 - [`--discard-unread` promotes the ensemble of the discarded history](bug-restore-promotes-discarded-ensemble.md)
 - [Without an archive, a restore can change the times of a purged erasure](bug-restore-purge-without-an-archive.md)
@@ -479,6 +481,7 @@ iteration, individual erasure and ingest job.
 - [One start without the data disk applied an unconfirmed retention limit](bug-retention-unmounted-start-confirms-limit.md)
 - [A rollback changes the times of an unpurged erasure](bug-rollback-changes-acknowledged-at.md)
 - [A rollback test starts its late node during the recovery](bug-rollback-test-starts-a-node-during-the-recovery.md)
+- [After a move of the bucket, a node with the old endpoint uploads while its peers are silent](bug-s3-confirmation-holds-without-reports.md)
 - [After a move of the bucket, a node with the old endpoint acknowledges records](bug-s3-confirmation-outlives-a-move.md)
 - [Another program's key in the S3 prefix stops ingest](bug-s3-foreign-key-fails-listings.md)
 - [A node with another bucket acknowledges records until its probe is answered](bug-s3-node-runs-before-its-probe.md)

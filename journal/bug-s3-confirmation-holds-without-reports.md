@@ -3,7 +3,7 @@
 If the bucket was copied to another S3 server, a node that keeps the old endpoint acknowledges records that no other node can read (P7), if no
 peer's supervisor answers from its start to its first upload. Copy its new objects to the bucket of the cluster.
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -20,14 +20,12 @@ pause, the node refused to start.
 
 ## Fix
 
-None yet. A recorded probe could hold only if some peer reports, or the node is the only member.
+The recorded probe counts only if a peer answers, or the node is the only member.
 
 ## Cost
 
-With such a fix, each store's first upload needs the supervisor of a peer.
+A store's first upload after a start needs the supervisor of a peer.
 
 ## Tests
-
-Expected to fail:
 
 - `tests/system/test_bucket_confirmation_without_reports.py`

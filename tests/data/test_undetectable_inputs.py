@@ -38,3 +38,11 @@ def test_compact_date_of_ten_digits_is_read_correctly_or_refused(tmp_path):
     with contextlib.suppress(InvalidInputError):
         records = decode_records("csv", [RECORD | {"created_at": "1501081842"}], tmp_path)
         assert records["created_at"].to_pylist() == [datetime(2015, 1, 8, 18, 42, tzinfo=UTC)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-import-quoted-file-is-an-old-export.md")
+def test_quoted_file_of_one_user_keeps_its_apostrophe(tmp_path):
+    lines = ['"user_id","record_id","text","label","created_at"', """"ann","m1","'@bob' spams","1","2026-01-01"\n"""]
+    (path := tmp_path / "records.csv").write_text("\n".join(lines), encoding="utf-8-sig")
+    with contextlib.suppress(InvalidInputError):
+        assert next(iter(read_records(path, EnsembleConfig())))["text"].to_pylist() == ["'@bob' spams"]

@@ -4,7 +4,6 @@ import signal
 from contextlib import ExitStack, suppress
 
 import psutil
-import pytest
 
 from expunge.errors import UnavailableError
 from expunge.services.peer_storage import CONFIRMED_BUCKET_FILE_NAME
@@ -14,7 +13,6 @@ from tests.system.test_cluster_identity import NodeSet
 from tests.system.test_upload_endpoint_check import RECORD, has_record, set_endpoint
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-s3-confirmation-holds-without-reports.md")
 def test_store_uploads_nothing_to_the_previous_bucket_while_no_peer_answers(tmp_path, mock_s3):
     with run_mock_s3() as new_s3, ExitStack() as resources:
         nodes = NodeSet(tmp_path, resources)

@@ -4,7 +4,6 @@ import time
 from pathlib import Path
 
 import numpy as np
-import pytest
 
 from tests.support.ensembles import build_ensemble
 from tests.support.in_memory_shard import create_record
