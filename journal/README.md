@@ -169,6 +169,8 @@ iteration, individual erasure and ingest job.
 - [A build's hanging job keeps the only slot from a wave](bug-jobs-protected-job-blocks-only-slot.md)
 - [`erase --file` misreads a line that has exactly the form of another kind](bug-lists-line-has-the-form-of-another-kind.md)
 - [`erase --file` refuses a request with an unusual name as a total](bug-lists-unusual-name-is-refused.md)
+- [Behind nginx, an ingest can get 502 while a node is down and no controller leads](bug-nginx-ingest-gets-502-without-leader.md)
+- [Behind nginx, an ingest without two stores reports a timeout of the gateways](bug-nginx-ingest-hides-store-loss.md)
 - [An empty node can join a rehearsal that runs on one of the first five entries of `nodes`](bug-quorum-empty-node-proposes-rehearsal.md)
 - [Without an archive, a backup of a lost history promotes a deleted ensemble](bug-restore-backup-reverts-promotion.md)
 - [Without an archive, a second restore of one backup can lower the versions](bug-restore-twice-lowers-the-epoch.md)
