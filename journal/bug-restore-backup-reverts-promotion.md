@@ -3,7 +3,7 @@
 With `ledger_archive = "none"`, the restore of a backup of a history that a rollback lost can undo the promotions and deletions of ensembles
 since that rollback (BK6). The restore warns that another ensemble is served. Repeat those changes after it.
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -20,14 +20,12 @@ stayed deleted.
 
 ## Fix
 
-None yet. The comparison of `changed_at` could cover the backup's catalog too.
+The catalog of a backup is not chosen if it was last changed before that of the metadata. Its ensembles still supply their records.
 
 ## Cost
 
-None.
+None. Without an archive, only the metadata and the clock can show which history is the later one.
 
 ## Tests
-
-Expected to fail:
 
 - `tests/cluster/test_restore_backup_of_lost_history.py`

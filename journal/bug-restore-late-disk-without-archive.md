@@ -26,7 +26,7 @@ Raising `last_id` at each change would need no new field, but the ensembles of t
 
 ## Cost
 
-One more field in the catalog, which is 0 in those of earlier releases. The revision still decides for a backup of the lost history, if the
+One more field in the catalog, which is 0 in those of earlier releases. The revision still decides if the
 metadata is lost too, or if the clock was set back with the disks.
 
 ## Tests

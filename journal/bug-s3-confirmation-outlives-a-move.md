@@ -22,6 +22,7 @@ does not record which endpoints the peers had then. So [an earlier bug](bug-s3-n
 ## Fix
 
 The file also names the endpoint of each peer that saw the probe. If one of them reports another endpoint, the store probes again.
+So it does if none of them answers: the first attempt kept the confirmation after all of them were replaced (`tests/services/test_peer_bucket_quorum.py`).
 
 ## Cost
 

@@ -2,8 +2,6 @@
 
 import shutil
 
-import pytest
-
 from tests.support.commands import get_json_output
 from tests.support.disks import create_canary, replace_directory
 from tests.support.ensembles import build_ensemble
@@ -11,7 +9,6 @@ from tests.support.system import create_config, create_records
 from tests.support.waiting import WAIT_SECONDS
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-restore-backup-reverts-promotion.md")
 def test_backup_of_a_lost_history_does_not_promote_a_deleted_ensemble(start_cluster, tmp_path):
     cluster = start_cluster(create_config(extra='[cluster]\nledger_archive = "none"\n'), node_count=1)
     arguments = ("--data-directory", cluster.data_directory)

@@ -90,7 +90,8 @@ def plan_shards(evidence: Evidence, history: History) -> ShardPlan:
     newest = max(candidates, key=Catalog.get_precedence)
     if evidence.backup:
         catalogs.append(evidence.backup.catalog)
-        newest = max(newest, evidence.backup.catalog, key=Catalog.get_precedence)
+        if evidence.backup.catalog.changed_at >= changed_at:  # An earlier restore may have raised `last_id`.
+            newest = max(newest, evidence.backup.catalog, key=Catalog.get_precedence)
     assessor = _ShardAssessor(evidence, newest)
     catalog = newest
     if consent.is_restore:

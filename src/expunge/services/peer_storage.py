@@ -155,12 +155,13 @@ async def check_upload_endpoint(settings: ProcessSettings, endpoint: str) -> Non
     cluster = settings.config.cluster
     reports = await _fetch_peer_reports(settings)
     confirmation = await asyncio.to_thread(_read_bucket_confirmation, settings)
-    # Silent peers may have changed their endpoints.
-    has_evidence = bool(reports) or open_quorum_view(settings).get_quorum().members == (settings.node,)
-    if has_evidence and confirmation and confirmation.bucket == str(cluster.s3):
-        endpoints = {report.node_name: report.bucket_endpoint for report in reports}
-        if all(endpoints.get(name, value) == value for name, value in confirmation.peer_endpoints.items()):
+    # Silent peers may have changed their endpoints, so each case needs a report.
+    if confirmation and confirmation.bucket == str(cluster.s3):
+        recorded = confirmation.peer_endpoints
+        endpoints = {report.node_name: report.bucket_endpoint for report in reports if report.node_name in recorded}
+        if endpoints and endpoints.items() <= recorded.items():
             return
+    has_evidence = bool(reports) or open_quorum_view(settings).get_quorum().members == (settings.node,)
     if has_evidence and all(report.bucket_endpoint == endpoint for report in reports):
         return
     # The supervisor reports a failed probe, and stops the node.
