@@ -172,6 +172,7 @@ iteration, individual erasure and ingest job.
 - [Behind nginx, an ingest can get 502 while a node is down and no controller leads](bug-nginx-ingest-gets-502-without-leader.md)
 - [Behind nginx, an ingest without two stores reports a timeout of the gateways](bug-nginx-ingest-hides-store-loss.md)
 - [An empty node can join a rehearsal that runs on one of the first five entries of `nodes`](bug-quorum-empty-node-proposes-rehearsal.md)
+- [An old member does not join a cluster that was restored on new machines](bug-quorum-old-machine-does-not-join.md)
 - [Without an archive, a second restore of one backup can lower the versions](bug-restore-twice-lowers-the-epoch.md)
 - [An old record that was corrected before retention was enabled never expires](bug-retention-earlier-undated-correction.md)
 - [Predictions stop if grantors restart while no leader can commit](bug-serving-restarted-grantors.md)
@@ -409,7 +410,6 @@ iteration, individual erasure and ingest job.
 - [A stall of the leader refuses a quorum change](bug-quorum-leader-stall-refuses-change.md)
 - [A member that was added after the snapshot damages the recovered cluster](bug-quorum-member-from-abandoned-history.md)
 - [A cluster that moves as a whole starts a second archive](bug-quorum-moved-cluster-splits-archive.md)
-- [An old member does not join a cluster that was restored on new machines](bug-quorum-old-machine-does-not-join.md)
 - [`quorum remove` could remove the majority of etcd or of the grantors](bug-quorum-removal-ignores-stopped-services.md)
 - [A machine that was lost during a removal blocked every later quorum change](bug-quorum-second-loss-blocks-changes.md)
 - [One of two nodes cannot change its address](bug-quorum-two-nodes-cannot-move.md)

@@ -1,16 +1,18 @@
 # An old member does not join a cluster that was restored on new machines
 
-A member that returned with its disk after a restore on entirely new machines kept its old quorum and never joined. Once `restore --from-disks` had
-merged its records, purges waited for it (OP10).
+A member that returns with its disk after a restore on entirely new machines keeps its old quorum and does not join, so the cluster reports no
+`unread_data` for it (OP10). It joins once `restore --from-disks` has merged its disk.
 
-Status: fixed.
+Status: open.
 
 - **Found by:** the independent test of the quorum fixes.
 - **How it showed:** a backup of a, b and c was restored on d, e, f and x, which then ran `quorum add x`. Node a started with the new `nodes`, and waited
   for b and c. The cluster reported no `unread_data`, and `store_down` after the merge.
 - **Cause:** the restored cluster has other [founding members](bug-quorum-adopts-changed-rehearsal.md), so it looked like a rehearsal. Before that
   field existed, the node joined once the restored cluster had a higher generation, and never otherwise.
-- **Fix:** a node that reaches none of its members adopts a higher generation if its `nodes` lists every member of that record, and no majority of its own.
+- **Undone:** a node that reached none of its members adopted a higher generation if its `nodes` listed every member of that record, and no majority of
+  its own. A rehearsal's disk then joined the original too, whose next start was refused with `metadata_rolled_back`.
+- **Partial fix:** purges no longer wait for the node after a merge.
   After its commit, a restore sends its record to every configured node, in `JoinRestoredCluster`. A node that runs with `--restore`, and lists all
   of those members but not all of its own, adopts it whatever its rank. A first attempt required only a listed majority. With two old members running,
   the restore selected their quorum, and d, e and f then left their own.

@@ -211,17 +211,12 @@ def peer_records(monkeypatch):
     return records
 
 
-@pytest.mark.parametrize(
-    ("listed_names", "generation", "is_adopted"),
-    [("defa", 4, True), ("defa", 1, False), ("defab", 4, False), ("dea", 4, False)],
-)
-async def test_other_founding_members_need_a_configuration_without_the_own_quorum(
-    tmp_path, peer_records, listed_names, generation, is_adopted
-):
+@pytest.mark.parametrize(("listed_names", "generation"), [("defa", 4), ("defa", 1), ("defab", 4), ("dea", 4)])
+async def test_record_with_other_founding_members_is_ignored(tmp_path, peer_records, listed_names, generation):
     keeper, members = create_keeper(tmp_path, listed_names), create_nodes("def")
     peer_records["d"] = Quorum(generation, members, history_number=7, founding_members=members)
     await keeper._exchange_with_one_member()
-    assert (keeper.quorum == peer_records["d"]) == is_adopted
+    assert keeper.quorum.members == create_nodes("abc")
 
 
 async def test_restore_replaces_an_old_record_with_a_higher_rank(tmp_path):
@@ -240,15 +235,15 @@ async def test_restore_of_a_copy_does_not_change_the_quorum(tmp_path, listed_nam
     assert keeper.quorum.members == create_nodes("abc")
 
 
-@pytest.mark.parametrize(("member_names", "expected_name"), [("abc", "d"), ("abcd", "a")])
-async def test_command_prefers_the_configured_quorum_to_an_unrelated_one(
-    tmp_path, peer_records, member_names, expected_name
-):
-    peer_records["a"] = Quorum(1, create_nodes(member_names), history_number=7)
-    peer_records["d"] = Quorum(1, create_nodes("def"), history_number=5)
+async def test_command_refuses_the_majorities_of_two_clusters(tmp_path, peer_records):
+    peer_records.update(dict.fromkeys("ab", Quorum(1, create_nodes("abc"), history_number=3)))
+    peer_records.update(dict.fromkeys("def", Quorum(1, create_nodes("def"), history_number=5)))
     config = Config(cluster=ClusterConfig(nodes=create_nodes("defab")))
-    quorum = await fetch_current_quorum(Deployment(tmp_path, config, generate_secrets(), node_name="d"))
-    assert quorum == peer_records[expected_name]
+    deployment = Deployment(tmp_path, config, generate_secrets(), node_name="d")
+    with pytest.raises(InvalidInputError, match="quorums of two clusters"):
+        await fetch_current_quorum(deployment)
+    del peer_records["b"]
+    assert await fetch_current_quorum(deployment) == peer_records["d"]
 
 
 @pytest.mark.parametrize("is_empty", [False, True])

@@ -8,6 +8,7 @@ After a rollback, a node that was absent may have a later generation of the aban
 """
 
 import asyncio
+import itertools
 import logging
 import random
 import time
@@ -20,7 +21,7 @@ from msgspec.structs import replace
 from expunge.cluster.deployment import Deployment, write_quorum_file
 from expunge.config import FIRST_QUORUM_GENERATION, NodeConfig, Quorum
 from expunge.control.quorum import compute_majority_size
-from expunge.errors import ExpungeError, ForbiddenError, UnavailableError
+from expunge.errors import ExpungeError, ForbiddenError, InvalidInputError, UnavailableError
 from expunge.storage.durability import create_disk_error, sync_path
 from expunge.storage.metadata import MetadataStore
 from expunge.storage.quorum_view import QUORUM_KEY, DeclareDiskCurrent, ExchangeQuorum, JoinRestoredCluster
@@ -183,12 +184,7 @@ class QuorumKeeper:
             if await self.exchange_quorum([peer]):
                 return
         # Every member that this node knows may have been replaced while it was down.
-        nodes = set(self._deployment.config.cluster.nodes)
-        for record in (await self.exchange_quorum(nodes)).values():
-            # A restore on new machines has other founding members, so only `nodes` distinguishes it from a rehearsal.
-            is_replacement = set(record.members) <= nodes and not self._is_majority_configured(self.quorum)
-            if is_replacement and record.generation > self.quorum.generation:
-                await self._adopt_peer_quorum(record)
+        await self.exchange_quorum(self._deployment.config.cluster.nodes)
 
     async def _try_founding(self) -> list[str]:
         """Found the quorum if no node knows one and all its members propose the same. Return those that do not."""
@@ -258,7 +254,25 @@ async def fetch_current_quorum(deployment: Deployment) -> Quorum:
     async with RpcPool(deployment.secrets.internal_token, deployment.config.cluster.tls) as pool:
         nodes = {*deployment.config.cluster.nodes, *quorum.members}
         records = await fetch_quorum_records(pool, quorum, nodes)
-    if not quorum.is_founded():
-        # The proposal may also include old members of the cluster from which the configured one was restored.
-        quorum = _select_overlapping_quorum(quorum, (item for item in records.values() if set(item.members) <= nodes))
+    _check_single_cluster(records)
     return select_newest_quorum(quorum, records.values())
+
+
+def _check_single_cluster(records: dict[NodeConfig, Quorum]) -> None:
+    """Refuse two unrelated quorums with a running majority each. A command reads the ledger of only one."""
+    names_by_members: dict[frozenset[NodeConfig], list[str]] = {}
+    for node, record in records.items():
+        if record.is_founded() and node in record.members:
+            names_by_members.setdefault(frozenset(record.members), []).append(node.name)
+    majorities = {
+        members: sorted(names)
+        for members, names in names_by_members.items()
+        if len(names) >= compute_majority_size(len(members))
+    }
+    for first, second in itertools.combinations(majorities, 2):
+        if first.isdisjoint(second):
+            raise InvalidInputError(
+                f"{majorities[first]} and {majorities[second]} are the quorums of two clusters, whose erasures may"
+                " differ. If one group has never been restored, stop it and empty its data directories. Otherwise"
+                " put the current cluster first in `nodes`, and run only one of the old members for each merge"
+            )
