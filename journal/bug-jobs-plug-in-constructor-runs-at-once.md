@@ -21,12 +21,12 @@ trainer a job of each, and the promoted shard failed its audit. Without the call
 
 ## Fix
 
-A job loads its model on first use. A plug-in's import and constructor are part of its warm-up, after the wait for other plug-ins. A rewrite
+A job loads its model on first use. A plug-in's constructor is part of its warm-up, after the wait for other plug-ins. A rewrite
 needed the model only to recognize an old format, which only the founding ensemble can have, and a trainer loads that one at its start.
 
 ## Cost
 
-The import counts towards the 120 s for which a warm-up defers a restart of the trainer.
+The constructor counts towards the 120 s for which a warm-up defers a restart of the trainer. [The import](bug-jobs-plug-in-import-runs-at-once.md) is not ordered.
 
 ## Tests
 

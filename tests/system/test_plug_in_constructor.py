@@ -4,6 +4,7 @@ import time
 from pathlib import Path
 
 import numpy as np
+import pytest
 
 from tests.support.ensembles import build_ensemble
 from tests.support.in_memory_shard import create_record
@@ -20,7 +21,20 @@ class ConstructorSeededModel(SeededModel):
         np.random.seed(specification.ensemble.seed)
 
 
-def test_constructor_of_a_plug_in_does_not_change_the_weights_of_another(start_cluster, tmp_path):
+# Not strict, because the second job can arrive before or after the long slice.
+OPEN_BUG = pytest.mark.xfail(
+    strict=False, raises=AssertionError, reason="journal/bug-jobs-plug-in-import-runs-at-once.md"
+)
+
+
+@pytest.mark.parametrize(
+    "second_model_name",
+    [
+        f"{__name__}:ConstructorSeededModel",
+        pytest.param("tests.support.import_seeded_model:ImportSeededModel", marks=OPEN_BUG),
+    ],
+)
+def test_constructor_of_a_plug_in_does_not_change_the_weights_of_another(start_cluster, tmp_path, second_model_name):
     pause_path, model_name = tmp_path / "pause", f"{__name__}:ConstructorSeededModel"
     config = f"""
         [ensemble]
@@ -34,7 +48,7 @@ def test_constructor_of_a_plug_in_does_not_change_the_weights_of_another(start_c
     cluster = start_cluster(config, node_count=1)
     with cluster.create_client() as client:
         client.ingest(create_records(24))
-        model = {"name": model_name, "options": {"pause_path": str(tmp_path / "absent")}}
+        model = {"name": second_model_name, "options": {"pause_path": str(tmp_path / "absent")}}
         build_ensemble(client, "next", {"model": model})
         client.wait_until_settled(WAIT_SECONDS)
     cluster.start()  # A new trainer has constructed only the founding ensemble's plug-in.

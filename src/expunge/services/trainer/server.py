@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import functools
+import importlib
 import logging
 import secrets
 import threading
@@ -66,6 +67,12 @@ def _select_io_class(job: Job, ensemble: EnsembleDefinition) -> IoClass:
     if job.kind == "rewrite":
         return IoClass.PURGE
     return IoClass.INGEST if job.kind == "train" and ensemble.is_ready else IoClass.BACKGROUND
+
+
+def _import_plug_in(ensemble: EnsembleDefinition) -> None:
+    """An import may be slow, so no other job waits for it. The load of the model reports its failure."""
+    with contextlib.suppress(Exception, SystemExit):
+        importlib.import_module(ensemble.specification.model.name.partition(":")[0])
 
 
 class Trainer:
@@ -195,8 +202,8 @@ class Trainer:
         def load_model() -> Model:
             return self._models.get(ensemble.id) or self._load_model(ensemble)
 
-        if not is_plug_in(ensemble) and ensemble.id not in self._models:
-            await asyncio.to_thread(load_model)
+        if ensemble.id not in self._models:
+            await asyncio.to_thread(_import_plug_in if is_plug_in(ensemble) else self._load_model, ensemble)
         # A second job means a backlog, during which the other trainers occupy the cores too.
         is_inline = len(self._attempts) > 1 or job.is_pipelined
         io_class = _select_io_class(job, ensemble)
