@@ -149,6 +149,7 @@ class StoreCluster:
             start_id=self.start_id,
             trusts_disk=self.trusts_disk,
             bucket_prefix=BucketPrefix("cluster", ("test",)),
+            is_local_cluster=self.s3 is not None,  # No supervisor runs, so none could report its endpoint.
         )
 
     async def _run_store(self, index: int) -> None:
