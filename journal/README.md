@@ -175,6 +175,7 @@ iteration, individual erasure and ingest job.
 - [Behind nginx, an ingest without two stores reports a timeout of the gateways](bug-nginx-ingest-hides-store-loss.md)
 - [An empty node can join a rehearsal that runs on one of the first five entries of `nodes`](bug-quorum-empty-node-proposes-rehearsal.md)
 - [An old member does not join a cluster that was restored on new machines](bug-quorum-old-machine-does-not-join.md)
+- [The merge of an old member's disk ignores its ledger](bug-restore-ignores-ledger-of-old-member.md)
 - [Without an archive, a second restore of one backup can lower the versions](bug-restore-twice-lowers-the-epoch.md)
 - [An old record that was corrected before retention was enabled never expires](bug-retention-earlier-undated-correction.md)
 - [Predictions stop if grantors restart while no leader can commit](bug-serving-restarted-grantors.md)
