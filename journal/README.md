@@ -163,6 +163,7 @@ iteration, individual erasure and ingest job.
 - [After a loss of checkpoints, a backup can identify a purged user](bug-backup-lost-checkpoints-identify-purged-user.md)
 - [The search for damaged spellings of an erased id is partial](bug-ids-damaged-spelling-search-is-partial.md)
 - [A data file that was copied out of a Delta table imports with its deleted rows](bug-import-copied-delta-file.md)
+- [An invalid record can be taken for a second header](bug-import-invalid-row-is-a-header.md)
 - [A quoted CSV file of one user is read as an export of 0.2.0](bug-import-quoted-file-is-an-old-export.md)
 - [A compact date of ten digits is read as a Unix time](bug-import-ten-digit-date-is-misread.md)
 - [A single rounded id string in a request is accepted](bug-ingest-accepts-few-rounded-ids.md)
@@ -176,6 +177,7 @@ iteration, individual erasure and ingest job.
 - [An empty node can join a rehearsal that runs on one of the first five entries of `nodes`](bug-quorum-empty-node-proposes-rehearsal.md)
 - [An old member does not join a cluster that was restored on new machines](bug-quorum-old-machine-does-not-join.md)
 - [The merge of an old member's disk ignores its ledger](bug-restore-ignores-ledger-of-old-member.md)
+- [A restore does not notice that one member has lost only its ledger](bug-restore-lost-ledger-directory.md)
 - [Without an archive, a second restore of one backup can lower the versions](bug-restore-twice-lowers-the-epoch.md)
 - [An old record that was corrected before retention was enabled never expires](bug-retention-earlier-undated-correction.md)
 - [Predictions stop if grantors restart while no leader can commit](bug-serving-restarted-grantors.md)

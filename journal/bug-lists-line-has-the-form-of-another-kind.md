@@ -1,6 +1,7 @@
 # `erase --file` misreads a line that has exactly the form of another kind
 
 A footer whose label can be a name or a note, such as `Samtals,500` below first names, erases user 500 if 500 is neither a count nor a sum, unless it follows the label and is far shorter than the ids. A row with swapped cells is misread if both columns have one form and similar lengths, or its note is a user. Above the header, an id is skipped if it reads as a date or a code (`Also erase 2026`, `Nr28`), or has no records and is not alone in its cell or has another form than the listed ids.
+The counts of a summary without a heading are read as ids, and so are two short numbers that `cat` has joined.
 
 Status: open.
 
@@ -22,6 +23,8 @@ Each file has two valid readings, with the same stored users:
 | `user_id,ticket/281,501/502,311` | User 502 has ticket 311. | User 311 has ticket 502. |
 | `Erase 2026/user_id/311` | The title names the year. | User 2026 is listed too. |
 | `April,/user_id,note/gus7,` | The title names the month. | User April, who has no records yet, is listed too. |
+| `date,user_id/.../2026-01-05,2` | User 2 asked on that day. | Two users did. |
+| `281/311958/612` | User 311958 is listed. | A line break is missing. |
 | `appUserId/ann`, with a column position | The first line is the heading. | `cat` has joined user `app`, who has no records yet, to a heading. |
 
 ## Fix

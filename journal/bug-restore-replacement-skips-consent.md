@@ -28,7 +28,7 @@ counts such a member as lost.
 ## Cost
 
 A restore with an empty replacement of one member needs the flag that the manual names. A machine that was first started without `--restore`,
-or that has lost only its ledger directory, has no such file, and counts as a survivor.
+or that has [lost only its ledger directory](bug-restore-lost-ledger-directory.md), has no such file, and counts as a survivor.
 
 ## Tests
 

@@ -555,6 +555,11 @@ def test_title_needs_no_flag_although_its_numbers_are_users(erase_list, title, u
         ("user_id,ticket\n281,501\n502,311\n", {"281", "311"}),
         ("Also erase 2026\nuser_id\n311\n", {"2026", "311"}),
         ("Ann,\nuser_id,note\ngus7,\n", {"Ann", "gus7"}),
+        (
+            "date,user_id\n2026-01-05,281\n2026-01-05,311\n2026-01-06,958\n2026-01-05,2\n2026-01-06,1\n",
+            {"281", "311", "958"},
+        ),
+        ("user_id\n281\n311958\n612\n", {"281", "311", "958", "612"}),
     ],
 )
 def test_line_with_the_form_of_another_kind_is_read_correctly_or_refused(erase_list, text, expected_ids):

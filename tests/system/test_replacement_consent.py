@@ -9,9 +9,13 @@ from tests.support.disks import create_canary
 from tests.support.waiting import wait_until
 from tests.system.test_cluster_identity import NodeSet
 
+OPEN_BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-restore-lost-ledger-directory.md")
 
-@pytest.mark.parametrize("names", ["bcd", "abc"])
-def test_restore_with_a_replaced_member_needs_allow_two_ledgers(tmp_path, names):
+
+@pytest.mark.parametrize(
+    ("names", "loses_disk"), [("bcd", True), ("abc", True), pytest.param("abc", False, marks=OPEN_BUG)]
+)
+def test_restore_with_a_replaced_member_needs_allow_two_ledgers(tmp_path, names, loses_disk):
     with ExitStack() as resources:
         nodes = NodeSet(tmp_path, resources)
         nodes.cluster_keys = 'ledger_archive = "none"\n'
@@ -19,7 +23,12 @@ def test_restore_with_a_replaced_member_needs_allow_two_ledgers(tmp_path, names)
         with nodes.create_client() as client:
             client.ingest([create_canary("u0")])
             client.erase(["u1"])
-        nodes.wipe_nodes("a")
+        if loses_disk:
+            nodes.wipe_nodes("a")
+        else:
+            nodes.stop_nodes("a")
+            for directory_name in ("ledger", "etcd"):
+                (tmp_path / "a/a" / directory_name).rename(tmp_path / f"old-{directory_name}-a")
         nodes.stop_nodes("bc")
         for name in "bc":
             (tmp_path / name / name / "etcd").rename(tmp_path / f"old-etcd-{name}")
