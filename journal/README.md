@@ -176,6 +176,7 @@ iteration, individual erasure and ingest job.
 - [Behind nginx, an ingest without two stores reports a timeout of the gateways](bug-nginx-ingest-hides-store-loss.md)
 - [An empty node can join a rehearsal that runs on one of the first five entries of `nodes`](bug-quorum-empty-node-proposes-rehearsal.md)
 - [An old member does not join a cluster that was restored on new machines](bug-quorum-old-machine-does-not-join.md)
+- [`quorum resume` is refused beside a rehearsal](bug-quorum-resume-refused-beside-rehearsal.md)
 - [The merge of an old member's disk ignores its ledger](bug-restore-ignores-ledger-of-old-member.md)
 - [A restore does not notice that one member has lost only its ledger](bug-restore-lost-ledger-directory.md)
 - [Without an archive, a second restore of one backup can lower the versions](bug-restore-twice-lowers-the-epoch.md)

@@ -1,7 +1,8 @@
 # The merge of an old member's disk ignores its ledger
 
 After a restore on new machines without a ledger archive, `restore --from-disks` merges the records of an old member that has returned, but not its erasures (BK4).
-Users who were erased after the backup stay stored. Send those erasures again, as after any `--allow-lost-ledger`.
+So does the first restore, if the replacements started before the only survivor was in their `nodes`. The cluster then has users who were erased after the backup.
+Send those erasures again, as after any `--allow-lost-ledger`.
 
 Status: open.
 
