@@ -273,6 +273,6 @@ def _check_single_cluster(records: dict[NodeConfig, Quorum]) -> None:
         if first.isdisjoint(second):
             raise InvalidInputError(
                 f"{majorities[first]} and {majorities[second]} are the quorums of two clusters, whose erasures may"
-                " differ. If one group has never been restored, stop it and empty its data directories. Otherwise"
-                " put the current cluster first in `nodes`, and run only one of the old members for each merge"
+                " differ. Stop a rehearsal. Stop and empty replacements that have never held records or erasures."
+                " Otherwise put the current cluster first in `nodes`, and run only one old member for each merge"
             )
