@@ -168,6 +168,7 @@ iteration, individual erasure and ingest job.
 - [A compact date of ten digits is read as a Unix time](bug-import-ten-digit-date-is-misread.md)
 - [A single rounded id string in a request is accepted](bug-ingest-accepts-few-rounded-ids.md)
 - [An unpromoted plug-in that hangs with the GIL keeps a promoted shard out of the vote](bug-jobs-gil-blocks-ending-job.md)
+- [An unpromoted plug-in that hangs in its constructor delays the promoted retrains](bug-jobs-hung-constructor.md)
 - [A plug-in's import runs beside another plug-in's training](bug-jobs-plug-in-import-runs-at-once.md)
 - [A build's hanging job keeps the only slot from a wave](bug-jobs-protected-job-blocks-only-slot.md)
 - [`erase --file` misreads a line that has exactly the form of another kind](bug-lists-line-has-the-form-of-another-kind.md)
